@@ -1,0 +1,63 @@
+package dev.fermata.core.port;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's handle on its group's replicated log.
+ *
+ * <p>Proposals and confirmations are allowed only between {@link Machine#lead} and {@link
+ * Machine#follow}. Those still open at {@code follow} are never called back, and their outcome is
+ * unknown. Of one term's proposals the log keeps a prefix, in order, each once, and only as entries
+ * of that term.
+ */
+public interface Log<C, R> {
+  /**
+   * How a replica sees its group.
+   *
+   * @param leader null if it knows of none
+   * @param voters the committed voting members
+   * @param learners members that are still catching up
+   * @param waitingFor why this replica cannot serve yet, in words for an operator; empty if it can
+   */
+  record Report(
+      long term,
+      @Nullable String leader,
+      List<String> voters,
+      List<String> learners,
+      boolean proven,
+      long appliedIndex,
+      String waitingFor) {}
+
+  /** Proposes a command. The callback runs straight after it was applied here, before the next. */
+  void propose(C command, Consumer<R> applied);
+
+  /**
+   * Calls back once a proven majority, asked after this call, still follows this leader, and all
+   * that was committed by then has been applied here.
+   */
+  void confirm(Runnable confirmed);
+
+  /**
+   * The bytes that are proposed and not yet applied: the sign of a slow disk or a lost majority.
+   */
+  long backlogBytes();
+
+  /** The node that this replica takes for the leader. Cheap, unlike {@link #report}. */
+  @Nullable String leader();
+
+  Report report();
+
+  /** On the leader: works towards these voters, one safe step at a time. Repeating it is free. */
+  void moveTo(List<String> voters);
+
+  /** On the leader: tries to hand the lead to a voter that is proven and has caught up. */
+  void handOver(String node);
+
+  /** An operator's word that this replica's disk has everything that it ever acknowledged. */
+  void vouch();
+
+  /** Stops the replica and deletes its log and state. For one that has left its group. */
+  void retire();
+}

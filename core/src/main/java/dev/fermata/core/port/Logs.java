@@ -1,0 +1,37 @@
+package dev.fermata.core.port;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** The replicas that run on one loop. Groups are numbered from 0. */
+public interface Logs {
+  /** How replicas reach those of other nodes. Messages may be lost, repeated or reordered. */
+  interface Wire {
+    /** Sends a message; a bulk one is part of a copy of state, and must not delay the others. */
+    void send(String node, int group, ByteString message, boolean bulk);
+  }
+
+  /** Gives the replicas their wire. Called once, before the first {@link #open}. */
+  void connect(Wire wire);
+
+  /**
+   * Starts this node's replica of a group from whatever its disk holds: current, old or nothing.
+   *
+   * @param founders the group's first voters, the same list for the whole of its life
+   * @param founding true only in the explicit step that founds the cluster. Otherwise a replica
+   *     with an empty disk waits to be filled by a leader, and a group of them stays without one
+   * @param machines builds the state machine, now and after each copy of another replica's state
+   */
+  <C extends MessageLite, R> Log<C, R> open(
+      int group,
+      List<String> founders,
+      boolean founding,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines);
+
+  /** Hands over what a {@link Wire} carried. It is dropped if the group is not open. */
+  void receive(String node, int group, ByteString message);
+}

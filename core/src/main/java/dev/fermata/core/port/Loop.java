@@ -1,0 +1,39 @@
+package dev.fermata.core.port;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One thread's turns, with its clocks and its source of chance. */
+public interface Loop {
+  /** A task that has been set for later. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Monotonic time from an arbitrary origin. Cheap enough to ask for every message. */
+  long millis();
+
+  /** The wall clock, which may jump. It is shown to programs and people, and decides nothing. */
+  long wallMillis();
+
+  /** Chance that outsiders cannot predict. In a simulation it comes from the seed. */
+  RandomGenerator random();
+
+  /** Runs a task after those that are ready now, which is how work gathers into batches. */
+  void soon(Runnable task);
+
+  /** Runs a task later. Timers that are pending cost a heap entry each, so share them. */
+  Timer after(long millis, Runnable task);
+
+  /** Does slow work that shares no state on another thread, then continues on this one. */
+  <T> void offload(Supplier<T> work, Consumer<T> then);
+
+  /** How long tasks have lately had to wait for their turn: the sign of overload. */
+  long lagMillis();
+
+  /** Runs a task again and again, until the timer is cancelled. */
+  default Timer every(long millis, Runnable task) {
+    return new Repeating(this, millis, task);
+  }
+}

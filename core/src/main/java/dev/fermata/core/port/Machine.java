@@ -1,0 +1,25 @@
+package dev.fermata.core.port;
+
+/**
+ * The state machine of one replica. It is built from its {@link Store}, and built again when that
+ * is replaced by another replica's copy.
+ *
+ * @param <C> its commands
+ * @param <R> what applying one tells the proposer
+ */
+public interface Machine<C, R> {
+  /** Applies a committed command. The same commands give the same results on every replica. */
+  R apply(C command);
+
+  /**
+   * Writes to the store whatever has changed in memory alone. It is called between commands, about
+   * once a second while they come, so what lives for less than that may never be written at all.
+   */
+  void save();
+
+  /** This replica is proven, leads in this term, and has applied every entry of earlier terms. */
+  void lead(long term);
+
+  /** It has stopped leading. Called once for each {@link #lead}, also before it is discarded. */
+  void follow();
+}

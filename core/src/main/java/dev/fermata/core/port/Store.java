@@ -1,0 +1,25 @@
+package dev.fermata.core.port;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's state: an ordered map of bytes, which may outgrow memory. Keys compare as unsigned
+ * bytes. A write is visible at once, and becomes durable later, in one atomic batch with all that
+ * was written up to the end of some {@link Machine#save}. Arrays are never changed once handed
+ * over.
+ */
+public interface Store {
+  /** Looks at one entry of a scan, and says whether to go on. It must not write to the store. */
+  interface Visitor {
+    boolean visit(byte[] key, byte[] value);
+  }
+
+  byte @Nullable [] get(byte[] key);
+
+  void put(byte[] key, byte[] value);
+
+  void delete(byte[] key);
+
+  /** Visits the entries from {@code from} up to but without {@code to}, in order. */
+  void scan(byte[] from, byte[] to, Visitor visitor);
+}
