@@ -1,0 +1,49 @@
+package dev.fermata.core.route;
+
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request on its way. It is sent again until it is answered or cancelled. */
+public final class Asking {
+  final long id;
+  final int group;
+  final Request request;
+  final long holdMillis;
+  final Consumer<Response> answered;
+  private final Router router;
+
+  /** Where it was last sent, unless it was turned away there. */
+  @Nullable String node;
+
+  long resendAt;
+  int redirects;
+  int timeouts;
+  boolean uncertain;
+
+  Asking(
+      Router router,
+      long id,
+      int group,
+      Request request,
+      long holdMillis,
+      Consumer<Response> answered) {
+    this.router = router;
+    this.id = id;
+    this.group = group;
+    this.request = request;
+    this.holdMillis = holdMillis;
+    this.answered = answered;
+  }
+
+  /** Stops asking. The request may take effect all the same. */
+  public void cancel() {
+    router.cancel(this);
+  }
+
+  /** An earlier sending went unanswered, so a refusal does not show that nothing happened. */
+  public boolean isUncertain() {
+    return uncertain;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.fermata.core.route;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Network;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Ping;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Which nodes answer this lane. Only nodes that somebody keeps asking about are pinged, so the cost
+ * does not grow with the cluster. Silence is counted in this lane's own ticks: a lane that was
+ * frozen does not wake up to find everyone else dead. Safety never depends on any of it.
+ */
+public final class Liveness {
+  static final long TICK_MILLIS = 50;
+
+  private static final int TICKS_BETWEEN_PINGS = 3;
+  private static final int TICKS_UNTIL_SUSPECT = 7;
+  private static final int TICKS_UNTIL_DEAD = 36;
+  private static final int TICKS_FOR_A_LOST_LINK = 24;
+  private static final int TICKS_OF_INTEREST = 10;
+
+  private static final class Peer {
+    int silentTicks;
+    long askedAboutAt;
+    long start;
+    long startAsOfMillis = Long.MIN_VALUE;
+  }
+
+  private final Owner self;
+  private final int lane;
+  private final Loop loop;
+  private final Network network;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private long ticks;
+
+  Liveness(Owner self, int lane, Loop loop, Network network) {
+    this.self = self;
+    this.lane = lane;
+    this.loop = loop;
+    this.network = network;
+  }
+
+  /** It has been quiet for long enough to try another node, where a mistake is cheap. */
+  public boolean isSuspect(String node) {
+    return silence(node) >= TICKS_UNTIL_SUSPECT;
+  }
+
+  /**
+   * Whether to give up on a process that is known to have existed at the given time: it has been
+   * silent for long, or its node has since answered as another start.
+   */
+  public boolean isGone(Owner owner, long knownAtMillis) {
+    if (owner.getNode().equals(self.getNode())) {
+      return owner.getStart() != self.getStart();
+    }
+    var peer = interestIn(owner.getNode());
+    boolean restarted = peer.startAsOfMillis > knownAtMillis && peer.start != owner.getStart();
+    return restarted || peer.silentTicks >= TICKS_UNTIL_DEAD;
+  }
+
+  private int silence(String node) {
+    return node.equals(self.getNode()) ? 0 : interestIn(node).silentTicks;
+  }
+
+  private Peer interestIn(String node) {
+    var peer = peers.computeIfAbsent(node, _ -> new Peer());
+    peer.askedAboutAt = ticks;
+    return peer;
+  }
+
+  void heardFrom(String node) {
+    var peer = peers.get(node);
+    if (peer != null) {
+      peer.silentTicks = 0;
+    }
+  }
+
+  void linkLost(String node) {
+    var peer = interestIn(node);
+    peer.silentTicks = Math.max(peer.silentTicks, TICKS_FOR_A_LOST_LINK);
+  }
+
+  void onPing(String node, Packet packet) {
+    var pong = packet.getPing().toBuilder().setStart(self.getStart());
+    network.send(node, Packet.newBuilder().setLane(packet.getReplyLane()).setPong(pong).build());
+  }
+
+  void onPong(String node, Ping pong) {
+    var peer = peers.get(node);
+    if (peer != null && pong.getMillis() > peer.startAsOfMillis) {
+      peer.start = pong.getStart();
+      peer.startAsOfMillis = pong.getMillis();
+    }
+  }
+
+  void tick() {
+    ticks++;
+    peers.forEach(
+        (node, peer) -> {
+          if (ticks - peer.askedAboutAt > TICKS_OF_INTEREST) {
+            return;
+          }
+          peer.silentTicks++;
+          if (ticks % TICKS_BETWEEN_PINGS == 0) {
+            var ping = Ping.newBuilder().setMillis(loop.millis());
+            network.send(
+                node, Packet.newBuilder().setLane(lane).setReplyLane(lane).setPing(ping).build());
+          }
+        });
+  }
+}

@@ -1,0 +1,311 @@
+package dev.fermata.core.route;
+
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Network;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Redirect;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One lane's requests and responses. A request goes to whoever leads its group, and is sent again
+ * until it is answered: at once when it is redirected, when its node falls silent or loses its
+ * link, and otherwise after a timeout. So every request must be safe to repeat.
+ */
+public final class Router {
+  private static final long FIRST_TIMEOUT_MILLIS = 1_000;
+  private static final int MOST_DOUBLINGS = 3;
+  private static final int TICKS_BETWEEN_TIMEOUT_SWEEPS = 10;
+  private static final int PROMPT_REDIRECTS = 2;
+
+  private final Owner self;
+  private final Lanes lanes;
+  private final int lane;
+  private final Loop loop;
+  private final Network network;
+  private final Liveness liveness;
+  private final Leaders leaders;
+  private final Map<Integer, Hosted> hosted = new HashMap<>();
+  private final Map<Long, Asking> asking = new LinkedHashMap<>();
+
+  /** How many requests are out at each node. */
+  private final Map<String, int[]> outAt = new LinkedHashMap<>();
+
+  /** For each group without a known leader, the requests that wait for one. */
+  private final Map<Integer, Set<Asking>> stranded = new LinkedHashMap<>();
+
+  private Consumer<Packet> inLane = _ -> {};
+  private long nextId;
+  private long ticks;
+
+  public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network) {
+    this.self = self;
+    this.lanes = lanes;
+    this.lane = lane;
+    this.loop = loop;
+    this.network = network;
+    this.liveness = new Liveness(self, lane, loop, network);
+    this.leaders = new Leaders(liveness);
+    // A response to an earlier start of this node must match no request of this one.
+    this.nextId = loop.random().nextLong();
+    loop.every(Liveness.TICK_MILLIS, this::tick);
+  }
+
+  public Owner self() {
+    return self;
+  }
+
+  public Liveness liveness() {
+    return liveness;
+  }
+
+  /** The newest view that this lane has; one with no groups until the node has joined. */
+  public View view() {
+    return leaders.view();
+  }
+
+  public void see(View view) {
+    leaders.see(view);
+  }
+
+  public int shardOf(String keyOrId) {
+    return Groups.shardOf(keyOrId, Groups.shardCount(view()));
+  }
+
+  /** Says where packets go that this lane sends to itself and that are not the router's own. */
+  public void deliverOthersTo(Consumer<Packet> receiver) {
+    inLane = receiver;
+  }
+
+  /** Lets the router know of this lane's replica of a group, which knows its leader best. */
+  public void replicaOpened(int group, Log<?, ?> log) {
+    leaders.replicaOpened(group, log);
+  }
+
+  public void replicaClosed(int group) {
+    leaders.replicaClosed(group);
+  }
+
+  /** This lane now leads the group. */
+  public void host(int group, Server server) {
+    hosted.put(group, new Hosted(server, this::send));
+    onLeading(self.getNode(), group);
+  }
+
+  public void unhost(int group) {
+    var server = hosted.remove(group);
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  public Asking ask(int group, Request request, Consumer<Response> answered) {
+    return ask(group, request, 0, answered);
+  }
+
+  /** Asks something that the leader may take up to {@code holdMillis} to answer on purpose. */
+  public Asking ask(int group, Request request, long holdMillis, Consumer<Response> answered) {
+    var ask = new Asking(this, nextId++, group, request, holdMillis, answered);
+    asking.put(ask.id, ask);
+    dispatch(ask);
+    return ask;
+  }
+
+  /** Whether requests to this group have lately been finding no leader. */
+  public boolean isLeaderless(int group) {
+    return stranded.containsKey(group);
+  }
+
+  /** Sends a packet once. It never arrives inside this call. */
+  public void send(String node, Packet packet) {
+    if (!node.equals(self.getNode()) || lanes.of(packet) != lane) {
+      network.send(node, packet);
+      return;
+    }
+    loop.soon(
+        () -> {
+          if (!receive(node, packet)) {
+            inLane.accept(packet);
+          }
+        });
+  }
+
+  /** Is shown every packet that arrives, and says whether it was the router's own. */
+  public boolean receive(String node, Packet packet) {
+    liveness.heardFrom(node);
+    switch (packet.getBodyCase()) {
+      case REQUEST -> onRequest(node, packet);
+      case RESPONSE -> onResponse(node, packet);
+      case REDIRECT -> onRedirect(node, packet);
+      case SEEK -> onSeek(node, packet);
+      case LEADING -> onLeading(node, packet.getLeading());
+      case PING -> liveness.onPing(node, packet);
+      case PONG -> liveness.onPong(node, packet.getPong());
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public void linkLost(String node) {
+    liveness.linkLost(node);
+    strandAllAt(node);
+  }
+
+  void cancel(Asking ask) {
+    asking.remove(ask.id);
+    recall(ask);
+    var waiting = stranded.get(ask.group);
+    if (waiting != null) {
+      waiting.remove(ask);
+    }
+  }
+
+  private void dispatch(Asking ask) {
+    var node = hosted.containsKey(ask.group) ? self.getNode() : leaders.guess(ask.group);
+    if (node == null || isLeaderless(ask.group)) {
+      strand(ask);
+    } else {
+      transmit(ask, node);
+    }
+  }
+
+  private void transmit(Asking ask, String node) {
+    ask.node = node;
+    outAt.computeIfAbsent(node, _ -> new int[1])[0]++;
+    long timeout = FIRST_TIMEOUT_MILLIS << Math.min(ask.timeouts, MOST_DOUBLINGS);
+    ask.resendAt = loop.millis() + ask.holdMillis + timeout;
+    var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
+    send(node, packet.setRequest(ask.request).build());
+  }
+
+  private void recall(Asking ask) {
+    var out = outAt.get(ask.node);
+    if (out != null) {
+      out[0]--;
+    }
+    ask.node = null;
+  }
+
+  private void strand(Asking ask) {
+    stranded.computeIfAbsent(ask.group, _ -> new LinkedHashSet<>()).add(ask);
+  }
+
+  private void strandAllAt(String node) {
+    var out = outAt.get(node);
+    if (out == null || out[0] == 0) {
+      return;
+    }
+    for (var ask : asking.values()) {
+      if (node.equals(ask.node)) {
+        ask.uncertain = true;
+        recall(ask);
+        strand(ask);
+      }
+    }
+  }
+
+  private void onRequest(String node, Packet packet) {
+    var server = hosted.get(packet.getGroup());
+    if (server != null) {
+      server.serve(node, packet);
+      return;
+    }
+    var leader = leaders.followedHere(packet.getGroup());
+    var redirect = Redirect.newBuilder().setLeader(leader == null ? "" : leader);
+    var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
+    send(node, reply.setRedirect(redirect).build());
+  }
+
+  private void onResponse(String node, Packet packet) {
+    var ask = asking.get(packet.getId());
+    if (ask == null) {
+      return;
+    }
+    cancel(ask);
+    leaders.learn(ask.group, node);
+    ask.answered.accept(packet.getResponse());
+  }
+
+  private void onRedirect(String node, Packet packet) {
+    var ask = asking.get(packet.getId());
+    if (ask == null || !node.equals(ask.node)) {
+      return;
+    }
+    recall(ask);
+    ask.uncertain |= packet.getRedirect().getDeposed();
+    var leader = packet.getRedirect().getLeader();
+    if (leader.isEmpty() || leader.equals(node) || ++ask.redirects > PROMPT_REDIRECTS) {
+      strand(ask);
+    } else {
+      leaders.learn(ask.group, leader);
+      transmit(ask, leader);
+    }
+  }
+
+  private void tick() {
+    liveness.tick();
+    for (var node : List.copyOf(outAt.keySet())) {
+      if (outAt.get(node)[0] > 0 && liveness.isSuspect(node)) {
+        strandAllAt(node);
+      }
+    }
+    if (++ticks % TICKS_BETWEEN_TIMEOUT_SWEEPS == 0) {
+      resendOverdue();
+    }
+    stranded.values().removeIf(Set::isEmpty);
+    stranded.keySet().forEach(this::seek);
+  }
+
+  /** Asks every replica whether it leads: a few small packets, however many requests wait. */
+  private void seek(int group) {
+    var seek = Packet.newBuilder().setGroup(group).setReplyLane(lane).setSeek(true).build();
+    leaders.candidates(group).forEach(node -> send(node, seek));
+  }
+
+  private void onSeek(String node, Packet packet) {
+    if (hosted.containsKey(packet.getGroup())) {
+      var reply = Packet.newBuilder().setLane(packet.getReplyLane());
+      send(node, reply.setLeading(packet.getGroup()).build());
+    }
+  }
+
+  private void onLeading(String node, int group) {
+    leaders.learn(group, node);
+    var waiting = stranded.remove(group);
+    if (waiting != null) {
+      for (var ask : waiting) {
+        ask.redirects = 0;
+        transmit(ask, node);
+      }
+    }
+  }
+
+  private void resendOverdue() {
+    var overdue = new ArrayList<Asking>();
+    for (var ask : asking.values()) {
+      // What was sent to this node itself cannot have been lost.
+      if (ask.node != null && ask.resendAt <= loop.millis() && !ask.node.equals(self.getNode())) {
+        overdue.add(ask);
+      }
+    }
+    for (var ask : overdue) {
+      ask.uncertain = true;
+      ask.timeouts++;
+      recall(ask);
+      dispatch(ask);
+    }
+  }
+}
