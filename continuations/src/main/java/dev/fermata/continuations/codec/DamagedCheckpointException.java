@@ -1,0 +1,12 @@
+package dev.fermata.continuations.codec;
+
+import org.jspecify.annotations.Nullable;
+
+/** Bytes are not a whole checkpoint of this program. Use an older one, or replay from the start. */
+public final class DamagedCheckpointException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  DamagedCheckpointException(String reason, @Nullable Throwable cause) {
+    super("Cannot restore the checkpoint: " + reason + ".", cause);
+  }
+}

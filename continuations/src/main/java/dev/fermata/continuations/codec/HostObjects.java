@@ -1,0 +1,36 @@
+package dev.fermata.continuations.codec;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says how the host's own objects are saved and copied. The host's records and enums need no help:
+ * they are saved by their components and names, and so is an object that a program's constant
+ * holds.
+ */
+public interface HostObjects {
+  /** For a host that has only records and enums. */
+  HostObjects NONE = new HostObjects() {};
+
+  /**
+   * The values that stand for {@code object} in a checkpoint, such as a tag and an id, or null if
+   * it cannot be saved. Parts may be anything savable, but must not lead back to the object. Asked
+   * once for each object, however many references it has.
+   */
+  default @Nullable List<?> takeApart(Object object) {
+    return null;
+  }
+
+  /** The object that {@code parts} stand for. */
+  default Object rebuild(List<?> parts) {
+    throw new IllegalArgumentException("this host saves no objects of its own");
+  }
+
+  /**
+   * What a copy holds in place of {@code object}: by default the object itself. May be asked more
+   * than once, and may throw to refuse the copy.
+   */
+  default Object copy(Object object) {
+    return object;
+  }
+}

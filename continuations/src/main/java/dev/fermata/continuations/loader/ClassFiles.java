@@ -1,0 +1,156 @@
+package dev.fermata.continuations.loader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.LocalDateTime;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
+import org.objectweb.asm.tree.ClassNode;
+
+/** A program's class files as its author compiled them, by internal name ({@code a/b/C}). */
+public final class ClassFiles {
+  private static final int MAX_ENTRIES = 10_000;
+  private static final int MAX_UNPACKED_BYTES = 32 << 20;
+  private static final String SUFFIX = ".class";
+
+  private final SortedMap<String, byte[]> files = new TreeMap<>();
+
+  private ClassFiles() {}
+
+  /** Takes class files by class name, spelled with dots or with slashes. */
+  public static ClassFiles of(Map<String, byte[]> byName) {
+    var result = new ClassFiles();
+    byName.forEach((name, bytes) -> result.files.put(name.replace('.', '/'), bytes));
+    return result;
+  }
+
+  /**
+   * Unpacks a JAR, ignoring all but its classes.
+   *
+   * @throws ProgramRefusedException if it is damaged, too large or without classes
+   */
+  public static ClassFiles ofJar(byte[] jar) {
+    var result = new ClassFiles();
+    try (var zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
+      int room = MAX_UNPACKED_BYTES;
+      int entries = 0;
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        // Even an ignored entry is read through the limit, because skipping would inflate it too.
+        byte[] bytes = zip.readNBytes(room + 1);
+        room -= bytes.length;
+        if (room < 0 || ++entries > MAX_ENTRIES) {
+          throw badJar(
+              "unpacks to more than %s MiB or %s entries"
+                  .formatted(MAX_UNPACKED_BYTES >> 20, MAX_ENTRIES));
+        }
+        result.add(entry.getName(), bytes);
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      throw badJar("is damaged (" + e.getMessage() + ")");
+    }
+    if (result.files.isEmpty()) {
+      throw badJar("holds no classes, or is not a JAR at all");
+    }
+    return result;
+  }
+
+  /** Collects from the class path the given classes and all they use, bar the JDK and the host. */
+  public static ClassFiles reachableFrom(Collection<? extends Class<?>> roots, Host host) {
+    var result = new ClassFiles();
+    roots.forEach(root -> result.collect(root, host));
+    return result;
+  }
+
+  /** These classes as a JAR. The same classes always give the same bytes. */
+  public byte[] toJar() {
+    var jar = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(jar)) {
+      for (var file : files.entrySet()) {
+        var entry = new ZipEntry(file.getKey() + SUFFIX);
+        entry.setTimeLocal(LocalDateTime.of(2000, 1, 1, 0, 0));
+        zip.putNextEntry(entry);
+        zip.write(file.getValue());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return jar.toByteArray();
+  }
+
+  /** The SHA-256 of the classes, which does not depend on how they were packed. */
+  public byte[] hash() {
+    try {
+      var digest = MessageDigest.getInstance("SHA-256");
+      files.forEach(
+          (name, bytes) -> {
+            digest.update(name.getBytes(UTF_8));
+            digest.update(ByteBuffer.allocate(Long.BYTES).putLong(bytes.length).array());
+            digest.update(bytes);
+          });
+      return digest.digest();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  SortedMap<String, byte[]> byName() {
+    return files;
+  }
+
+  private void add(String path, byte[] bytes) {
+    boolean isClass =
+        path.endsWith(SUFFIX) && !path.startsWith("META-INF/") && !path.endsWith("-info" + SUFFIX);
+    if (isClass && files.put(path.substring(0, path.length() - SUFFIX.length()), bytes) != null) {
+      throw badJar("holds " + path + " twice");
+    }
+  }
+
+  private void collect(Class<?> root, Host host) {
+    var pending = new ArrayDeque<String>();
+    var noteNames =
+        new Remapper(Opcodes.ASM9) {
+          @Override
+          public String map(String name) {
+            pending.add(name);
+            return name;
+          }
+        };
+    for (String name = Type.getInternalName(root); name != null; name = pending.poll()) {
+      if (files.containsKey(name) || Allowlist.isReserved(name) || host.offers(name)) {
+        continue;
+      }
+      try (var in = root.getClassLoader().getResourceAsStream(name + SUFFIX)) {
+        if (in != null) { // Otherwise the loader reports the line that uses it, if there is one.
+          byte[] bytes = in.readAllBytes();
+          files.put(name, bytes);
+          new ClassReader(bytes).accept(new ClassRemapper(new ClassNode(), noteNames), 0);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static ProgramRefusedException badJar(String what) {
+    return new ProgramRefusedException(
+        "the JAR", what, "Pack only the program's own classes, and deploy it again.");
+  }
+}

@@ -1,0 +1,22 @@
+package dev.fermata.continuations.loader;
+
+import java.lang.reflect.Method;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * What the host offers to programs. Host code is never rewritten.
+ *
+ * @param classLoader finds the host's classes
+ * @param packages those that a program may use, such as {@code dev.fermata.api}
+ * @param waits picks the methods of those packages that may suspend. A program cannot implement
+ *     such a method, nor call it beneath a stream or another callback. Each call renews the
+ *     program's budget, so the host must bound how many there are.
+ */
+public record Host(ClassLoader classLoader, Set<String> packages, Predicate<Method> waits) {
+  /** Whether a program may use the class with this internal name. */
+  boolean offers(String name) {
+    return packages.contains(
+        name.substring(0, Math.max(0, name.lastIndexOf('/'))).replace('/', '.'));
+  }
+}
