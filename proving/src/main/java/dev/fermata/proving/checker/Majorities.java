@@ -1,0 +1,39 @@
+package dev.fermata.proving.checker;
+
+import dev.fermata.proving.history.Event.LostMajority;
+import dev.fermata.proving.history.Event.Placement;
+import dev.fermata.proving.history.History;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the commits that were made, from start to ack, while a shard of theirs had no majority. */
+final class Majorities {
+  private final List<LostMajority> losses;
+  private final Set<Placement> placements;
+  private final long clockErrorMicros;
+
+  Majorities(History history, long clockErrorMicros) {
+    this.losses = history.all(LostMajority.class);
+    this.placements = new HashSet<>(history.all(Placement.class));
+    this.clockErrorMicros = clockErrorMicros;
+  }
+
+  void judge(Case committed, Footprint footprint) {
+    for (var loss : losses) {
+      if (loss.beganAt() + clockErrorMicros < committed.readyAt()
+          && committed.outcome().seenAt() + clockErrorMicros < loss.endedAt()
+          && needs(loss.shard(), committed.id(), footprint)) {
+        committed.violates(
+            Rule.MAJORITY, "acknowledged at %d, inside %s", committed.outcome().seenAt(), loss);
+      }
+    }
+  }
+
+  private boolean needs(int shard, String workflow, Footprint footprint) {
+    return shard == LostMajority.CONTROL_GROUP
+        || placements.contains(new Placement(true, workflow, shard))
+        || footprint.deltas().stream()
+            .anyMatch(delta -> placements.contains(new Placement(false, delta.key(), shard)));
+  }
+}

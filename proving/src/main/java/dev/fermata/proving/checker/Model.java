@@ -1,0 +1,19 @@
+package dev.fermata.proving.checker;
+
+import dev.fermata.proving.history.Event.Call;
+
+/** What one type of workflow means, were it to run alone. Called from many threads. */
+@FunctionalInterface
+public interface Model {
+
+  /**
+   * Judges an outcome by what the outside saw, and says what must have been true of the space, and
+   * what changed there, at the outcome's position.
+   */
+  Footprint judge(Case ended);
+
+  /** Whether the program makes this call as a once call, and not as a keyed one. */
+  default boolean isOnce(Case ended, Call call) {
+    return false;
+  }
+}

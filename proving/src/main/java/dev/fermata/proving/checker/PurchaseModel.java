@@ -1,0 +1,141 @@
+package dev.fermata.proving.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.proving.checker.Footprint.AnyOf;
+import dev.fermata.proving.checker.Footprint.Count;
+import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.history.Event.Call;
+import dev.fermata.proving.history.Event.Handling;
+import dev.fermata.proving.history.Event.Query;
+import dev.fermata.proving.history.Json;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+
+/** Tidewell's purchase, as its contract describes it. */
+final class PurchaseModel implements Model {
+
+  @Override
+  public Footprint judge(Case ended) {
+    judgeNegotiation(ended);
+    return switch (ended.outcome().reason()) {
+      case null -> judgeOrder(ended);
+      case "sold-out" -> soldOut(ended.input());
+      case "no-funds" -> noFunds(ended);
+      case "too-few-quotes" -> explainedIf(ended, Quotes.mayBeTooFew(ended));
+      case "no-credit" -> explainedIf(ended, mayLackCredit(ended));
+      case "rejected" -> explainedIf(ended, wasDenied(ended, "approve"));
+      case "approval-expired" -> explainedIf(ended, mayLackApproval(ended));
+      default -> ended.abortedWithoutReason();
+    };
+  }
+
+  @Override
+  public boolean isOnce(Case ended, Call call) {
+    return call.operation().equals("quote") && !Quotes.isKeyed(ended, call.subject());
+  }
+
+  private static Footprint judgeOrder(Case ended) {
+    var order = ended.result();
+    if (!order.path("order").asText().equals(ended.id())
+        || !order.path("lines").equals(ended.input().path("lines"))) {
+      ended.violates(Rule.TRUE_RESULT, "%s is not what was ordered", order);
+    }
+    Quotes.judge(ended, order);
+    requireYes(ended, "check", order.path("credit").asText());
+    requireYes(ended, "approve", order.path("approval").asText());
+    judgeDigest(ended, order.path("digest"));
+    return Footprint.changing(deltas(ended, order));
+  }
+
+  private static List<Delta> deltas(Case ended, JsonNode order) {
+    var buyer = ended.input().path("buyer").asText();
+    var deltas = new ArrayList<Delta>();
+    for (var line : ended.input().path("lines")) {
+      var item = line.path("item").asText();
+      long quantity = line.path("quantity").asLong();
+      var reservation = Json.object().put("order", ended.id()).put("quantity", quantity);
+      deltas.add(new Delta("stock", item, "{}", -quantity));
+      deltas.add(new Delta("reservations", item, Json.write(reservation), 1));
+    }
+    deltas.add(new Delta("escrow", buyer, "{}", -order.path("amount").asLong()));
+    deltas.add(new Delta("orders", buyer, Json.write(order), 1));
+    return deltas;
+  }
+
+  private static void requireYes(Case ended, String operation, String ref) {
+    if (ended.used(operation, ref).filter(call -> call.value() == 0).isPresent()) {
+      ended.violates(Rule.TRUE_RESULT, "it committed though '%s' said no", ref);
+    }
+  }
+
+  private static void judgeNegotiation(Case ended) {
+    var digests = new HashMap<String, String>();
+    for (var report : ended.calls("report")) {
+      var earlier = digests.putIfAbsent(report.subject(), report.ref());
+      if (earlier != null && !earlier.equals(report.ref())) {
+        ended.violates(
+            Rule.ONE_DIGEST, "round %s was %s, then %s", report.subject(), earlier, report.ref());
+      }
+    }
+  }
+
+  private static void judgeDigest(Case ended, JsonNode digest) {
+    long rounds = ended.input().path("rounds").asLong();
+    if (digest.isTextual() != (rounds > 0)) {
+      ended.violates(Rule.ONE_DIGEST, "%d rounds gave the digest %s", rounds, digest);
+    }
+    for (var report : ended.calls("report")) {
+      if (report.subject().equals(Long.toString(rounds))
+          && !Objects.equals(report.ref(), digest.textValue())) {
+        ended.violates(Rule.ONE_DIGEST, "it reported %s, but stored %s", report.ref(), digest);
+      }
+    }
+  }
+
+  private static Footprint soldOut(JsonNode input) {
+    var wanted = new LinkedHashMap<String, Long>();
+    for (var line : input.path("lines")) {
+      wanted.merge(line.path("item").asText(), line.path("quantity").asLong(), Long::sum);
+    }
+    var shortages = new ArrayList<Count>();
+    wanted.forEach(
+        (item, units) -> shortages.add(Count.fewerThan(units, Query.all("stock", item))));
+    return Footprint.observing(new AnyOf(shortages));
+  }
+
+  private static Footprint noFunds(Case ended) {
+    var escrow = Query.all("escrow", ended.input().path("buyer").asText());
+    return Footprint.observing(Count.fewerThan(Quotes.highestPossibleWinner(ended), escrow));
+  }
+
+  private static boolean mayLackCredit(Case ended) {
+    return wasDenied(ended, "check") || failed(ended, "check") || mayBeLate(ended, "check");
+  }
+
+  private static boolean mayLackApproval(Case ended) {
+    return failed(ended, "approve") || mayBeLate(ended, "approve");
+  }
+
+  private static boolean wasDenied(Case ended, String operation) {
+    return failed(ended, operation)
+        || ended.calls(operation).stream()
+            .anyMatch(call -> call.value() == 0 && ended.givenAt(call).isPresent());
+  }
+
+  private static boolean failed(Case ended, String operation) {
+    return ended.calls(operation).stream().anyMatch(call -> call.handling() == Handling.FAILED);
+  }
+
+  /** An answer that the cluster confirmed "will reach the program", so it can't have been late. */
+  private static boolean mayBeLate(Case ended, String operation) {
+    return ended.outlived(ended.input().path("approvalTimeoutMs").asLong())
+        && ended.calls(operation).stream().allMatch(call -> ended.confirmedAt(call).isEmpty());
+  }
+
+  private static Footprint explainedIf(Case ended, boolean explained) {
+    return explained ? Footprint.NONE : ended.abortedWithoutReason();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.fermata.proving.checker;
+
+import dev.fermata.proving.history.Event.Call;
+import dev.fermata.proving.history.Event.Handling;
+import java.util.HashMap;
+import java.util.List;
+
+/** Judges the requests that ask a service what the workflow had asked it before. */
+record Repeats(Faults faults, long inFlightMicros) {
+
+  /** Returns how many of the workflow's requests were repeats. */
+  int judge(Case ended, Model model) {
+    var latest = new HashMap<List<String>, Call>();
+    for (var call : ended.calls()) {
+      var earlier = latest.put(List.of(call.operation(), call.subject()), call);
+      if (earlier != null) {
+        judge(ended, model.isOnce(ended, call), earlier, call);
+      }
+    }
+    return ended.calls().size() - latest.size();
+  }
+
+  private void judge(Case ended, boolean once, Call earlier, Call repeat) {
+    if (once) {
+      ended.violates(Rule.SENT_ONCE, "a once call came twice: %s, then %s", earlier, repeat);
+    } else if (!isSameRequest(earlier, repeat)) {
+      ended.violates(Rule.FETCHED_ONCE, "%s came again, changed: %s", earlier, repeat);
+    } else if (!mayHaveBeenLost(earlier, repeat)) {
+      ended.violates(Rule.FETCHED_ONCE, "%s was not lost, yet came again: %s", earlier, repeat);
+    } else if (wasDecidedAfterRecording(ended, repeat)) {
+      ended.violates(Rule.FETCHED_ONCE, "%s came after its answer was recorded", repeat);
+    }
+  }
+
+  private static boolean isSameRequest(Call earlier, Call repeat) {
+    return earlier.key().equals(repeat.key())
+        && earlier.token().equals(repeat.token())
+        && earlier.bodyDigest() == repeat.bodyDigest();
+  }
+
+  /** A fault explains a repeat only if it struck before the response could have been recorded. */
+  private boolean mayHaveBeenLost(Call earlier, Call repeat) {
+    long exposedUntil =
+        earlier.handling() == Handling.IGNORED
+            ? repeat.arrivedAt()
+            : Math.min(repeat.arrivedAt(), earlier.answeredAt() + inFlightMicros);
+    return earlier.handling() == Handling.DROPPED
+        || faults.anyDuring(earlier.arrivedAt(), exposedUntil);
+  }
+
+  /**
+   * A send that was decided in time may arrive a little late, or very late from a frozen worker.
+   */
+  private boolean wasDecidedAfterRecording(Case ended, Call repeat) {
+    long recordedBy = ended.confirmedAt(repeat).orElse(ended.outcome().seenAt());
+    long lastArrival = recordedBy + inFlightMicros;
+    return repeat.arrivedAt() > lastArrival
+        && !faults.frozenThroughout(lastArrival, repeat.arrivedAt());
+  }
+}

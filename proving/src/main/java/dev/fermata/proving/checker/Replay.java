@@ -1,0 +1,100 @@
+package dev.fermata.proving.checker;
+
+import dev.fermata.proving.checker.Footprint.AnyOf;
+import dev.fermata.proving.checker.Footprint.Count;
+import dev.fermata.proving.checker.Footprint.Observation;
+import dev.fermata.proving.history.Event.Query;
+import dev.fermata.proving.history.Event.Row;
+import dev.fermata.proving.history.Json;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/** Runs the steps one after another on a sequential space, which each of them must agree with. */
+final class Replay {
+  private static final int ROWS_SHOWN = 3;
+
+  private final SequentialSpace space = new SequentialSpace();
+  private final List<Violation> violations = new ArrayList<>();
+  private String lastCommitted = "";
+
+  private Replay() {}
+
+  static List<Violation> judge(List<Step> serial) {
+    var replay = new Replay();
+    serial.forEach(replay::take);
+    return replay.violations;
+  }
+
+  private void take(Step step) {
+    switch (step) {
+      case Step.Commit commit -> commit(commit);
+      case Step.Abort abort -> observe(abort, abort.footprint());
+      case Step.Look(var read) -> {
+        for (int i = 0; i < read.queries().size(); i++) {
+          compare(step, read.queries().get(i), read.results().get(i));
+        }
+      }
+    }
+  }
+
+  private void commit(Step.Commit commit) {
+    if (commit.position().equals(lastCommitted)) {
+      disagrees(commit, "shares its position with another commit");
+    }
+    lastCommitted = commit.position();
+    observe(commit, commit.footprint());
+    for (var delta : commit.footprint().deltas()) {
+      long left = space.apply(delta);
+      if (left < 0 && delta.count() < 0) {
+        disagrees(commit, "took what was not there: %s leaves %d".formatted(delta, left));
+      }
+    }
+  }
+
+  private void observe(Step step, Footprint footprint) {
+    for (var observation : footprint.observations()) {
+      if (!holds(observation)) {
+        disagrees(step, "rests on %s, which was not so".formatted(observation));
+      }
+    }
+  }
+
+  private boolean holds(Observation observation) {
+    return switch (observation) {
+      case AnyOf(var alternatives) -> alternatives.stream().anyMatch(this::holds);
+      case Count(var query, long min, long max) -> {
+        long count = space.count(query);
+        yield min <= count && count <= max;
+      }
+    };
+  }
+
+  private void compare(Step step, Query query, List<Row> seen) {
+    var missing = new HashSet<>(space.rows(query));
+    var surplus = new ArrayList<Row>();
+    for (var row : seen) {
+      if (!missing.remove(row)
+          && !missing.remove(new Row(row.key(), Json.canonical(row.tuple()), row.count()))) {
+        surplus.add(row);
+      }
+    }
+    if (!missing.isEmpty() || !surplus.isEmpty()) {
+      disagrees(
+          step,
+          "asked %s; it lacks %d rows, such as %s, and has %d too many, such as %s"
+              .formatted(
+                  query,
+                  missing.size(),
+                  missing.stream().limit(ROWS_SHOWN).toList(),
+                  surplus.size(),
+                  surplus.stream().limit(ROWS_SHOWN).toList()));
+    }
+  }
+
+  private void disagrees(Step step, String how) {
+    violations.add(
+        new Violation(
+            Rule.SERIAL_ORDER, "%s, at %s, %s".formatted(step.name(), step.position(), how)));
+  }
+}

@@ -1,0 +1,25 @@
+package dev.fermata.proving.checker;
+
+/** What a history is held to. */
+public enum Rule {
+  /** Each id has exactly one outcome, or none and no trace if it was refused. */
+  ONE_OUTCOME,
+  /** Commits, reads and aborts agree with a sequential space, taken in order of position. */
+  SERIAL_ORDER,
+  /** What begins after an ack or a read has ended is not ordered before it. */
+  REAL_TIME,
+  /** A once call is never seen twice. */
+  SENT_ONCE,
+  /** A keyed call is repeated only after a loss, unchanged, and never once it was recorded. */
+  FETCHED_ONCE,
+  /** A result follows from the input and from what the outside services answered. */
+  TRUE_RESULT,
+  /** A negotiation has one digest for each round, wherever it was resumed. */
+  ONE_DIGEST,
+  /** Nothing is acknowledged while a shard that it needs has no majority. */
+  MAJORITY,
+  /** A workflow aborts only for a business reason that is true. */
+  BUSINESS_REASON,
+  /** Enough committed for the run to prove something. */
+  PROGRESS
+}

@@ -1,0 +1,67 @@
+package dev.fermata.proving.history;
+
+import dev.fermata.proving.history.Event.Call;
+import dev.fermata.proving.history.Event.Outcome;
+import dev.fermata.proving.history.Event.Refusal;
+import dev.fermata.proving.history.Event.Reply;
+import dev.fermata.proving.history.Event.Submission;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/** All that was seen of one workflow or transaction. Each list is in order of time. */
+public final class Story {
+  private final String id;
+  private final List<Event.OfWorkflow> events = new ArrayList<>();
+
+  Story(String id) {
+    this.id = id;
+  }
+
+  void add(Event.OfWorkflow event) {
+    events.add(event);
+  }
+
+  public String id() {
+    return id;
+  }
+
+  /** The first submission; a client may repeat it. */
+  public Optional<Submission> submission() {
+    return all(Submission.class, Submission::beganAt).stream().findFirst();
+  }
+
+  public boolean refused() {
+    return events.stream().anyMatch(Refusal.class::isInstance);
+  }
+
+  /** The final status, as it was first seen. */
+  public Optional<Outcome> outcome() {
+    return outcomes().stream().findFirst();
+  }
+
+  public List<Outcome> outcomes() {
+    return all(Outcome.class, Outcome::seenAt);
+  }
+
+  public List<Call> calls() {
+    return all(Call.class, Call::arrivedAt);
+  }
+
+  public List<Reply> replies() {
+    return all(Reply.class, Reply::sentAt);
+  }
+
+  private <E> List<E> all(Class<E> kind, ToLongFunction<E> time) {
+    var found = new ArrayList<E>();
+    for (var event : events) {
+      if (kind.isInstance(event)) {
+        found.add(kind.cast(event));
+      }
+    }
+    found.sort(Comparator.comparingLong(time));
+    return found;
+  }
+}
