@@ -1,0 +1,54 @@
+package dev.fermata.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The root of all commands. */
+@Command(
+    name = "fermata",
+    description = "A replicated tuple space with durable continuations.",
+    version = "Fermata 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    scope = ScopeType.INHERIT,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:done", "1:failed, and says why", "2:the command line is wrong"},
+    footer = {"%nAlso: ./fermata build, ./fermata test, ./fermata format"},
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class Fermata {
+  private Fermata() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Fermata()).setExecutionExceptionHandler(Fermata::explain);
+  }
+
+  /**
+   * Failures that we foresaw are told in one sentence. The others are bugs, and keep their trace.
+   */
+  private static int explain(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    boolean foreseen =
+        failure instanceof IllegalStateException
+            || failure instanceof IllegalArgumentException
+            || failure instanceof IOException
+            || failure instanceof UncheckedIOException;
+    if (!foreseen || failure.getMessage() == null) {
+      throw failure;
+    }
+    command.getErr().println("fermata " + command.getCommandName() + ": " + failure.getMessage());
+    return 1;
+  }
+}
