@@ -1,0 +1,79 @@
+package dev.fermata.core.tuple;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import java.math.BigDecimal;
+
+/**
+ * What the space accepts. It is checked where data enters the system, so that shards need not. Each
+ * check throws an {@link IllegalArgumentException} whose message is meant for the sender.
+ */
+public final class Limits {
+  /** The most copies of one tuple: up to here, every JSON reader counts exactly. */
+  public static final long MOST_COPIES = 1L << 53;
+
+  public static final int MOST_TUPLE_BYTES = 1 << 20;
+  public static final int MOST_NAME_BYTES = 256;
+  public static final int MOST_KEY_BYTES = 1_024;
+  public static final int MOST_DEPTH = 100;
+  public static final int MOST_DIGITS = 400;
+  public static final int MOST_EXPONENT = 9_999;
+
+  private Limits() {}
+
+  /** The channel with this name and key. The key may be empty. */
+  public static ChannelId channel(String name, String key) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("A channel needs a name.");
+    }
+    checkLength("channel's name", wholeCharacters(name).getBytes(UTF_8).length, MOST_NAME_BYTES);
+    checkLength("channel's key", wholeCharacters(key).getBytes(UTF_8).length, MOST_KEY_BYTES);
+    return ChannelId.newBuilder().setName(name).setKey(key).build();
+  }
+
+  /** The canonical bytes of a value that is to be a tuple. */
+  public static ByteString tuple(Json value) {
+    if (!(value instanceof Json.Fields)) {
+      throw new IllegalArgumentException("A tuple must be a JSON object.");
+    }
+    var tuple = value.canonical();
+    checkLength("tuple", tuple.size(), MOST_TUPLE_BYTES);
+    return tuple;
+  }
+
+  /** A number of copies to put or take. */
+  public static long copies(long count) {
+    if (count < 1 || count > MOST_COPIES) {
+      throw new IllegalArgumentException("A count must be from 1 to 2^53, but is " + count + ".");
+    }
+    return count;
+  }
+
+  static void checkNumber(BigDecimal number) {
+    if (number.precision() > MOST_DIGITS || Math.abs((long) number.scale()) > MOST_EXPONENT) {
+      throw new Json.Malformed(
+          "A number may have %d digits and an exponent of %d at most. Send it as a string."
+              .formatted(MOST_DIGITS, MOST_EXPONENT));
+    }
+  }
+
+  /** Half a surrogate pair has no UTF-8, so two different strings would get the same bytes. */
+  static String wholeCharacters(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.isBmpCodePoint(text.codePointAt(i++))) {
+        throw new Json.Malformed("A string holds half of a surrogate pair, which is not Unicode.");
+      }
+    }
+    return text;
+  }
+
+  private static void checkLength(String what, int bytes, int most) {
+    if (bytes > most) {
+      throw new IllegalArgumentException(
+          "A %s may have %d bytes at most, but this has %d.".formatted(what, most, bytes));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.fermata.core.tuple;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Range;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Pattern} means. Its channel is the caller's business; here only tuples count. */
+public final class Patterns {
+  private Patterns() {}
+
+  public static Pattern any(ChannelId channel) {
+    return Pattern.newBuilder().setChannel(channel).build();
+  }
+
+  public static Pattern exactly(ChannelId channel, ByteString tuple) {
+    return Pattern.newBuilder().setChannel(channel).setExact(tuple).build();
+  }
+
+  /** The pattern of a {@code match} object: each field that it lists must be equal, as a whole. */
+  public static Pattern ofMatch(ChannelId channel, Json match) {
+    if (!(match instanceof Json.Fields(var fields))) {
+      throw new IllegalArgumentException("A match must be a JSON object.");
+    }
+    var pattern = Pattern.newBuilder().setChannel(channel);
+    fields.forEach(
+        (name, value) ->
+            pattern.addConditions(
+                Condition.newBuilder().addPath(name).setEqual(value.canonical())));
+    return pattern.build();
+  }
+
+  public static boolean isExact(Pattern pattern) {
+    return !pattern.getExact().isEmpty();
+  }
+
+  public static boolean isWildcard(Pattern pattern) {
+    return !isExact(pattern) && pattern.getConditionsCount() == 0;
+  }
+
+  /** Whether a canonical tuple matches. To try many, make a {@link #matcher} once. */
+  public static boolean matches(Pattern pattern, ByteString tuple) {
+    return matcher(pattern).test(tuple);
+  }
+
+  public static Predicate<ByteString> matcher(Pattern pattern) {
+    if (isExact(pattern)) {
+      return pattern.getExact()::equals;
+    }
+    if (isWildcard(pattern)) {
+      return _ -> true;
+    }
+    var tests = pattern.getConditionsList().stream().map(Patterns::test).toList();
+    return tuple -> {
+      var parsed = Json.parse(tuple);
+      return tests.stream().allMatch(test -> test.test(parsed));
+    };
+  }
+
+  /** The canonical value of a tuple's field, if it has that field. */
+  public static @Nullable ByteString field(ByteString tuple, List<String> path) {
+    var value = Json.parse(tuple).at(path);
+    return value == null ? null : value.canonical();
+  }
+
+  /** A tuple that lacks the field meets no condition on it, not even that it be null. */
+  private static Predicate<Json> test(Condition condition) {
+    Predicate<Json> accepts =
+        switch (condition.getTestCase()) {
+          case EQUAL -> Json.parse(condition.getEqual())::equals;
+          case RANGE -> within(condition.getRange());
+          case TEST_NOT_SET -> _ -> true;
+        };
+    return tuple -> tuple.at(condition.getPathList()) instanceof Json value && accepts.test(value);
+  }
+
+  private static Predicate<Json> within(Range range) {
+    return beyond(range.getLow(), range.getLowExcluded(), 1)
+        .and(beyond(range.getHigh(), range.getHighExcluded(), -1));
+  }
+
+  private static Predicate<Json> beyond(ByteString bound, boolean excluded, int direction) {
+    if (bound.isEmpty()) {
+      return _ -> true;
+    }
+    int least = excluded ? 1 : 0;
+    return switch (Json.parse(bound)) {
+      case Json.Decimal(var limit) ->
+          value -> value instanceof Json.Decimal(var n) && n.compareTo(limit) * direction >= least;
+      case Json.Text(var limit) ->
+          value -> value instanceof Json.Text(var s) && s.compareTo(limit) * direction >= least;
+      default -> _ -> false;
+    };
+  }
+}

@@ -1,0 +1,40 @@
+package dev.fermata.core.tuple;
+
+import dev.fermata.core.schema.Position;
+import java.util.HexFormat;
+
+/** The order of positions, and their text, which sorts the same way. */
+public final class SerialOrder {
+  private static final HexFormat HEX = HexFormat.of();
+  private static final int DIGITS = 16;
+
+  private SerialOrder() {}
+
+  public static int compare(Position a, Position b) {
+    int byTerm = Long.compareUnsigned(a.getTerm(), b.getTerm());
+    return byTerm != 0 ? byTerm : Long.compareUnsigned(a.getCounter(), b.getCounter());
+  }
+
+  public static boolean isBefore(Position a, Position b) {
+    return compare(a, b) < 0;
+  }
+
+  public static Position later(Position a, Position b) {
+    return isBefore(a, b) ? b : a;
+  }
+
+  public static String text(Position position) {
+    return HEX.toHexDigits(position.getTerm()) + "-" + HEX.toHexDigits(position.getCounter());
+  }
+
+  /** The inverse of {@link #text}. Throws an {@link IllegalArgumentException} for anything else. */
+  public static Position parse(String text) {
+    if (text.length() != 2 * DIGITS + 1 || text.charAt(DIGITS) != '-') {
+      throw new IllegalArgumentException("\"" + text + "\" is not a position.");
+    }
+    return Position.newBuilder()
+        .setTerm(HexFormat.fromHexDigitsToLong(text, 0, DIGITS))
+        .setCounter(HexFormat.fromHexDigitsToLong(text, DIGITS + 1, text.length()))
+        .build();
+  }
+}

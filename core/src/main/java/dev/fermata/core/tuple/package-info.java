@@ -1,0 +1,6 @@
+/**
+ * The vocabulary that shards, workers and gateways share: tuples as canonical {@link Json}, {@link
+ * Patterns} that match them, their {@link Limits}, and the {@link SerialOrder} of positions. Pure
+ * functions only.
+ */
+package dev.fermata.core.tuple;
