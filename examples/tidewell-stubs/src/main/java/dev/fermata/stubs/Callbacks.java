@@ -1,0 +1,117 @@
+package dev.fermata.stubs;
+
+import dev.fermata.stubs.http.AnyNode;
+import dev.fermata.stubs.http.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/** The answers that were promised with a 202, until the cluster has taken or refused them. */
+final class Callbacks implements AutoCloseable {
+  /** Twice Tidewell's peak of suspended branches. Beyond it, requests fail. */
+  private static final int MAX_OWED = 2_000_000;
+
+  /** Answers beyond these wait here, and not in the cluster's buffers. */
+  private static final int MAX_IN_FLIGHT = 8192;
+
+  private record Answer(Visit visit, int termsBytes) {}
+
+  private final AnyNode cluster;
+  private final Witness witness;
+  private final AtomicInteger owed = new AtomicInteger();
+
+  /** An event loop's timers are up to 1 ms late, which would be measured as the cluster's. */
+  private final ScheduledExecutorService alarm =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("callbacks").factory());
+
+  private final Queue<Answer> ready = new ArrayDeque<>();
+  private List<Answer> held = new ArrayList<>();
+  private int inFlight;
+
+  Callbacks(AnyNode cluster, Witness witness) {
+    this.cluster = cluster;
+    this.witness = witness;
+  }
+
+  int owed() {
+    return owed.get();
+  }
+
+  boolean isFull() {
+    return owed() >= MAX_OWED;
+  }
+
+  synchronized int held() {
+    return held.size();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void postAt(long micros, Visit visit, int termsBytes) {
+    owed.incrementAndGet();
+    var answer = new Answer(visit, termsBytes);
+    alarm.schedule(() -> post(answer), micros - Clock.LOCAL.now(), TimeUnit.MICROSECONDS);
+  }
+
+  synchronized void hold(Visit visit, int termsBytes) {
+    owed.incrementAndGet();
+    held.add(new Answer(visit, termsBytes));
+  }
+
+  synchronized int release(Predicate<Visit> which) {
+    var all = held;
+    held = new ArrayList<>();
+    for (var answer : all) {
+      if (which.test(answer.visit())) {
+        post(answer);
+      } else {
+        held.add(answer);
+      }
+    }
+    return all.size() - held.size();
+  }
+
+  @Override
+  public void close() {
+    alarm.shutdownNow();
+    cluster.close();
+  }
+
+  private synchronized void post(Answer answer) {
+    if (inFlight < MAX_IN_FLIGHT) {
+      inFlight++;
+      send(answer);
+    } else {
+      ready.add(answer);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A request is sent until it is answered.
+  private void send(Answer answer) {
+    var visit = answer.visit();
+    long sentAt = Clock.LOCAL.now();
+    cluster
+        .send(Request.post("/v1/replies/" + visit.token(), visit.answer(answer.termsBytes())))
+        .thenAccept(
+            response -> {
+              witness.replied(visit, sentAt, Clock.LOCAL.now(), response.status() == 200);
+              owed.decrementAndGet();
+              sendNext();
+            });
+  }
+
+  private synchronized void sendNext() {
+    var next = ready.poll();
+    if (next == null) {
+      inFlight--;
+    } else {
+      send(next);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.fermata.stubs;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Microseconds that start out as the wall clock's, and never jump. */
+public record Clock(long offsetMicros) {
+  public static final Clock LOCAL =
+      new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1000);
+
+  public long now() {
+    return System.nanoTime() / 1000 + offsetMicros;
+  }
+
+  public void sleepUntil(long micros) {
+    for (long left = micros - now(); left > 0; left = micros - now()) {
+      LockSupport.parkNanos(left * 1000);
+    }
+  }
+}

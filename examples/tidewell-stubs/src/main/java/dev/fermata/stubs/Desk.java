@@ -1,0 +1,137 @@
+package dev.fermata.stubs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.stubs.Behaviour.Delivery;
+import dev.fermata.stubs.Visit.Fate;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Where one service takes its requests, on any event loop. */
+final class Desk {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final Service service;
+  private final Vertx vertx;
+  private final Callbacks callbacks;
+  private final Tally tally;
+  private final Witness witness;
+
+  /** Starts at random, so that the refs of stubs on other machines differ too. */
+  private final AtomicLong refs = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 52));
+
+  private volatile Behaviour behaviour = Behaviour.PROMPT;
+
+  Desk(Service service, Vertx vertx, Callbacks callbacks, Tally tally, Witness witness) {
+    this.service = service;
+    this.vertx = vertx;
+    this.callbacks = callbacks;
+    this.tally = tally;
+    this.witness = witness;
+  }
+
+  void behave(Behaviour next) {
+    behaviour = next;
+  }
+
+  void serve(HttpServerRequest request, byte[] body) throws IOException {
+    var now = behaviour;
+    var visit = decide(request, body, now);
+    tally.count(visit);
+    witness.visited(visit);
+    if (visit.fate() == Fate.DEFERRED) {
+      defer(visit, now);
+    }
+    if (visit.respondedAt() == visit.arrivedAt()) {
+      respond(request, visit, now);
+    } else {
+      vertx.setTimer(now.latencyMillis(), _ -> respond(request, visit, now));
+    }
+  }
+
+  private Visit decide(HttpServerRequest request, byte[] body, Behaviour now) throws IOException {
+    long arrivedAt = Clock.LOCAL.now();
+    var asked = JSON.readTree(body);
+    var subject = asked.path(service == Service.AUDITOR ? "round" : "supplier").asText();
+    var fate = fate(subject, now);
+    return new Visit(
+        service,
+        header(request, "fermata-workflow"),
+        subject,
+        header(request, "idempotency-key"),
+        header(request, "fermata-reply-token"),
+        Tally.digest(body),
+        arrivedAt,
+        fate == Fate.DEFERRED ? arrivedAt : arrivedAt + now.latencyMillis() * 1000,
+        fate,
+        service == Service.AUDITOR
+            ? asked.path("digest").asText()
+            : Long.toString(refs.incrementAndGet(), Character.MAX_RADIX),
+        service == Service.SUPPLIER ? price(asked) : happens(now.denialRate()) ? 0 : 1);
+  }
+
+  private Fate fate(String subject, Behaviour now) {
+    if (subject.equals(now.silentSupplier())) {
+      return Fate.IGNORED;
+    }
+    if (happens(now.dropRate())) {
+      return Fate.DROPPED;
+    }
+    if (happens(now.failureRate()) || callbacks.isFull()) {
+      return Fate.FAILED;
+    }
+    return now.delivery() == Delivery.DIRECT ? Fate.ANSWERED : Fate.DEFERRED;
+  }
+
+  private void defer(Visit visit, Behaviour now) {
+    if (now.delivery() == Delivery.HELD) {
+      callbacks.hold(visit, now.termsBytes());
+    } else {
+      long usual = visit.arrivedAt() + now.latencyMillis() * 1000;
+      long due = service == Service.APPROVER ? Due.of(visit.workflow()).orElse(usual) : usual;
+      callbacks.postAt(due, visit, now.termsBytes());
+    }
+  }
+
+  private static void respond(HttpServerRequest request, Visit visit, Behaviour now) {
+    var response = request.response();
+    if (response.closed()) {
+      return;
+    }
+    switch (visit.fate()) {
+      case ANSWERED ->
+          response
+              .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+              .end(visit.answer(now.termsBytes()));
+      case DEFERRED -> response.setStatusCode(202).end();
+      case FAILED -> response.setStatusCode(500).end();
+      case DROPPED -> response.reset();
+      case IGNORED -> {}
+    }
+  }
+
+  /** Within a tenth of the list value, and drawn anew each time, so that a second fetch shows. */
+  private static long price(JsonNode asked) {
+    long listValue = 0;
+    for (var line : asked.path("lines")) {
+      listValue += line.path("quantity").asLong() * line.path("price").asLong();
+    }
+    return Math.max(1, Math.round(listValue * ThreadLocalRandom.current().nextDouble(0.9, 1.1)));
+  }
+
+  private static boolean happens(double chance) {
+    return ThreadLocalRandom.current().nextDouble() < chance;
+  }
+
+  private static String header(HttpServerRequest request, String name) throws IOException {
+    var value = request.getHeader(name);
+    if (value == null) {
+      throw new IOException("The header " + name + " is missing.");
+    }
+    return value;
+  }
+}

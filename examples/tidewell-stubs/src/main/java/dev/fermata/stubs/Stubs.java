@@ -1,0 +1,185 @@
+package dev.fermata.stubs;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.stubs.http.AnyNode;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * All four services behind one port, over HTTP/1.1 and HTTP/2. They are steered by this class's
+ * methods or, from another process, by these requests:
+ *
+ * <pre>
+ * PUT  /behaviour/SERVICE   a {@link Behaviour} as JSON
+ * POST /release             posts every held answer
+ * GET  /counts              requests by service, repeats, and the answers held and owed
+ * GET  /counts/KEY          the requests with this idempotency key
+ * GET  /clock               the time on the stubs' {@link Clock}
+ * </pre>
+ */
+public final class Stubs implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int MAX_STREAMS = 1_000_000;
+  private static final int BACKLOG = 8192;
+
+  private final Vertx vertx;
+  private final Callbacks callbacks;
+  private final Tally tally = new Tally();
+  private final Map<String, Desk> desks = new HashMap<>();
+  private final String host;
+  private volatile int port;
+
+  private Stubs(String host, int loops, List<URI> nodes, Witness witness) {
+    this.host = host;
+    this.vertx =
+        Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
+    this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes), witness);
+    for (var service : Service.values()) {
+      desks.put(path(service), new Desk(service, vertx, callbacks, tally, witness));
+    }
+  }
+
+  /**
+   * Returns once the stubs listen.
+   *
+   * @param port 0 for any free one
+   * @param nodes where to post the answers that go by callback
+   */
+  public static Stubs start(String host, int port, int loops, List<URI> nodes, Witness witness) {
+    var stubs = new Stubs(host, loops, nodes, witness);
+    try {
+      stubs.listen(port, loops);
+      return stubs;
+    } catch (Exception e) { // Vert.x throws a BindException without declaring it.
+      stubs.close();
+      throw new IllegalStateException(
+          "The stubs cannot listen on %s:%d (%s). Choose another address."
+              .formatted(host, port, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Where each service is, as a deploy wants to be told, for stubs at this URL. */
+  public static Map<String, String> services(URI stubs) {
+    var services = new LinkedHashMap<String, String>();
+    for (var service : Service.values()) {
+      services.put(service.label(), stubs.resolve("/" + service.label()).toString());
+    }
+    return services;
+  }
+
+  public URI url() {
+    return URI.create("http://" + host + ":" + port);
+  }
+
+  public void behave(Service service, Behaviour behaviour) {
+    Objects.requireNonNull(desks.get(path(service))).behave(behaviour);
+  }
+
+  /** Posts these of the held answers, all at once, and returns how many there are. */
+  public int release(Predicate<Visit> which) {
+    return callbacks.release(which);
+  }
+
+  public int held() {
+    return callbacks.held();
+  }
+
+  /** The answers, held ones included, that the cluster has neither recorded nor refused yet. */
+  public int owed() {
+    return callbacks.owed();
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  @Override
+  public void close() {
+    callbacks.close();
+    vertx.close().await();
+  }
+
+  private static String path(Service service) {
+    return "/" + service.label() + "/" + service.operation();
+  }
+
+  private void listen(int wanted, int loops) {
+    var options =
+        new HttpServerOptions()
+            .setHost(host)
+            .setPort(wanted == 0 ? -1 : wanted) // With -1, all loops share one free port.
+            .setAcceptBacklog(BACKLOG)
+            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS));
+    vertx
+        .deployVerticle(
+            () ->
+                _ ->
+                    vertx
+                        .createHttpServer(options)
+                        .exceptionHandler(_ -> {}) // Nodes are killed in mid-request on purpose.
+                        .requestHandler(this::receive)
+                        .listen()
+                        .onSuccess(server -> port = server.actualPort()),
+            new DeploymentOptions().setInstances(loops))
+        .await();
+  }
+
+  private void receive(HttpServerRequest request) {
+    request.body().onSuccess(body -> route(request, body.getBytes()));
+  }
+
+  private void route(HttpServerRequest request, byte[] body) {
+    try {
+      var desk = desks.get(request.path());
+      if (desk != null) {
+        desk.serve(request, body);
+      } else {
+        request.response().end(JSON.writeValueAsString(steer(request, body)));
+      }
+    } catch (IOException e) {
+      request.response().setStatusCode(400).end(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Object steer(HttpServerRequest request, byte[] body) throws IOException {
+    var parts = request.path().split("/", 3);
+    var rest = parts.length > 2 ? parts[2] : "";
+    return switch (request.method() + " " + (parts.length > 1 ? parts[1] : "")) {
+      case "GET clock" -> Clock.LOCAL.now();
+      case "GET counts" -> rest.isEmpty() ? counts() : tally.requests(rest);
+      case "POST release" -> release(_ -> true);
+      case "PUT behaviour" -> {
+        var service =
+            Service.labelled(rest).orElseThrow(() -> new IOException("No such service: " + rest));
+        var behaviour = JSON.readValue(body, Behaviour.class);
+        behave(service, behaviour);
+        yield behaviour;
+      }
+      default -> throw new IOException("The stubs have no " + request.path());
+    };
+  }
+
+  private Map<String, Long> counts() {
+    var counts = new LinkedHashMap<String, Long>();
+    for (var service : Service.values()) {
+      counts.put(service.label(), tally.requests(service));
+    }
+    counts.put("repeats", tally.repeats());
+    counts.put("held", (long) held());
+    counts.put("owed", (long) owed());
+    return counts;
+  }
+}

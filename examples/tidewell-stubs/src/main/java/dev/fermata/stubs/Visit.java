@@ -1,0 +1,43 @@
+package dev.fermata.stubs;
+
+/**
+ * A request that reached a service, and what the service made of it. Times are on {@link Clock}.
+ *
+ * @param subject the supplier of a quote, the round of a report, otherwise empty
+ * @param respondedAt when the response is sent, which for a deferred answer is just the 202
+ * @param ref unique to this visit, even among repeats; for a report, the digest that was reported
+ * @param value the amount of a quote; 1 for yes and 0 for no
+ */
+public record Visit(
+    Service service,
+    String workflow,
+    String subject,
+    String key,
+    String token,
+    long bodyDigest,
+    long arrivedAt,
+    long respondedAt,
+    Fate fate,
+    String ref,
+    long value) {
+
+  /** What becomes of a request. */
+  public enum Fate {
+    ANSWERED,
+    DEFERRED,
+    FAILED,
+    DROPPED,
+    IGNORED
+  }
+
+  String answer(int termsBytes) {
+    var start = "{\"ref\":\"" + ref + "\",";
+    return switch (service) {
+      case SUPPLIER ->
+          start + "\"amount\":" + value + ",\"terms\":\"" + "x".repeat(termsBytes) + "\"}";
+      case CREDIT -> start + "\"ok\":" + (value == 1) + "}";
+      case APPROVER -> start + "\"approved\":" + (value == 1) + "}";
+      case AUDITOR -> "{}";
+    };
+  }
+}

@@ -1,0 +1,128 @@
+package dev.fermata.stubs.http;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpVersion;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Sends requests to the nodes of a cluster in turn, from any thread, over one connection for each
+ * event loop and node. It never gives up: callers bound how much they ask and how long they wait.
+ */
+public final class AnyNode implements AutoCloseable {
+  private static final long FIRST_PAUSE_MILLIS = 5;
+  private static final long LONGEST_PAUSE_MILLIS = 100;
+  private static final int WINDOW_BYTES = 16 << 20;
+
+  private final Vertx vertx;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final List<String> deployments = new ArrayList<>();
+  private volatile boolean closed;
+
+  public AnyNode(Vertx vertx, int loops, List<URI> nodes) {
+    this.vertx = vertx;
+    for (int i = 0; i < loops; i++) {
+      var deployed =
+          vertx.deployVerticle(
+              context -> Future.succeededFuture(lanes.add(new Lane(context, nodes))));
+      deployments.add(deployed.await());
+    }
+  }
+
+  /** Sends a request until some node gives a definite answer other than "overloaded". */
+  public CompletableFuture<Response> send(Request request) {
+    return start(request, true);
+  }
+
+  /** Like {@link #send}, but takes "overloaded" for an answer if no try can have had an effect. */
+  public CompletableFuture<Response> offer(Request request) {
+    return start(request, false);
+  }
+
+  /** Sends a request once, to the node with this index, however sick it seems. */
+  public CompletableFuture<Response> sendOnce(int node, Request request) {
+    var answer = new CompletableFuture<Response>();
+    var lane = lane();
+    lane.context.runOnContext(_ -> lane.links.get(node).send(request, answer::complete));
+    return answer;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    deployments.forEach(deployment -> vertx.undeploy(deployment).await());
+  }
+
+  private CompletableFuture<Response> start(Request request, boolean insist) {
+    var answer = new CompletableFuture<Response>();
+    var lane = lane();
+    lane.context.runOnContext(_ -> lane.attempt(request, insist, FIRST_PAUSE_MILLIS, answer));
+    return answer;
+  }
+
+  /** A follow-up stays on the loop that it was made on, which saves waking another. */
+  private Lane lane() {
+    var current = Vertx.currentContext();
+    for (var lane : lanes) {
+      if (lane.context == current) {
+        return lane;
+      }
+    }
+    return lanes.get(ThreadLocalRandom.current().nextInt(lanes.size()));
+  }
+
+  private final class Lane {
+    private final Context context;
+    private final List<Link> links;
+    private int turn;
+
+    Lane(Context context, List<URI> nodes) {
+      this.context = context;
+      var client = newClient();
+      this.links = nodes.stream().map(node -> new Link(client, node)).toList();
+      vertx.setPeriodic(Link.TICK_MILLIS, _ -> links.forEach(Link::tick));
+    }
+
+    void attempt(Request request, boolean insist, long pause, CompletableFuture<Response> answer) {
+      nextLink()
+          .send(
+              request,
+              response -> {
+                if (!response.isUnknown() && !(insist && response.isOverloaded())) {
+                  answer.complete(response);
+                } else if (!closed) {
+                  long longer = Math.min(2 * pause, LONGEST_PAUSE_MILLIS);
+                  vertx.setTimer(pause, _ -> attempt(request, true, longer, answer));
+                }
+              });
+    }
+
+    private Link nextLink() {
+      for (int tried = 0; tried < links.size(); tried++) {
+        turn = (turn + 1) % links.size();
+        if (!links.get(turn).isSuspect()) {
+          return links.get(turn);
+        }
+      }
+      turn = (turn + 1) % links.size();
+      return links.get(turn);
+    }
+
+    private HttpClientAgent newClient() {
+      return vertx.createHttpClient(
+          new HttpClientOptions()
+              .setProtocolVersion(HttpVersion.HTTP_2)
+              .setHttp2ClearTextUpgrade(false)
+              .setHttp2ConnectionWindowSize(WINDOW_BYTES)
+              .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)));
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.fermata.stubs.http;
+
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpConnectOptions;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.RequestOptions;
+import java.net.URI;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's connection to one node. A node that dies silently resets no connection, and a
+ * long poll is silent anyway, so the link pings, and gives its requests up if the pings go unheard.
+ */
+final class Link {
+  static final long TICK_MILLIS = 100;
+
+  /** Silence is counted in ticks, so that a pause of this process is not held against the node. */
+  private static final int MAX_SILENT_TICKS = 7;
+
+  private static final Response LOST = new Response(599, "The connection was lost.");
+
+  private final HttpClientAgent client;
+  private final HttpConnectOptions address;
+  private final Set<Consumer<Response>> waiting = new LinkedHashSet<>();
+  private @Nullable Future<HttpClientConnection> connection;
+  private boolean suspect;
+  private int silentTicks;
+
+  Link(HttpClientAgent client, URI node) {
+    this.client = client;
+    this.address = new HttpConnectOptions().setHost(node.getHost()).setPort(node.getPort());
+  }
+
+  /** Whether the node was lost and has not been heard from since. */
+  boolean isSuspect() {
+    return suspect;
+  }
+
+  /** Calls back exactly once, with a 5xx if the connection is lost. */
+  void send(Request request, Consumer<Response> callback) {
+    waiting.add(callback);
+    var options = new RequestOptions().setMethod(request.method()).setURI(request.path());
+    connection()
+        .compose(open -> open.request(options))
+        .compose(stream -> exchange(stream, request.body()))
+        .onComplete(
+            result -> {
+              if (result.succeeded()) {
+                heard();
+              }
+              if (waiting.remove(callback)) {
+                callback.accept(result.succeeded() ? result.result() : LOST);
+              }
+            });
+  }
+
+  void tick() {
+    if (waiting.isEmpty() && !suspect) {
+      silentTicks = 0;
+    } else if (++silentTicks > MAX_SILENT_TICKS) {
+      lose(connection());
+    } else if (silentTicks > 1 || suspect) {
+      connection().compose(open -> open.ping(Buffer.buffer(new byte[8]))).onSuccess(_ -> heard());
+    }
+  }
+
+  private static Future<Response> exchange(HttpClientRequest stream, String body) {
+    var sent =
+        body.isEmpty()
+            ? stream.send()
+            : stream.putHeader(HttpHeaders.CONTENT_TYPE, "application/json").send(body);
+    return sent.compose(
+        head -> head.body().map(bytes -> new Response(head.statusCode(), bytes.toString())));
+  }
+
+  private Future<HttpClientConnection> connection() {
+    if (connection != null) {
+      return connection;
+    }
+    var opening = client.connect(address);
+    connection = opening;
+    return opening
+        .onSuccess(open -> open.exceptionHandler(_ -> {}).closeHandler(_ -> lose(opening)))
+        .onFailure(_ -> lose(opening));
+  }
+
+  private void heard() {
+    suspect = false;
+    silentTicks = 0;
+  }
+
+  private void lose(Future<HttpClientConnection> lost) {
+    if (connection != lost) {
+      return;
+    }
+    connection = null;
+    suspect = true;
+    silentTicks = 0;
+    var abandoned = List.copyOf(waiting);
+    waiting.clear();
+    lost.onSuccess(HttpClientConnection::close);
+    abandoned.forEach(callback -> callback.accept(LOST));
+  }
+}

@@ -1,0 +1,18 @@
+package dev.fermata.stubs.http;
+
+import io.vertx.core.http.HttpMethod;
+
+/** A request that is safe to send again, as all of Fermata's are. */
+public record Request(HttpMethod method, String path, String body) {
+  public static Request get(String path) {
+    return new Request(HttpMethod.GET, path, "");
+  }
+
+  public static Request put(String path, String body) {
+    return new Request(HttpMethod.PUT, path, body);
+  }
+
+  public static Request post(String path, String body) {
+    return new Request(HttpMethod.POST, path, body);
+  }
+}

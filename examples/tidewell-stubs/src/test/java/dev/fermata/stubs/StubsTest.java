@@ -1,0 +1,147 @@
+package dev.fermata.stubs;
+
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.stubs.Behaviour.Delivery;
+import io.vertx.core.Vertx;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class StubsTest implements Witness {
+  private static final String QUOTE =
+      """
+      {"order": "po-1", "supplier": "s1", "lines": [{"item": "i", "quantity": 2, "price": 500}]}""";
+
+  private final Vertx vertx = Vertx.vertx();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final BlockingQueue<Visit> visits = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Long> repliesSentAt = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> recorded = new LinkedBlockingQueue<>();
+  private final AtomicInteger unknownsLeft = new AtomicInteger();
+  private ServerSocket frozenNode;
+  private Stubs stubs;
+
+  @BeforeEach
+  void startBesideAFrozenNodeAndALiveOne() throws Exception {
+    frozenNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    var liveNode =
+        vertx
+            .createHttpServer()
+            .requestHandler(
+                request ->
+                    request
+                        .body()
+                        .onSuccess(
+                            body -> {
+                              boolean unknown = unknownsLeft.getAndDecrement() > 0;
+                              if (!unknown) {
+                                recorded.add(request.path() + " " + body);
+                              }
+                              request.response().setStatusCode(unknown ? 503 : 200).end();
+                            }))
+            .listen(0, "127.0.0.1")
+            .await();
+    var nodes = List.of(local(liveNode.actualPort()), local(frozenNode.getLocalPort()));
+    stubs = Stubs.start("127.0.0.1", 0, 2, nodes, this);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    stubs.close();
+    vertx.close().await();
+    frozenNode.close();
+  }
+
+  @Test
+  void aRepeatIsCountedAndGetsARefOfItsOwn() throws Exception {
+    var first = new ObjectMapper().readTree(call("/supplier/quote", "po-1", QUOTE).body());
+    var second = new ObjectMapper().readTree(call("/supplier/quote", "po-1", QUOTE).body());
+
+    assertThat(first.path("amount").asLong()).isBetween(900L, 1100L);
+    assertThat(first.path("ref")).isNotEqualTo(second.path("ref"));
+    assertThat(visits.take().ref()).isEqualTo(first.path("ref").asText());
+    assertThat(stubs.tally().requests("key")).isEqualTo(2);
+    assertThat(stubs.tally().repeats()).isEqualTo(1);
+  }
+
+  @Test
+  void aHeldAnswerIsPostedOnReleaseUntilSomeNodeRecordsIt() throws Exception {
+    stubs.behave(Service.APPROVER, Behaviour.PROMPT.by(Delivery.HELD).denying(1));
+    unknownsLeft.set(3);
+
+    assertThat(call("/approver/approve", "po-1", "{}").statusCode()).isEqualTo(202);
+    assertThat(stubs.held()).isEqualTo(1);
+    assertThat(stubs.release(_ -> true)).isEqualTo(1);
+    assertThat(recorded.take()).startsWith("/v1/replies/token ").contains("\"approved\":false");
+  }
+
+  @Test
+  void anApprovalWaitsForTheTimeInItsOrdersId() throws Exception {
+    stubs.behave(Service.APPROVER, Behaviour.PROMPT.by(Delivery.CALLBACK));
+    long due = Clock.LOCAL.now() + 500_000;
+
+    call("/approver/approve", Due.stamp("po-1", due), "{}");
+    assertThat(repliesSentAt.take()).isGreaterThanOrEqualTo(due);
+  }
+
+  @Test
+  void failuresAndBrokenConnectionsAreSetOverHttp() throws Exception {
+    behave("credit", "{\"delivery\": \"DIRECT\", \"failureRate\": 1}");
+    assertThat(call("/credit/check", "po-1", "{}").statusCode()).isEqualTo(500);
+
+    behave("credit", "{\"delivery\": \"DIRECT\", \"dropRate\": 1}");
+    assertThatIOException().isThrownBy(() -> call("/credit/check", "po-1", "{}"));
+
+    assertThat(behave("credit", "{}").statusCode()).isEqualTo(400);
+    assertThat(call("/credit/check", "po-1", "not json").statusCode()).isEqualTo(400);
+  }
+
+  @Override
+  public void visited(Visit visit) {
+    visits.add(visit);
+  }
+
+  @Override
+  public void replied(Visit visit, long sentAt, long endedAt, boolean recorded) {
+    repliesSentAt.add(sentAt);
+  }
+
+  private HttpResponse<String> call(String path, String workflow, String body) throws Exception {
+    return send(
+        HttpRequest.newBuilder(stubs.url().resolve(path))
+            .headers("Idempotency-Key", "key", "Fermata-Reply-Token", "token")
+            .header("Fermata-Workflow", workflow)
+            .POST(ofString(body)));
+  }
+
+  private HttpResponse<String> behave(String service, String behaviour) throws Exception {
+    return send(
+        HttpRequest.newBuilder(stubs.url().resolve("/behaviour/" + service))
+            .PUT(ofString(behaviour)));
+  }
+
+  private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static URI local(int port) {
+    return URI.create("http://127.0.0.1:" + port);
+  }
+}
