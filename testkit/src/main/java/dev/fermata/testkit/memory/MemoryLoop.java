@@ -1,0 +1,119 @@
+package dev.fermata.testkit.memory;
+
+import dev.fermata.core.port.Loop;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** A loop in virtual time, which can be frozen and killed like the process that it stands for. */
+public final class MemoryLoop implements Loop {
+  private static final long FIRST_WALL_MILLIS =
+      Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+
+  private final class Turn implements Timer, Runnable {
+    private final Runnable task;
+    private boolean cancelled;
+
+    Turn(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (stopped || cancelled) {
+        return;
+      }
+      if (paused) {
+        overdue.add(this);
+      } else {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Queue<Turn> overdue = new ArrayDeque<>();
+  private long wallOffsetMillis = FIRST_WALL_MILLIS;
+  private boolean paused;
+  private boolean stopped;
+
+  MemoryLoop(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.random = scheduler.newRandom();
+  }
+
+  /** No task runs any more. */
+  public void stop() {
+    stopped = true;
+    overdue.clear();
+  }
+
+  /** Tasks wait, while time goes on. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    while (!overdue.isEmpty()) {
+      scheduler.after(0, overdue.remove());
+    }
+  }
+
+  public void jumpWallClock(long millis) {
+    wallOffsetMillis += millis;
+  }
+
+  @Override
+  public long millis() {
+    return scheduler.millis();
+  }
+
+  @Override
+  public long wallMillis() {
+    return scheduler.millis() + wallOffsetMillis;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void soon(Runnable task) {
+    after(0, task);
+  }
+
+  @Override
+  public Timer after(long millis, Runnable task) {
+    var turn = new Turn(task);
+    var timer = scheduler.after(millis, turn);
+    return () -> {
+      timer.cancel();
+      turn.cancel();
+    };
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> then) {
+    soon(
+        () -> {
+          T result = work.get();
+          after(1, () -> then.accept(result));
+        });
+  }
+
+  @Override
+  public long lagMillis() {
+    return 0;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.fermata.testkit.memory;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Network;
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.schema.Packet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The network between the nodes of one {@link Scheduler}. */
+public final class MemoryNetwork {
+  /** Decides what becomes of each packet between two nodes. */
+  public interface Weather {
+    /** Every packet arrives once, in order, and at once. */
+    Weather CALM = (_, _, _) -> new long[] {0};
+
+    /** The delay of each copy that arrives, in microseconds: none for a loss, two for a repeat. */
+    long[] delaysMicros(String from, String to, Packet packet);
+  }
+
+  private record Listener(Loop loop, Network.Receiver receiver) {}
+
+  /** One process's end of the network. */
+  public final class Socket implements Network {
+    private final String node;
+    private final Lanes lanes;
+    private final Supplier<String> cluster;
+    private final Map<Integer, Listener> listeners = new TreeMap<>();
+
+    private Socket(String node, Lanes lanes, Supplier<String> cluster) {
+      this.node = node;
+      this.lanes = lanes;
+      this.cluster = cluster;
+    }
+
+    public void listen(int lane, Loop loop, Receiver receiver) {
+      listeners.put(lane, new Listener(loop, receiver));
+    }
+
+    @Override
+    public void send(String name, Packet packet) {
+      var to = nodesByAddress.getOrDefault(name, name);
+      if (to.equals(node)) {
+        scheduler.after(0, () -> deliver(node, packet));
+        return;
+      }
+      var sentIn = cluster.get();
+      for (long delay : weather.delaysMicros(node, to, packet)) {
+        scheduler.afterMicros(delay, () -> arrive(to, sentIn, packet));
+      }
+    }
+
+    @Override
+    public void sendBulk(String name, Packet packet) {
+      send(name, packet);
+    }
+
+    /** The machine vanishes, and nobody is told. */
+    public void unplug() {
+      sockets.remove(node, this);
+    }
+
+    /** The process ends, and its connections are seen to break. */
+    public void close() {
+      unplug();
+      for (var other : sockets.values()) {
+        other.listeners.values().forEach(l -> l.loop.soon(() -> l.receiver.linkLost(node)));
+      }
+    }
+
+    private void arrive(String to, String sentIn, Packet packet) {
+      var socket = sockets.get(to);
+      if (socket != null && (packet.hasGossip() || sentIn.equals(socket.cluster.get()))) {
+        socket.deliver(node, packet);
+      }
+    }
+
+    private void deliver(String from, Packet packet) {
+      var listener = listeners.get(lanes.of(packet));
+      if (listener != null) {
+        listener.loop.soon(() -> listener.receiver.receive(from, packet));
+      }
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Map<String, Socket> sockets = new LinkedHashMap<>();
+  private final Map<String, String> nodesByAddress = new HashMap<>();
+  private Weather weather = Weather.CALM;
+
+  public MemoryNetwork(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /**
+   * Plugs in a new start of a node.
+   *
+   * @param cluster the id of the cluster that it is in at the time of asking; empty for none
+   */
+  public Socket plugIn(String node, String address, Lanes lanes, Supplier<String> cluster) {
+    var socket = new Socket(node, lanes, cluster);
+    sockets.put(node, socket);
+    nodesByAddress.put(address, node);
+    return socket;
+  }
+}

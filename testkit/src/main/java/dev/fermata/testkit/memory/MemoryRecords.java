@@ -1,0 +1,28 @@
+package dev.fermata.testkit.memory;
+
+import dev.fermata.core.port.Records;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A node's own records, which outlive its process for as long as the test keeps them. */
+public final class MemoryRecords implements Records {
+  private final Map<String, byte[]> records = new HashMap<>();
+
+  @Override
+  public byte @Nullable [] read(String name) {
+    return records.get(name);
+  }
+
+  @Override
+  public void write(String name, byte[] value) {
+    records.put(name, value);
+  }
+
+  /** An image of them as they are now. */
+  public MemoryRecords copy() {
+    var copy = new MemoryRecords();
+    copy.records.putAll(records);
+    return copy;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.fermata.testkit.memory;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The log of a group whose only replica is this one. */
+final class SoloLog<C, R> implements Log<C, R> {
+  private static final long SAVE_MILLIS = 1_000;
+
+  private final String node;
+  private final Loop loop;
+  private final BiFunction<Log<C, R>, Store, Machine<C, R>> machines;
+  private final Store store = new MemoryStore();
+  private Machine<C, R> machine;
+  private long term = 1;
+  private boolean leading;
+  private long appliedIndex;
+  private boolean saveIsDue;
+
+  SoloLog(String node, Loop loop, BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+    this.node = node;
+    this.loop = loop;
+    this.machines = machines;
+    this.machine = machines.apply(this, store);
+    inThisTerm(this::lead);
+  }
+
+  void failOver() {
+    retire();
+    machine.save();
+    machine = machines.apply(this, store);
+    inThisTerm(this::lead);
+  }
+
+  private void lead() {
+    leading = true;
+    machine.lead(term);
+  }
+
+  private void inThisTerm(Runnable task) {
+    long asked = term;
+    loop.soon(
+        () -> {
+          if (term == asked) {
+            task.run();
+          }
+        });
+  }
+
+  @Override
+  public void propose(C command, Consumer<R> applied) {
+    invariant(leading, "only a leader may propose");
+    inThisTerm(
+        () -> {
+          appliedIndex++;
+          saveLater();
+          applied.accept(machine.apply(command));
+        });
+  }
+
+  private void saveLater() {
+    if (!saveIsDue) {
+      saveIsDue = true;
+      loop.after(SAVE_MILLIS, this::save);
+    }
+  }
+
+  private void save() {
+    saveIsDue = false;
+    machine.save();
+  }
+
+  @Override
+  public void confirm(Runnable confirmed) {
+    invariant(leading, "only a leader may confirm");
+    inThisTerm(confirmed);
+  }
+
+  @Override
+  public long backlogBytes() {
+    return 0;
+  }
+
+  @Override
+  public @Nullable String leader() {
+    return leading ? node : null;
+  }
+
+  @Override
+  public Report report() {
+    return new Report(term, leader(), List.of(node), List.of(), true, appliedIndex, "");
+  }
+
+  @Override
+  public void moveTo(List<String> voters) {}
+
+  @Override
+  public void handOver(String to) {}
+
+  @Override
+  public void vouch() {}
+
+  @Override
+  public void retire() {
+    term++;
+    if (leading) {
+      leading = false;
+      machine.follow();
+    }
+  }
+}

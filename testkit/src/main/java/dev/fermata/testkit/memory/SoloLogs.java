@@ -1,0 +1,49 @@
+package dev.fermata.testkit.memory;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/** Groups of one replica each, which lead at once and commit without a disk. */
+public final class SoloLogs implements Logs {
+  private final String node;
+  private final Loop loop;
+  private final Map<Integer, SoloLog<?, ?>> groups = new TreeMap<>();
+
+  public SoloLogs(String node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+  }
+
+  /** A failover: every machine is built anew from its store, and open proposals are lost. */
+  public void failOver() {
+    groups.values().forEach(SoloLog::failOver);
+  }
+
+  @Override
+  public void connect(Wire wire) {}
+
+  @Override
+  public <C extends MessageLite, R> Log<C, R> open(
+      int group,
+      List<String> founders,
+      boolean founding,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+    var log = new SoloLog<>(node, loop, machines);
+    groups.put(group, log);
+    return log;
+  }
+
+  @Override
+  public void receive(String from, int group, ByteString message) {}
+}
