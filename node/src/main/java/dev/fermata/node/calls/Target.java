@@ -1,0 +1,71 @@
+package dev.fermata.node.calls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/**
+ * Where a service is.
+ *
+ * @param multiplexed it speaks HTTP/2, so one connection carries many calls
+ * @param path empty, or the start of every request's path without its last slash
+ */
+public record Target(String host, int port, boolean secure, boolean multiplexed, String path) {
+  /**
+   * Reads a base URL. {@code h2c} and {@code h2} are {@code http} and {@code https} over HTTP/2.
+   */
+  public static Target parse(String baseUrl) {
+    try {
+      var url = new URI(baseUrl);
+      var scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
+      boolean plain = url.getQuery() == null && url.getUserInfo() == null;
+      if (!scheme.matches("https?|h2c?")
+          || url.getHost() == null
+          || !plain
+          || url.getPort() > 65_535) {
+        throw new URISyntaxException(baseUrl, "unusable");
+      }
+      boolean secure = scheme.equals("https") || scheme.equals("h2");
+      int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+      var path = url.getRawPath().replaceAll("/+$", "");
+      return new Target(url.getHost(), port, secure, scheme.startsWith("h2"), path);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(
+          "'%s' is not a base URL such as http://host:8080/path (or https, h2c, h2)"
+              .formatted(baseUrl),
+          e);
+    }
+  }
+
+  String pathOf(String operation) {
+    return path + "/" + printable(operation);
+  }
+
+  /** Percent-encodes what a request line or a header cannot carry, and leaves the rest alone. */
+  static String printable(String text) {
+    if (isPrintable(text)) {
+      return text;
+    }
+    var encoded = new StringBuilder();
+    for (byte b : text.getBytes(UTF_8)) {
+      if (b > ' ' && b < 0x7f) {
+        encoded.append((char) b);
+      } else {
+        encoded.append('%').append(HexFormat.of().withUpperCase().toHexDigits(b));
+      }
+    }
+    return encoded.toString();
+  }
+
+  private static boolean isPrintable(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) <= ' ' || text.charAt(i) >= 0x7f) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

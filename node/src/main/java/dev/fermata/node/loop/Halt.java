@@ -1,0 +1,23 @@
+package dev.fermata.node.loop;
+
+import org.slf4j.LoggerFactory;
+
+/** Ends the process at once. State that a failure has passed through must not be saved or sent. */
+public final class Halt {
+  /** The exit code of a node that stopped itself: EX_SOFTWARE. */
+  public static final int EXIT_CODE = 70;
+
+  private Halt() {}
+
+  public static void because(Throwable failure) {
+    try {
+      LoggerFactory.getLogger(Halt.class)
+          .error(
+              "This node stops, so that the failure below cannot spread. Nothing that it"
+                  + " acknowledged is lost. Start it again, and please report this.",
+              failure);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.fermata.node.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.fermata.core.port.Loop;
+import io.netty.channel.EventLoop;
+import io.vertx.core.Context;
+import io.vertx.core.internal.ContextInternal;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One lane's thread. It reads every socket that is ready, then takes a <i>turn</i>: the tasks that
+ * this gave rise to, and last the writes that those gave rise to. The busier it is, the more each
+ * write carries. Only {@link #execute} may be called from other threads.
+ */
+// A task cannot fail, since a failure halts the process, so Netty's futures have nothing to tell.
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class LaneLoop implements Loop, Executor {
+  /** How long a turn may keep the sockets waiting. */
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final int TASKS_BETWEEN_LOOKS_AT_THE_CLOCK = 8;
+  private static final long LAG_PROBE_MILLIS = 100;
+
+  private final ContextInternal context;
+  private final EventLoop thread;
+  private final Executor helpers;
+  private final Consumer<Throwable> onFailure;
+  private final RandomGenerator chance = new Chance();
+  private final long originNanos = System.nanoTime();
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> writes = new ArrayDeque<>();
+  private final Runnable nextTurn = () -> run(this::turn);
+  private boolean turnIsDue;
+  private long lastLateness;
+  private volatile long lagMillis;
+
+  LaneLoop(ContextInternal context, Executor helpers, Consumer<Throwable> onFailure) {
+    this.context = context;
+    this.thread = context.nettyEventLoop();
+    this.helpers = helpers;
+    this.onFailure = onFailure;
+    execute(this::probeLag);
+  }
+
+  public Context context() {
+    return context;
+  }
+
+  public EventLoop thread() {
+    return thread;
+  }
+
+  /** Hands a task over from any thread. */
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(() -> run(task));
+  }
+
+  /** Runs a task now, from a handler whose library would otherwise swallow its failure. */
+  public void run(Runnable task) {
+    var previous = context.beginDispatch();
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      onFailure.accept(failure);
+    } finally {
+      context.endDispatch(previous);
+    }
+  }
+
+  @Override
+  public void soon(Runnable task) {
+    tasks.add(task);
+    askForTurn();
+  }
+
+  /** Runs a task at the end of the turn, when all that it could carry has gathered. */
+  public void last(Runnable write) {
+    writes.add(write);
+    askForTurn();
+  }
+
+  private void askForTurn() {
+    if (!turnIsDue) {
+      turnIsDue = true;
+      thread.execute(nextTurn);
+    }
+  }
+
+  private void turn() {
+    long end = System.nanoTime() + TURN_NANOS;
+    for (int done = 1; !tasks.isEmpty(); done++) {
+      tasks.remove().run();
+      if (done % TASKS_BETWEEN_LOOKS_AT_THE_CLOCK == 0 && System.nanoTime() - end > 0) {
+        break;
+      }
+    }
+    while (!writes.isEmpty()) {
+      writes.remove().run();
+    }
+    turnIsDue = !tasks.isEmpty();
+    if (turnIsDue) {
+      // Netty runs an executed task before it looks at the sockets again, and a scheduled one
+      // after.
+      thread.schedule(nextTurn, 0, NANOSECONDS);
+    }
+  }
+
+  @Override
+  public Timer after(long millis, Runnable task) {
+    var scheduled = thread.schedule(() -> run(task), millis, MILLISECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> then) {
+    helpers.execute(
+        () -> {
+          try {
+            T result = work.get();
+            execute(() -> then.accept(result));
+          } catch (Throwable failure) {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  /** One late probe is a pause, which is over by the time it shows. Two in a row are overload. */
+  private void probeLag() {
+    long due = millis() + LAG_PROBE_MILLIS;
+    after(
+        LAG_PROBE_MILLIS,
+        () -> {
+          long lateness = Math.max(0, millis() - due);
+          lagMillis = Math.min(lateness, lastLateness);
+          lastLateness = lateness;
+          probeLag();
+        });
+  }
+
+  @Override
+  public long lagMillis() {
+    return lagMillis;
+  }
+
+  @Override
+  public long millis() {
+    return (System.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return chance;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.fermata.node.transport;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connection carries: a version, a kind, the length of the body, the body, and a CRC32C of
+ * all those.
+ */
+record Frame(Kind kind, byte[] body) {
+  /** Ordinals are on the wire: add kinds at the end. */
+  enum Kind {
+    HELLO,
+    PACKET,
+    /** "I hear you", from an end that has nothing else to say. */
+    NOD,
+    /** The sender will send no more, and nothing was lost. */
+    BYE
+  }
+
+  static final int MOST_HELLO_BYTES = 2 << 10;
+  static final int MOST_PACKET_BYTES = 32 << 20;
+
+  /** Format 1, with high bits set so that no text protocol begins like this. */
+  private static final byte VERSION = (byte) 0xf1;
+
+  private static final int HEAD_BYTES = 6;
+  private static final Kind[] KINDS = Kind.values();
+
+  static void write(ByteBuf heap, Kind kind) {
+    write(heap, kind, Empty.getDefaultInstance());
+  }
+
+  static void write(ByteBuf heap, Kind kind, MessageLite body) {
+    int length = body.getSerializedSize();
+    heap.ensureWritable(HEAD_BYTES + length + Integer.BYTES);
+    int start = heap.arrayOffset() + heap.writerIndex();
+    heap.writeByte(VERSION).writeByte(kind.ordinal()).writeInt(length);
+    try {
+      body.writeTo(CodedOutputStream.newInstance(heap.array(), start + HEAD_BYTES, length));
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    var checksum = new CRC32C();
+    checksum.update(heap.array(), start, HEAD_BYTES + length);
+    heap.writerIndex(heap.writerIndex() + length).writeInt((int) checksum.getValue());
+  }
+
+  /** Takes the next frame if all of it has arrived. Nothing is allocated on a header's word. */
+  static @Nullable Frame read(ByteBuf in, int mostBytes) throws ProtocolException {
+    if (in.isReadable() && in.getByte(in.readerIndex()) != VERSION) {
+      throw new ProtocolException("it does not speak this version of Fermata's peer protocol");
+    }
+    if (in.readableBytes() < HEAD_BYTES) {
+      return null;
+    }
+    int kind = in.getUnsignedByte(in.readerIndex() + 1);
+    int length = in.getInt(in.readerIndex() + 2);
+    if (kind >= KINDS.length || length < 0 || length > mostBytes) {
+      throw new ProtocolException("it sent a frame of kind " + kind + " and length " + length);
+    }
+    if (in.readableBytes() < HEAD_BYTES + length + Integer.BYTES) {
+      return null;
+    }
+    var head = new byte[HEAD_BYTES];
+    var body = new byte[length];
+    in.readBytes(head).readBytes(body);
+    var checksum = new CRC32C();
+    checksum.update(head);
+    checksum.update(body);
+    if (in.readInt() != (int) checksum.getValue()) {
+      throw new ProtocolException("a frame from it was damaged");
+    }
+    return new Frame(KINDS[kind], body);
+  }
+}

@@ -1,0 +1,209 @@
+package dev.fermata.node.transport;
+
+import com.google.protobuf.MessageLite;
+import dev.fermata.core.schema.Hello;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.transport.Frame.Kind;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection with one node, from the first packet that waits for it until it breaks. It is
+ * never repaired: the next packet gets a new link. Time is counted in the lane's own ticks, so a
+ * node that was frozen does not wake up to find all of its links silent.
+ */
+// A failed write or close ends in channelInactive, which is where it is handled.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Link extends ByteToMessageDecoder {
+  static final long TICK_MILLIS = 250;
+
+  /**
+   * By then TCP has sent a lost segment three more times, and would wait ever longer for the next.
+   * A fresh connection finds a healed network sooner.
+   */
+  private static final int TICKS_UNTIL_SILENT = 6;
+
+  private static final int TICKS_UNTIL_IDLE = 240;
+  private static final int TICKS_WHILE_YOUNG = 4;
+  private static final long MOST_UNSENT_BYTES = 64 << 20;
+
+  /** What a link tells its lane. */
+  interface Owner {
+    void greeted(Link link, Hello hello) throws ProtocolException;
+
+    void received(Link link, Packet packet);
+
+    /** Send no more by this link. Nothing was lost. */
+    void retired(Link link);
+
+    void closed(Link link, Throwable why);
+  }
+
+  final String node;
+  final boolean bulk;
+  private final boolean dialled;
+  private final LaneLoop loop;
+  private final Owner owner;
+  private final Runnable flush = this::flush;
+
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf unsent;
+  private boolean greeted;
+  private boolean closed;
+  private boolean owesNod;
+  private boolean awaitsWord = true;
+  private int silentTicks;
+  private int idleTicks;
+  private int ageTicks;
+
+  Link(String node, boolean bulk, boolean dialled, LaneLoop loop, Owner owner) {
+    this.node = node;
+    this.bulk = bulk;
+    this.dialled = dialled;
+    this.loop = loop;
+    this.owner = owner;
+    this.greeted = !dialled;
+  }
+
+  /** Takes over a connection. The end that dialled holds its packets until it is greeted too. */
+  void attach(Channel connected, Hello hello) {
+    if (closed) {
+      connected.close();
+      return;
+    }
+    channel = connected;
+    connected.pipeline().addLast(this);
+    var greeting = connected.alloc().heapBuffer();
+    Frame.write(greeting, Kind.HELLO, hello);
+    connected.writeAndFlush(greeting, connected.voidPromise());
+    awaitsWord = dialled;
+    silentTicks = 0;
+  }
+
+  boolean wasJustDialled() {
+    return dialled && ageTicks < TICKS_WHILE_YOUNG;
+  }
+
+  void send(Packet packet) {
+    idleTicks = 0;
+    awaitsWord = true;
+    append(Kind.PACKET, packet);
+  }
+
+  private void append(Kind kind, MessageLite body) {
+    var buffer = outgoing();
+    Frame.write(buffer, kind, body);
+    // The connection's high-water mark is 1, so this is what the socket has not taken.
+    long inChannel = channel == null ? 0 : channel.bytesBeforeWritable();
+    if (buffer.readableBytes() + inChannel > MOST_UNSENT_BYTES) {
+      close(new IOException("it does not read what it is sent"));
+    }
+  }
+
+  private ByteBuf outgoing() {
+    if (unsent == null) {
+      unsent = ByteBufAllocator.DEFAULT.heapBuffer(4 << 10);
+      loop.last(flush);
+    }
+    return unsent;
+  }
+
+  private void flush() {
+    if (greeted && channel != null && unsent != null) {
+      var bytes = unsent;
+      unsent = null;
+      owesNod = false;
+      channel.writeAndFlush(bytes, channel.voidPromise());
+    }
+  }
+
+  void tick() {
+    ageTicks++;
+    if (awaitsWord && ++silentTicks > TICKS_UNTIL_SILENT) {
+      close(new IOException("it has gone silent"));
+    } else if (++idleTicks == TICKS_UNTIL_IDLE) {
+      owner.retired(this);
+      awaitsWord = true;
+      Frame.write(outgoing(), Kind.BYE);
+    } else if (idleTicks > TICKS_UNTIL_IDLE + TICKS_UNTIL_SILENT) {
+      close(new IOException("it did not hang up"));
+    } else if (owesNod) {
+      Frame.write(outgoing(), Kind.NOD);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+      throws IOException {
+    awaitsWord = !greeted;
+    silentTicks = 0;
+    while (!closed) {
+      var frame = Frame.read(in, greeted ? Frame.MOST_PACKET_BYTES : Frame.MOST_HELLO_BYTES);
+      if (frame == null) {
+        // A long frame over a slow network must not pass for silence.
+        owesNod |= greeted && in.isReadable();
+        return;
+      }
+      receive(frame);
+    }
+    in.skipBytes(in.readableBytes());
+  }
+
+  private void receive(Frame frame) throws IOException {
+    if (greeted == (frame.kind() == Kind.HELLO)) {
+      throw new ProtocolException("it must say hello first, and once");
+    }
+    switch (frame.kind()) {
+      case HELLO -> {
+        owner.greeted(this, Hello.parseFrom(frame.body()));
+        greeted = true;
+        flush();
+      }
+      case PACKET -> {
+        idleTicks = 0;
+        owesNod = true;
+        owner.received(this, Packet.parseFrom(frame.body()));
+      }
+      case NOD -> {}
+      case BYE -> {
+        owner.retired(this);
+        flush();
+        close(new IOException("it said goodbye"));
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    close(new IOException("it closed the connection"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    close(failure.getCause() == null ? failure : failure.getCause());
+  }
+
+  void close(Throwable why) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (unsent != null) {
+      unsent.release();
+      unsent = null;
+    }
+    if (channel != null) {
+      channel.close();
+    }
+    owner.closed(this, why);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.fermata.node.transport;
+
+import dev.fermata.core.schema.Hello;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One lane's links: it makes them on demand, and chooses one when both ends have dialled. */
+final class Links implements Link.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Links.class);
+  private static final long MILLIS_BETWEEN_DIALS = 100;
+
+  private final int lane;
+  private final LaneLoop loop;
+  private final Directory directory;
+  private final Sockets sockets;
+  private final BiConsumer<String, Packet> deliver;
+  private final Consumer<String> lost;
+  private final Map<String, Link> ordinary = new HashMap<>();
+  private final Map<String, Link> bulky = new HashMap<>();
+  private final Map<String, Long> nextDialAt = new HashMap<>();
+
+  /** Also those that no longer send, and are only listened to until they fall idle. */
+  private final Set<Link> open = new HashSet<>();
+
+  Links(
+      int lane,
+      LaneLoop loop,
+      Directory directory,
+      Sockets sockets,
+      BiConsumer<String, Packet> deliver,
+      Consumer<String> lost) {
+    this.lane = lane;
+    this.loop = loop;
+    this.directory = directory;
+    this.sockets = sockets;
+    this.deliver = deliver;
+    this.lost = lost;
+  }
+
+  void start() {
+    loop.every(Link.TICK_MILLIS, () -> List.copyOf(open).forEach(Link::tick));
+  }
+
+  void send(String node, Packet packet, boolean bulk) {
+    if (packet.getSerializedSize() > Frame.MOST_PACKET_BYTES) {
+      LOG.error("Dropped a {} of {} bytes", packet.getBodyCase(), packet.getSerializedSize());
+      return;
+    }
+    var link = current(bulk).get(node);
+    (link == null ? dialSoon(node, bulk) : link).send(packet);
+  }
+
+  private Map<String, Link> current(boolean bulk) {
+    return bulk ? bulky : ordinary;
+  }
+
+  private Link dialSoon(String node, boolean bulk) {
+    var link = new Link(node, bulk, true, loop, this);
+    open.add(link);
+    current(bulk).put(node, link);
+    long now = loop.millis();
+    long at = Math.max(now, nextDialAt.getOrDefault(node, now));
+    nextDialAt.put(node, at + MILLIS_BETWEEN_DIALS);
+    loop.after(at - now, () -> dial(link));
+    return link;
+  }
+
+  private void dial(Link link) {
+    var address = directory.find(link.node);
+    if (address == null) {
+      link.close(new IOException("its address is not known"));
+      return;
+    }
+    var hello = directory.hello(link.node, lane, link.bulk);
+    sockets.connect(loop, address, channel -> link.attach(channel, hello), link::close);
+  }
+
+  /** Takes a connection that another node has made, and whose hello has been admitted. */
+  void accept(Channel channel, Hello hello) {
+    var node = hello.getFrom();
+    var link = new Link(node, hello.getBulk(), false, loop, this);
+    open.add(link);
+    link.attach(channel, directory.hello(node, lane, link.bulk));
+    // If both ends dialled at once, both keep the call that the lower id made. Otherwise the other
+    // end has dialled because it has given up on what we have.
+    var ours = current(link.bulk).get(node);
+    if (ours == null || !ours.wasJustDialled() || node.compareTo(directory.self()) < 0) {
+      current(link.bulk).put(node, link);
+    }
+  }
+
+  @Override
+  public void greeted(Link link, Hello hello) throws ProtocolException {
+    directory.admit(hello);
+  }
+
+  @Override
+  public void received(Link link, Packet packet) {
+    deliver.accept(link.node, packet);
+  }
+
+  @Override
+  public void retired(Link link) {
+    current(link.bulk).remove(link.node, link);
+  }
+
+  @Override
+  public void closed(Link link, Throwable why) {
+    open.remove(link);
+    if (why instanceof ProtocolException) {
+      sockets.complainOf(link.node, why);
+    }
+    // A copy of state notices its own losses, and says nothing about whether its node is alive.
+    if (current(link.bulk).remove(link.node, link) && !link.bulk) {
+      LOG.debug("Lost the link to {}: {}", link.node, why.getMessage());
+      lost.accept(link.node);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.fermata.node.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.fermata.core.schema.Hello;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Meets a stranger at the peer port, who is told nothing and gets no further without a hello. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do about a failed close.
+final class Reception extends ByteToMessageDecoder {
+  private static final long SECONDS_TO_SAY_HELLO = 5;
+
+  private final Directory directory;
+  private final Sockets sockets;
+  private final BiConsumer<Channel, Hello> admitted;
+
+  Reception(Directory directory, Sockets sockets, BiConsumer<Channel, Hello> admitted) {
+    this.directory = directory;
+    this.sockets = sockets;
+    this.admitted = admitted;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Runnable giveUp =
+        () -> {
+          if (!context.isRemoved()) {
+            context.close();
+          }
+        };
+    context.executor().schedule(giveUp, SECONDS_TO_SAY_HELLO, SECONDS);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    try {
+      var frame = Frame.read(in, Frame.MOST_HELLO_BYTES);
+      if (frame == null) {
+        return;
+      }
+      if (frame.kind() != Frame.Kind.HELLO || in.isReadable()) {
+        throw new ProtocolException("it did not say hello and wait for the answer");
+      }
+      var hello = Hello.parseFrom(frame.body());
+      directory.admit(hello);
+      context.pipeline().remove(this);
+      admitted.accept(context.channel(), hello);
+    } catch (IOException refusal) {
+      if (directory.belongs()) {
+        sockets.complainOf(context.channel().remoteAddress(), refusal);
+      }
+      in.skipBytes(in.readableBytes());
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.close();
+  }
+}

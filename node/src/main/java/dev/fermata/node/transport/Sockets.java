@@ -1,0 +1,96 @@
+package dev.fermata.node.transport;
+
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.vertx.core.internal.VertxInternal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listens on, and connects from, this node's own address. */
+final class Sockets {
+  private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
+
+  /** TCP would wait this long before it asked again, and twice as long the next time. */
+  private static final int CONNECT_MILLIS = 1_000;
+
+  private static final long NANOS_BETWEEN_COMPLAINTS = 10_000_000_000L;
+  private static final WriteBufferWaterMark COUNT_EVERY_BYTE = new WriteBufferWaterMark(1, 1);
+
+  private final VertxInternal vertx;
+  private final InetAddress own;
+  private final AtomicLong nextComplaintNanos = new AtomicLong(System.nanoTime());
+
+  Sockets(VertxInternal vertx, InetAddress own) {
+    this.vertx = vertx;
+    this.own = own;
+  }
+
+  void listen(LaneLoop loop, int port, Supplier<ChannelHandler> reception) throws IOException {
+    var bound =
+        new ServerBootstrap()
+            .group(loop.thread())
+            .channelFactory(vertx.transport().serverChannelFactory(false))
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, COUNT_EVERY_BYTE)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(reception.get());
+                  }
+                })
+            .bind(own, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(bound.cause().getMessage(), bound.cause());
+    }
+  }
+
+  void connect(LaneLoop loop, Address to, Consumer<Channel> connected, Consumer<Throwable> failed) {
+    var connecting =
+        new Bootstrap()
+            .group(loop.thread())
+            .channelFactory(vertx.transport().channelFactory(false))
+            .resolver(vertx.nameResolver().nettyAddressResolverGroup())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, COUNT_EVERY_BYTE)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(
+                InetSocketAddress.createUnresolved(to.host(), to.port()),
+                own.isAnyLocalAddress() ? null : new InetSocketAddress(own, 0));
+    var _ =
+        connecting.addListener(
+            done -> {
+              if (done.isSuccess()) {
+                loop.run(() -> connected.accept(connecting.channel()));
+              } else {
+                // A socket that could not even be made fails on another thread.
+                loop.execute(() -> failed.accept(done.cause()));
+              }
+            });
+  }
+
+  /** Tells the operator of a peer that breaks the rules, without letting it flood the log. */
+  void complainOf(Object peer, Throwable why) {
+    long now = System.nanoTime();
+    long next = nextComplaintNanos.get();
+    if (now - next >= 0 && nextComplaintNanos.compareAndSet(next, now + NANOS_BETWEEN_COMPLAINTS)) {
+      LOG.warn("Hung up on {} at the peer port: {}", peer, why.getMessage());
+    }
+  }
+}

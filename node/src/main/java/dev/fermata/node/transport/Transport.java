@@ -1,0 +1,120 @@
+package dev.fermata.node.transport;
+
+import dev.fermata.core.port.Network;
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.schema.Hello;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.loop.Threads;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A node's network: an {@link Endpoint} for each lane, and the port at which peers call. */
+public final class Transport {
+  private static final Network.Receiver NOBODY =
+      new Network.Receiver() {
+        @Override
+        public void receive(String node, Packet packet) {}
+
+        @Override
+        public void linkLost(String node) {}
+      };
+
+  private final Lanes lanes;
+  private final Directory directory;
+  private final Sockets sockets;
+  private final List<Endpoint> endpoints = new ArrayList<>();
+
+  /**
+   * Makes the endpoints.
+   *
+   * @param own the address to listen on and to connect from; a wildcard leaves that to the system
+   */
+  public Transport(Threads threads, Lanes lanes, Directory directory, InetAddress own) {
+    this.lanes = lanes;
+    this.directory = directory;
+    this.sockets = new Sockets(threads.vertx(), own);
+    for (int lane = 0; lane < lanes.count(); lane++) {
+      endpoints.add(new Endpoint(lane, threads.loops()));
+    }
+  }
+
+  public Endpoint endpoint(int lane) {
+    return endpoints.get(lane);
+  }
+
+  public void listen(int port) throws IOException {
+    sockets.listen(endpoint(0).loop, port, () -> new Reception(directory, sockets, this::showIn));
+  }
+
+  /** Moves a connection to the thread of the lane that matches the caller's. */
+  private void showIn(Channel channel, Hello hello) {
+    var endpoint = endpoint(Math.floorMod(hello.getLane(), lanes.count()));
+    Runnable accept = () -> endpoint.links.accept(channel, hello);
+    Runnable register =
+        () -> endpoint.loop.thread().register(channel).addListener(_ -> accept.run());
+    var _ = channel.deregister().addListener(_ -> endpoint.loop.execute(register));
+  }
+
+  private void tellAllOfLoss(String node) {
+    for (var endpoint : endpoints) {
+      endpoint.loop.execute(() -> endpoint.receiver.linkLost(node));
+    }
+  }
+
+  /** The network as one lane sees it. It is used on that lane's thread alone. */
+  public final class Endpoint implements Network {
+    private final int lane;
+    private final LaneLoop loop;
+    private final Links links;
+    private final List<Courier> couriers = new ArrayList<>();
+    private Receiver receiver = NOBODY;
+
+    private Endpoint(int lane, List<LaneLoop> loops) {
+      this.lane = lane;
+      this.loop = loops.get(lane);
+      this.links =
+          new Links(lane, loop, directory, sockets, this::arrive, Transport.this::tellAllOfLoss);
+      for (var other : loops) {
+        int index = couriers.size();
+        couriers.add(new Courier(loop, other, () -> endpoint(index).receiver));
+      }
+    }
+
+    /** Packets that arrive before this is called are lost. */
+    public void deliverTo(Receiver receiver) {
+      this.receiver = receiver;
+      links.start();
+    }
+
+    @Override
+    public void send(String node, Packet packet) {
+      route(node, packet, false);
+    }
+
+    @Override
+    public void sendBulk(String node, Packet packet) {
+      route(node, packet, true);
+    }
+
+    private void route(String node, Packet packet, boolean bulk) {
+      if (node.equals(directory.self())) {
+        couriers.get(lanes.of(packet)).carry(node, packet);
+      } else {
+        links.send(node, packet, bulk);
+      }
+    }
+
+    private void arrive(String node, Packet packet) {
+      int to = lanes.of(packet);
+      if (to == lane) {
+        loop.run(() -> receiver.receive(node, packet));
+      } else {
+        couriers.get(to).carry(node, packet);
+      }
+    }
+  }
+}
