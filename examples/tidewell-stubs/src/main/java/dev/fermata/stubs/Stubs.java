@@ -8,6 +8,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashMap;
@@ -117,10 +118,12 @@ public final class Stubs implements AutoCloseable {
   }
 
   private void listen(int wanted, int loops) {
+    var address =
+        wanted == 0
+            ? SocketAddress.sharedRandomPort(1, host)
+            : SocketAddress.inetSocketAddress(wanted, host);
     var options =
         new HttpServerOptions()
-            .setHost(host)
-            .setPort(wanted == 0 ? -1 : wanted) // With -1, all loops share one free port.
             .setAcceptBacklog(BACKLOG)
             .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS));
     vertx
@@ -131,7 +134,7 @@ public final class Stubs implements AutoCloseable {
                         .createHttpServer(options)
                         .exceptionHandler(_ -> {}) // Nodes are killed in mid-request on purpose.
                         .requestHandler(this::receive)
-                        .listen()
+                        .listen(address)
                         .onSuccess(server -> port = server.actualPort()),
             new DeploymentOptions().setInstances(loops))
         .await();

@@ -1,0 +1,60 @@
+package dev.fermata.proving.driver;
+
+import dev.fermata.proving.history.Event.Query;
+import dev.fermata.proving.history.Event.Read;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+
+/** The channels that a run has filled, so that it can end by reading all of them back. */
+public final class Books {
+  private static final int PUTS_A_TRANSACTION = 250;
+  private static final int QUERIES_A_READ = 100;
+
+  private final Driver driver;
+  private final String name;
+  private final List<Query> accounts = new ArrayList<>();
+  private int transactions;
+
+  /** Copies of a tuple, for a transaction to put. */
+  public record Put(String channel, String key, Object tuple, long count) {}
+
+  /** Drivers that share a name and make the same puts make them once: the ids are the same. */
+  public Books(Driver driver, String name) {
+    this.driver = driver;
+    this.name = name;
+  }
+
+  public void stock(List<String> items, long units) {
+    put(items.stream().map(item -> new Put("stock", item, Map.of(), units)).toList());
+    items.forEach(item -> watch("stock", item));
+    items.forEach(item -> watch("reservations", item));
+  }
+
+  public void fund(List<String> buyers, long cents) {
+    if (cents > 0) {
+      put(buyers.stream().map(buyer -> new Put("escrow", buyer, Map.of(), cents)).toList());
+    }
+    buyers.forEach(buyer -> watch("escrow", buyer));
+    buyers.forEach(buyer -> watch("orders", buyer));
+  }
+
+  public void put(List<Put> puts) {
+    for (var some : puts.stream().gather(Gatherers.windowFixed(PUTS_A_TRANSACTION)).toList()) {
+      Patience.join(driver.transact(name + "-put" + transactions++, Map.of("put", some)));
+    }
+  }
+
+  public void watch(String channel, String key) {
+    accounts.add(Query.all(channel, key));
+  }
+
+  /** Reads every account into the history, where the checker compares it with its own. */
+  public List<Read> audit() {
+    return accounts.stream()
+        .gather(Gatherers.windowFixed(QUERIES_A_READ))
+        .map(some -> Patience.join(driver.read(some, driver.clock().now())))
+        .toList();
+  }
+}

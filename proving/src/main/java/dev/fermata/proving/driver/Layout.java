@@ -1,0 +1,49 @@
+package dev.fermata.proving.driver;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Who leads and replicates what, as one node reported it. */
+public record Layout(List<Group> shards, Group sequencer) {
+
+  /** A shard or the control group; {@code committing} counts its unsettled commits. */
+  public record Group(int id, Optional<String> leader, List<String> replicas, long committing) {
+    private static Group of(JsonNode json) {
+      return new Group(
+          json.path("id").asInt(-1),
+          Optional.ofNullable(json.path("leader").textValue()),
+          json.path("replicas").valueStream().map(JsonNode::asText).toList(),
+          json.path("committing").asLong());
+    }
+
+    public boolean keepsMajorityWithout(List<String> nodes) {
+      return 2 * replicas.stream().filter(node -> !nodes.contains(node)).count() > replicas.size();
+    }
+  }
+
+  public static Layout of(Driver driver) {
+    var json = Patience.join(driver.get("/v1/cluster"));
+    return new Layout(
+        json.path("shards").valueStream().map(Group::of).toList(),
+        Group.of(json.path("sequencer")));
+  }
+
+  public Group shard(int id) {
+    return shards.stream().filter(shard -> shard.id() == id).findAny().orElseThrow();
+  }
+
+  public List<Group> groups() {
+    return Stream.concat(shards.stream(), Stream.of(sequencer)).toList();
+  }
+
+  /** Whether every group has a leader, and none of these nodes is one. */
+  public boolean isLedWithout(List<String> nodes) {
+    return groups().stream().allMatch(g -> g.leader().filter(n -> !nodes.contains(n)).isPresent());
+  }
+
+  public long committing() {
+    return shards.stream().mapToLong(Group::committing).sum();
+  }
+}
