@@ -1,11 +1,9 @@
 package dev.fermata.core.control;
 
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.schema.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,14 +44,13 @@ public final class Positions {
     var batch = gathering;
     gathering = new ArrayList<>();
     inFlight++;
-    var request = ControlRequest.newBuilder().setPositions(batch.size());
-    router.ask(
-        Groups.CONTROL,
-        Request.newBuilder().setControl(request).build(),
+    Asks.control(
+        router,
+        ControlRequest.newBuilder().setPositions(batch.size()),
         response -> {
           inFlight--;
           send();
-          share(response.getControl().getFirst(), batch);
+          share(response.getFirst(), batch);
         });
   }
 

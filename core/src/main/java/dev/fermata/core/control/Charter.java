@@ -1,0 +1,37 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Writes a cluster's first view. */
+public final class Charter {
+  private Charter() {}
+
+  /** Needs at least {@code replicas} nodes with storage. */
+  public static View of(String cluster, List<NodeInfo> nodes, int shards, int replicas) {
+    var blank = View.newBuilder().setCluster(cluster).setReplicasPerShard(replicas);
+    nodes.forEach(node -> blank.addNodes(node.toBuilder().setUp(true)));
+    IntStream.rangeClosed(0, shards).forEach(_ -> blank.addGroups(GroupInfo.getDefaultInstance()));
+
+    var draft = new Draft(blank.build());
+    var layout = new Layout(draft);
+    for (int group = 0; group <= shards; group++) {
+      var voters = new ArrayList<String>();
+      while (voters.size() < layout.size(group)) {
+        voters.add(layout.bestBeside(voters, _ -> true).orElseThrow());
+      }
+      layout.want(group, voters);
+    }
+    Leads.spread(draft);
+
+    var charter = draft.build().toBuilder();
+    for (var group : charter.getGroupsBuilderList()) {
+      group.addAllFounders(List.copyOf(group.getWantedList())).setMoving(false);
+    }
+    return charter.build();
+  }
+}

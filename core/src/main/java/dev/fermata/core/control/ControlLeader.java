@@ -1,0 +1,147 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Server;
+import dev.fermata.core.schema.ControlCommand;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The control group's leader for one term. It revises the view one version at a time, and each
+ * revision takes in all that has been asked and noticed since the last.
+ */
+final class ControlLeader implements Server {
+  private record Asked(ControlRequest request, Consumer<ControlResponse> reply) {}
+
+  private final Log<ControlCommand, View> log;
+  private final long term;
+  private final Roll roll;
+  private final Loop.Timer ticker;
+  private View view;
+  private long nextCounter = 1;
+  private List<Asked> edits = new ArrayList<>();
+  private boolean revising;
+  private boolean planIsDue = true;
+
+  ControlLeader(
+      Log<ControlCommand, View> log, long term, View view, Loop loop, long rebuildAfterMillis) {
+    this.log = log;
+    this.term = term;
+    this.view = view;
+    this.roll = new Roll(view, rebuildAfterMillis);
+    this.ticker = loop.every(Roll.TICK_MILLIS, this::tick);
+  }
+
+  void close() {
+    ticker.cancel();
+  }
+
+  @Override
+  public void serve(Request wrapped, Consumer<Response> respond) {
+    var request = wrapped.getControl();
+    Consumer<ControlResponse> reply =
+        response -> respond.accept(Response.newBuilder().setControl(response).build());
+    switch (request.getKindCase()) {
+      case POSITIONS -> log.confirm(() -> reply.accept(positions(request.getPositions())));
+      case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
+      case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
+      case MOVED -> edits.add(new Asked(request, reply));
+      case DEPLOY, DRAIN -> {
+        edits.add(new Asked(request, reply));
+        revise();
+      }
+      case KIND_NOT_SET -> reply.accept(refusal("the control group does not know this request"));
+    }
+  }
+
+  private ControlResponse positions(int count) {
+    var first = Position.newBuilder().setTerm(term).setCounter(nextCounter);
+    nextCounter += count;
+    return ControlResponse.newBuilder().setFirst(first).build();
+  }
+
+  private ControlResponse viewUnless(long known) {
+    var response = ControlResponse.newBuilder();
+    return (view.getVersion() > known ? response.setView(view) : response).build();
+  }
+
+  private static ControlResponse refusal(String why) {
+    return ControlResponse.newBuilder().setRefusal(why).build();
+  }
+
+  private void onHeartbeat(Heartbeat heartbeat, Consumer<ControlResponse> reply) {
+    var twin = roll.twinOf(heartbeat.getNode());
+    if (twin != null) {
+      reply.accept(
+          refusal(
+              "a node with id %s is already up, at %s".formatted(twin.getId(), twin.getPeer())));
+      return;
+    }
+    Runnable answer = () -> reply.accept(viewUnless(heartbeat.getVersion()));
+    roll.hear(heartbeat, answer);
+    if (view.getVersion() > heartbeat.getVersion()) {
+      answer.run();
+    }
+  }
+
+  private void tick() {
+    planIsDue |= roll.tick();
+    revise();
+  }
+
+  private void revise() {
+    if (revising || (edits.isEmpty() && !planIsDue)) {
+      return;
+    }
+    planIsDue = false;
+    var draft = new Draft(view);
+    roll.enterInto(draft);
+    var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
+    edits = new ArrayList<>();
+    new Planner(draft, roll).plan();
+
+    Runnable answerAll = () -> replies.forEach(Runnable::run);
+    if (draft.isChanged()) {
+      propose(draft.build(), answerAll);
+    } else if (!replies.isEmpty()) {
+      log.confirm(answerAll);
+    }
+  }
+
+  private void propose(View next, Runnable then) {
+    revising = true;
+    log.propose(
+        ControlCommand.newBuilder().setNext(next).build(),
+        applied -> {
+          view = applied;
+          revising = false;
+          planIsDue = true;
+          roll.answerAll();
+          then.run();
+        });
+  }
+
+  /** Makes one edit, and returns how to answer it once the draft is committed. */
+  private Runnable edit(Draft draft, Asked asked) {
+    var request = asked.request();
+    if (request.hasMoved()) {
+      draft.settle(request.getMoved());
+      return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
+    }
+    var refused =
+        request.hasDeploy() ? draft.deploy(request.getDeploy()) : draft.drain(request.getDrain());
+    if (refused != null) {
+      return () -> asked.reply().accept(refusal(refused));
+    }
+    return () -> roll.onceAllHave(view.getVersion(), () -> asked.reply().accept(viewUnless(0)));
+  }
+}

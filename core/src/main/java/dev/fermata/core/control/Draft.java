@@ -1,0 +1,157 @@
+package dev.fermata.core.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fermata.core.schema.Deploy;
+import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.Moved;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The next view, while it is being written. */
+final class Draft {
+  private final View before;
+  private final long version;
+  private final View.Builder next;
+  private final Map<String, NodeInfo> nodes = new LinkedHashMap<>();
+
+  Draft(View before) {
+    this.before = before;
+    this.version = before.getVersion() + 1;
+    this.next = before.toBuilder();
+    before.getNodesList().forEach(node -> nodes.put(node.getId(), node));
+  }
+
+  boolean isChanged() {
+    return !build().toBuilder().setVersion(before.getVersion()).build().equals(before);
+  }
+
+  View build() {
+    return next.clearNodes().addAllNodes(nodes.values()).setVersion(version).build();
+  }
+
+  int replicasPerShard() {
+    return next.getReplicasPerShard();
+  }
+
+  Collection<NodeInfo> nodes() {
+    return nodes.values();
+  }
+
+  NodeInfo node(String id) {
+    return requireNonNull(nodes.get(id), id);
+  }
+
+  List<GroupInfo> groups() {
+    return next.getGroupsList();
+  }
+
+  GroupInfo group(int group) {
+    return next.getGroups(group);
+  }
+
+  /** Whether replicas belong on this node. */
+  static boolean takesReplicas(NodeInfo node) {
+    return node.getStorage() && !node.getDraining();
+  }
+
+  int nodesThatTakeReplicas() {
+    return (int) nodes.values().stream().filter(Draft::takesReplicas).count();
+  }
+
+  /** Enters what a node says of itself, if it has spoken, and keeps what was decided about it. */
+  void enter(String id, @Nullable NodeInfo itsWord, boolean up) {
+    var known = nodes.getOrDefault(id, NodeInfo.getDefaultInstance());
+    var node = known.toBuilder().setId(id).setUp(up);
+    if (itsWord != null) {
+      node.setHttp(itsWord.getHttp())
+          .setPeer(itsWord.getPeer())
+          .setZone(itsWord.getZone())
+          .setStorage(itsWord.getStorage())
+          .setWorker(itsWord.getWorker() && !known.getDraining());
+    }
+    nodes.put(id, node.build());
+  }
+
+  boolean forgetIfDrained(String id) {
+    boolean drained =
+        nodes.getOrDefault(id, NodeInfo.getDefaultInstance()).getDraining()
+            && groups().stream().noneMatch(group -> group.getReplicasList().contains(id));
+    if (drained) {
+      nodes.remove(id);
+    }
+    return drained;
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String drain(Drain drain) {
+    var node = nodes.get(drain.getNode());
+    if (node == null) {
+      return "the cluster has no node " + drain.getNode();
+    }
+    if (drain.getDraining()
+        && takesReplicas(node)
+        && nodesThatTakeReplicas() <= replicasPerShard()) {
+      return "each shard needs %d nodes, and without %s there would be fewer. Add a node first."
+          .formatted(replicasPerShard(), node.getId());
+    }
+    nodes.put(node.getId(), node.toBuilder().setDraining(drain.getDraining()).build());
+    return null;
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String deploy(Deploy deploy) {
+    boolean inForce =
+        deploy.getTypesList().stream()
+                .allMatch(type -> deploy.getProgram().equals(next.getTypesMap().get(type)))
+            && next.getServicesMap().entrySet().containsAll(deploy.getServicesMap().entrySet());
+    if (inForce) {
+      return null;
+    }
+    if (next.getDeployedIn() > deploy.getAfter()) {
+      return "another deploy overtook this one. Deploy again if this one should stand.";
+    }
+    deploy.getTypesList().forEach(type -> next.putTypes(type, deploy.getProgram()));
+    next.putAllServices(deploy.getServicesMap()).setDeployedIn(version);
+    return null;
+  }
+
+  /** Orders a move. Those who are to leave keep their replicas until it is settled. */
+  void want(int group, List<String> voters) {
+    var replicas = new LinkedHashSet<>(group(group).getReplicasList());
+    replicas.addAll(voters);
+    next.setGroups(
+        group,
+        group(group).toBuilder()
+            .clearWanted()
+            .addAllWanted(voters)
+            .clearReplicas()
+            .addAllReplicas(replicas)
+            .setMoving(true)
+            .setSince(version));
+  }
+
+  void settle(Moved moved) {
+    var group = group(moved.getGroup());
+    if (group.getMoving() && group.getSince() == moved.getSince()) {
+      next.setGroups(
+          moved.getGroup(),
+          group.toBuilder()
+              .clearReplicas()
+              .addAllReplicas(group.getWantedList())
+              .setMoving(false)
+              .setSince(version));
+    }
+  }
+
+  void prefer(int group, String leader) {
+    next.setGroups(group, group(group).toBuilder().setPreferredLeader(leader));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.route.Router;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Brings a lane's view up to date on demand, with one request at a time however many ask. */
+public final class Refresher {
+  private final Router router;
+  private List<Runnable> gathering = new ArrayList<>();
+  private boolean asking;
+
+  public Refresher(Router router) {
+    this.router = router;
+  }
+
+  /** Calls back once the router's view is at least as new as the cluster's was at this call. */
+  public void refresh(Runnable then) {
+    gathering.add(then);
+    ask();
+  }
+
+  private void ask() {
+    if (asking || gathering.isEmpty()) {
+      return;
+    }
+    var batch = gathering;
+    gathering = new ArrayList<>();
+    asking = true;
+    Asks.refresh(
+        router,
+        () -> {
+          asking = false;
+          ask();
+          batch.forEach(Runnable::run);
+        });
+  }
+}

@@ -1,0 +1,159 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.Moved;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a group what the view says, for as long as the replica beside it leads.
+ *
+ * <p>A replica is deleted once the view drops it, so two rules keep a leader with an old view from
+ * bringing one back. It changes members only by a view fetched after its election, and it reports a
+ * move as done only after confirming that it still leads.
+ */
+public final class Steward {
+  public static final long TICK_MILLIS = 100;
+
+  /** How long the preferred node must look well before it gets the lead back. */
+  static final int TICKS_OF_CALM = 50;
+
+  private static final int TICKS_BETWEEN_OFFERS = 10;
+
+  /** What holds for one term as leader. */
+  private static final class Term {
+    @Nullable Asking asking;
+    boolean viewIsFresh;
+    long reportedSince;
+    int calmTicks;
+    int offers;
+  }
+
+  private final int group;
+  private final Router router;
+  private boolean newlyFounded;
+  private @Nullable Term term;
+
+  public Steward(int group, Router router, boolean newlyFounded) {
+    this.group = group;
+    this.router = router;
+    this.newlyFounded = newlyFounded;
+  }
+
+  /** The same machine, through which this steward learns when it leads. */
+  public <C, R> Machine<C, R> watching(Machine<C, R> machine) {
+    return new Machine<>() {
+      @Override
+      public R apply(C command) {
+        return machine.apply(command);
+      }
+
+      @Override
+      public void save() {
+        machine.save();
+      }
+
+      @Override
+      public void lead(long number) {
+        begin();
+        machine.lead(number);
+      }
+
+      @Override
+      public void follow() {
+        end();
+        machine.follow();
+      }
+    };
+  }
+
+  public boolean isLeading() {
+    return term != null;
+  }
+
+  private void begin() {
+    term = new Term();
+    // Nobody is disturbed if the first election of a new cluster is corrected at once.
+    term.calmTicks = newlyFounded && router.view().getDeployedIn() == 0 ? TICKS_OF_CALM : 0;
+    newlyFounded = false;
+  }
+
+  private void end() {
+    if (term != null && term.asking != null) {
+      term.asking.cancel();
+    }
+    term = null;
+  }
+
+  public void tick(Log<?, ?> log, boolean stopping) {
+    var now = term;
+    if (now == null) {
+      return;
+    }
+    var info = router.view().getGroups(group);
+    if (stopping) {
+      offerToAnyone(log, now);
+    } else if (info.getMoving()) {
+      move(log, now, info);
+    } else {
+      offerToPreferred(log, now, info.getPreferredLeader());
+    }
+  }
+
+  private void move(Log<?, ?> log, Term now, GroupInfo info) {
+    if (!now.viewIsFresh) {
+      if (now.asking == null) {
+        now.asking = Asks.refresh(router, () -> now.viewIsFresh = true);
+      }
+      return;
+    }
+    log.moveTo(info.getWantedList());
+    if (now.reportedSince != info.getSince() && hasArrived(log, info)) {
+      now.reportedSince = info.getSince();
+      log.confirm(() -> report(log, now, info));
+    }
+  }
+
+  private void report(Log<?, ?> log, Term now, GroupInfo info) {
+    if (!hasArrived(log, info)) {
+      now.reportedSince = 0;
+      return;
+    }
+    var moved = Moved.newBuilder().setGroup(group).setSince(info.getSince());
+    now.asking = Asks.control(router, ControlRequest.newBuilder().setMoved(moved), _ -> {});
+  }
+
+  private static boolean hasArrived(Log<?, ?> log, GroupInfo info) {
+    var report = log.report();
+    return report.learners().isEmpty()
+        && Set.copyOf(report.voters()).equals(Set.copyOf(info.getWantedList()));
+  }
+
+  private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
+    if (!isWell(preferred)) {
+      now.calmTicks = 0;
+    } else if (++now.calmTicks > TICKS_OF_CALM) {
+      now.calmTicks -= TICKS_BETWEEN_OFFERS;
+      log.handOver(preferred);
+    }
+  }
+
+  /** Takes the voters in turn, since only the log knows which of them have caught up. */
+  private void offerToAnyone(Log<?, ?> log, Term now) {
+    var heirs = log.report().voters().stream().filter(this::isWell).toList();
+    if (!heirs.isEmpty()) {
+      log.handOver(heirs.get((group + now.offers++) % heirs.size()));
+    }
+  }
+
+  private boolean isWell(String other) {
+    return !other.equals(router.self().getNode())
+        && Views.isUp(router.view(), other)
+        && !router.liveness().isSuspect(other);
+  }
+}

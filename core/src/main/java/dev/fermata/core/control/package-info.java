@@ -1,0 +1,7 @@
+/**
+ * The control group, which hands out positions and decides the view: the nodes, where replicas and
+ * leads belong, and what is deployed. Start at {@link dev.fermata.core.control.Control}. Its agents
+ * elsewhere are {@link dev.fermata.core.control.Positions} on every lane and a {@link
+ * dev.fermata.core.control.Steward} beside every replica. Knows nothing of what shards hold.
+ */
+package dev.fermata.core.control;

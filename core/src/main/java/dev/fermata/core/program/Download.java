@@ -1,0 +1,62 @@
+package dev.fermata.core.program;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.ProgramResponse;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Fetches a JAR, turning to the next keeper whenever one is silent or lacks a chunk. */
+final class Download {
+  private static final long FIRST_PATIENCE_MILLIS = 300;
+  private static final int MOST_DOUBLINGS = 4;
+
+  private final Router router;
+  private final Loop loop;
+  private final ByteString hash;
+  private final Consumer<ByteString> then;
+  private final List<Integer> keepers;
+  private final int firstKeeper;
+  private ByteString jar = ByteString.EMPTY;
+  private int index;
+  private int failures;
+  private Loop.Timer patience = () -> {};
+
+  Download(Router router, Loop loop, ByteString hash, Consumer<ByteString> then) {
+    this.router = router;
+    this.loop = loop;
+    this.hash = hash;
+    this.then = then;
+    this.keepers = Jars.keepers(hash, router.view());
+    this.firstKeeper = loop.random().nextInt(keepers.size());
+  }
+
+  void fetch() {
+    int keeper = keepers.get((firstKeeper + failures) % keepers.size());
+    var asking =
+        router.ask(keeper, Jars.fetch(hash, index), response -> receive(response.getProgram()));
+    patience =
+        loop.after(
+            FIRST_PATIENCE_MILLIS << Math.min(failures / keepers.size(), MOST_DOUBLINGS),
+            () -> {
+              asking.cancel();
+              failures++;
+              fetch();
+            });
+  }
+
+  private void receive(ProgramResponse response) {
+    if (!response.hasChunk()) {
+      return;
+    }
+    patience.cancel();
+    jar = jar.concat(response.getChunk().getData());
+    index++;
+    if (response.getChunk().getLast()) {
+      then.accept(jar);
+    } else {
+      fetch();
+    }
+  }
+}

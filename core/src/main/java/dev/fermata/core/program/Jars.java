@@ -1,0 +1,53 @@
+package dev.fermata.core.program;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.schema.Chunk;
+import dev.fermata.core.schema.ProgramRequest;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.View;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Where a JAR lies, and how it is cut up. Stored data depends on the former. */
+public final class Jars {
+  /** Small enough that one chunk does not hold up the commits behind it in a shard's log. */
+  static final int CHUNK_BYTES = 128 * 1024;
+
+  private static final int COPIES = 3;
+
+  private Jars() {}
+
+  public static String name(ByteString hash) {
+    return HexFormat.of().formatHex(hash.toByteArray());
+  }
+
+  /** The groups that keep a program: several, so that one dead shard stops no other's workflows. */
+  static List<Integer> keepers(ByteString hash, View view) {
+    int shards = Groups.shardCount(view);
+    int first = Groups.shardOf(name(hash), shards);
+    return IntStream.range(0, Math.min(COPIES, shards))
+        .mapToObj(copy -> Groups.ofShard((first + copy) % shards))
+        .toList();
+  }
+
+  static Chunk chunk(ByteString hash, ByteString jar, int index) {
+    int end = Math.min(jar.size(), (index + 1) * CHUNK_BYTES);
+    return Chunk.newBuilder()
+        .setProgram(hash)
+        .setIndex(index)
+        .setData(jar.substring(index * CHUNK_BYTES, end))
+        .setLast(end == jar.size())
+        .build();
+  }
+
+  static Request store(Chunk chunk) {
+    return Request.newBuilder().setProgram(ProgramRequest.newBuilder().setStore(chunk)).build();
+  }
+
+  static Request fetch(ByteString hash, int index) {
+    var chunk = Chunk.newBuilder().setProgram(hash).setIndex(index);
+    return Request.newBuilder().setProgram(ProgramRequest.newBuilder().setFetch(chunk)).build();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.fermata.core.program;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Router;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Stores a JAR on its keepers: on all of them, or on most if the others take too long. */
+public final class Upload {
+  private static final long PATIENCE_MILLIS = 5_000;
+
+  private final Router router;
+  private final ByteString hash;
+  private final ByteString jar;
+  private final Runnable stored;
+  private final int keepers;
+  private final Map<Integer, Asking> unfinished = new LinkedHashMap<>();
+  private final Loop.Timer patience;
+  private boolean impatient;
+
+  public Upload(Router router, Loop loop, ByteString hash, ByteString jar, Runnable stored) {
+    this.router = router;
+    this.hash = hash;
+    this.jar = jar;
+    this.stored = stored;
+    this.patience = loop.after(PATIENCE_MILLIS, this::losePatience);
+    Jars.keepers(hash, router.view()).forEach(group -> send(group, 0));
+    this.keepers = unfinished.size();
+  }
+
+  public void cancel() {
+    patience.cancel();
+    unfinished.values().forEach(Asking::cancel);
+  }
+
+  private void send(int group, int index) {
+    var chunk = Jars.chunk(hash, jar, index);
+    Runnable next = chunk.getLast() ? () -> finish(group) : () -> send(group, index + 1);
+    unfinished.put(group, router.ask(group, Jars.store(chunk), _ -> next.run()));
+  }
+
+  private void finish(int group) {
+    unfinished.remove(group);
+    endIfEnough();
+  }
+
+  private void losePatience() {
+    impatient = true;
+    endIfEnough();
+  }
+
+  private void endIfEnough() {
+    if (unfinished.size() <= (impatient ? keepers / 2 : 0)) {
+      cancel();
+      stored.run();
+    }
+  }
+}

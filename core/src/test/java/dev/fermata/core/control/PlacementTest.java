@@ -1,0 +1,204 @@
+package dev.fermata.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.schema.Deploy;
+import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.Moved;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The planner alone, with moves that finish as soon as they are ordered. */
+class PlacementTest implements Planner.Health {
+  private final Set<String> lost = new HashSet<>();
+  private View view = View.getDefaultInstance();
+  private int moves;
+  private int mostAtOnce;
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 0, 8, 1, 1",
+    "2, 0, 8, 1, 1",
+    "3, 0, 8, 3, 3",
+    "4, 0, 64, 3, 3",
+    "5, 0, 8, 5, 5",
+    "9, 3, 64, 3, 5",
+    "27, 3, 64, 3, 5",
+    "30, 5, 64, 5, 5",
+    "300, 3, 64, 3, 5"
+  })
+  void aCharterIsEvenAndNeedsNoMoves(int nodes, int zones, int shards, int replicas, int control) {
+    found(nodes, zones, shards, replicas);
+
+    assertThat(view.getGroups(0).getFoundersList()).hasSize(control);
+    for (var shard : view.getGroupsList().subList(1, shards + 1)) {
+      assertThat(shard.getFoundersList()).hasSize(replicas).doesNotHaveDuplicates();
+      assertThat(zones(shard)).hasSize(zones == 0 ? 1 : replicas);
+    }
+    assertEven();
+    var charter = view;
+    settle();
+    assertThat(view).isEqualTo(charter);
+  }
+
+  @Test
+  void aLostZoneIsRebuiltInTheOthersAndFilledAgainWhenItReturns() {
+    found(300, 3, 64, 3);
+    var zone = view.getNodesList().stream().filter(node -> node.getZone().equals("z0")).toList();
+
+    zone.forEach(node -> lose(node.getId()));
+    settle();
+    assertThat(view.getGroupsList()).allSatisfy(g -> assertThat(zones(g)).containsOnly("z1", "z2"));
+    assertThat(mostAtOnce).isLessThanOrEqualTo(34);
+
+    lost.clear();
+    edit(draft -> zone.forEach(node -> draft.enter(node.getId(), null, true)));
+    settle();
+    assertThat(view.getGroupsList()).allSatisfy(group -> assertThat(zones(group)).hasSize(3));
+    assertEven();
+  }
+
+  @Test
+  void newNodesGetTheirShareWithFewMovesToSpare() {
+    found(3, 0, 64, 3);
+    edit(draft -> IntStream.range(3, 9).forEach(i -> draft.enter("n" + i, node(i, 0), true)));
+    settle();
+
+    assertEven();
+    assertThat(view.getGroups(0).getWantedList()).hasSize(5);
+    assertThat(mostAtOnce).isLessThanOrEqualTo(Planner.MOVES_AT_ONCE);
+    assertThat(moves).as("two thirds of 192 replicas have to move").isBetween(128, 135);
+  }
+
+  @Test
+  void nothingMovesWithoutASpareOrWithoutAMajority() {
+    found(3, 0, 8, 3);
+    lose("n0");
+    settle();
+    assertThat(moves).isZero();
+
+    lose("n1");
+    edit(draft -> draft.enter("n3", node(3, 0), true));
+    settle();
+    assertThat(moves).isZero();
+  }
+
+  @Test
+  void theOnlyReplicaOfAShardIsNeverGivenUp() {
+    found(4, 0, 8, 1);
+    var before = Views.groupsOn(view, "n3");
+    lose("n3");
+    settle();
+    assertThat(Views.groupsOn(view, "n3")).isEqualTo(before).isNotEmpty();
+  }
+
+  @Test
+  void drainingEmptiesANodeButNeverLeavesTooFew() {
+    found(5, 0, 16, 3);
+    for (var node : List.of("n0", "n1")) {
+      edit(draft -> assertThat(draft.drain(drain(node))).isNull());
+      settle();
+      assertThat(Views.groupsOn(view, node)).isEmpty();
+    }
+    assertThat(view.getGroups(0).getWantedList()).containsOnly("n2", "n3", "n4");
+    edit(draft -> assertThat(draft.drain(drain("n2"))).contains("Add a node first"));
+  }
+
+  @Test
+  void aLateRepeatOfADeployDoesNotUndoALaterOne() {
+    found(1, 0, 1, 1);
+    var first = Deploy.newBuilder().putServices("credit", "http://a").setAfter(1).build();
+    edit(draft -> assertThat(draft.deploy(first)).isNull());
+    edit(draft -> assertThat(draft.deploy(first)).isNull());
+    var second = Deploy.newBuilder().putServices("credit", "http://b").setAfter(2).build();
+    edit(draft -> assertThat(draft.deploy(second)).isNull());
+
+    edit(draft -> assertThat(draft.deploy(first)).contains("overtook"));
+    assertThat(view.getServicesMap()).containsEntry("credit", "http://b");
+  }
+
+  @Override
+  public boolean isLost(String node) {
+    return lost.contains(node);
+  }
+
+  @Override
+  public boolean hasSaved(String node, long version) {
+    return version <= view.getVersion();
+  }
+
+  private void found(int nodes, int zones, int shards, int replicas) {
+    var founders = IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
+    view = Charter.of("c", founders, shards, replicas);
+  }
+
+  private static NodeInfo node(int index, int zones) {
+    var zone = zones == 0 ? "" : "z" + index % zones;
+    return NodeInfo.newBuilder().setId("n" + index).setZone(zone).setStorage(true).build();
+  }
+
+  private static Drain drain(String node) {
+    return Drain.newBuilder().setNode(node).setDraining(true).build();
+  }
+
+  private void lose(String node) {
+    lost.add(node);
+    edit(draft -> draft.enter(node, null, false));
+  }
+
+  private boolean edit(Consumer<Draft> edit) {
+    var draft = new Draft(view);
+    edit.accept(draft);
+    boolean changed = draft.isChanged();
+    view = changed ? draft.build() : view;
+    return changed;
+  }
+
+  private void settle() {
+    while (edit(draft -> new Planner(draft, this).plan())) {
+      var moving =
+          IntStream.range(0, view.getGroupsCount()).filter(g -> view.getGroups(g).getMoving());
+      var done = moving.mapToObj(this::moved).toList();
+      moves += done.size();
+      mostAtOnce = Math.max(mostAtOnce, done.size());
+      edit(draft -> done.forEach(draft::settle));
+      assertThat(view.getVersion()).as("the planner comes to rest").isLessThan(1_000);
+    }
+  }
+
+  private Moved moved(int group) {
+    return Moved.newBuilder().setGroup(group).setSince(view.getGroups(group).getSince()).build();
+  }
+
+  private List<String> zones(GroupInfo group) {
+    return group.getReplicasList().stream()
+        .map(node -> Views.node(view, node).orElseThrow().getZone())
+        .distinct()
+        .toList();
+  }
+
+  private void assertEven() {
+    var replicas = perNode((group, node) -> group.getReplicasList().contains(node));
+    var leads = perNode((group, node) -> group.getPreferredLeader().equals(node));
+    assertThat(replicas.getMax() - replicas.getMin()).as("replicas").isLessThanOrEqualTo(1);
+    assertThat(leads.getMax()).as("leads").isEqualTo((int) Math.ceil(leads.getAverage()));
+  }
+
+  private IntSummaryStatistics perNode(BiPredicate<GroupInfo, String> has) {
+    return view.getNodesList().stream()
+        .map(NodeInfo::getId)
+        .mapToInt(id -> (int) view.getGroupsList().stream().filter(g -> has.test(g, id)).count())
+        .summaryStatistics();
+  }
+}
