@@ -1,0 +1,166 @@
+package dev.fermata.node.storage;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One RocksDB, for any thread. A call that fails ends the process. */
+final class Database implements Disk.Reader, AutoCloseable {
+  private interface Call<T extends @Nullable Object> {
+    T run() throws RocksDBException;
+  }
+
+  private final Path folder;
+  private final RocksDB db;
+  private final WriteOptions writing;
+
+  /** Closing waits for the calls under way, which would otherwise crash in native code. */
+  private final ReentrantReadWriteLock use = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  /** If {@code synced}, a write is durable when it returns; otherwise only after a flush. */
+  Database(Path folder, Options options, boolean synced) throws IOException {
+    this.folder = folder;
+    db = Salvage.open(folder, options);
+    writing = new WriteOptions().setSync(synced).setDisableWAL(!synced);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    // A plain get of a missing key costs a C++ exception inside the binding.
+    return call(() -> db.keyMayExist(key, null) ? db.get(key) : null);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
+    scan(null, from, to, visitor);
+  }
+
+  private void scan(@Nullable Snapshot snapshot, byte[] from, byte[] to, Store.Visitor visitor) {
+    call(
+        () -> {
+          try (var end = new Slice(to);
+              var options = new ReadOptions().setIterateUpperBound(end).setSnapshot(snapshot);
+              var entries = db.newIterator(options.setFillCache(snapshot == null))) {
+            entries.seek(from);
+            while (entries.isValid() && visitor.visit(entries.key(), entries.value())) {
+              entries.next();
+            }
+            entries.status();
+            return true;
+          }
+        });
+  }
+
+  Disk.View freeze() {
+    Snapshot snapshot = call(db::getSnapshot);
+    return new Disk.View() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return call(
+            () -> {
+              try (var options = new ReadOptions().setSnapshot(snapshot)) {
+                return db.get(options, key);
+              }
+            });
+      }
+
+      @Override
+      public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
+        Database.this.scan(snapshot, from, to, visitor);
+      }
+
+      @Override
+      public void close() {
+        call(
+            () -> {
+              db.releaseSnapshot(snapshot);
+              return true;
+            });
+      }
+    };
+  }
+
+  void write(List<Change> changes) {
+    call(
+        () -> {
+          try (var batch = new WriteBatch()) {
+            for (Change change : changes) {
+              switch (change) {
+                case Change.Put(var key, var value) -> batch.put(key, value);
+                case Change.Delete(var key) -> batch.delete(key);
+                case Change.DeleteRange(var from, var to) -> batch.deleteRange(from, to);
+              }
+            }
+            db.write(writing, batch);
+            return true;
+          }
+        });
+  }
+
+  void flush() {
+    call(
+        () -> {
+          try (var options = new FlushOptions().setWaitForFlush(true)) {
+            db.flush(options);
+            return true;
+          }
+        });
+  }
+
+  private <T extends @Nullable Object> T call(Call<T> call) {
+    use.readLock().lock();
+    try {
+      if (closed) {
+        throw new IllegalStateException(folder + " has been closed");
+      }
+      return call.run();
+    } catch (RocksDBException e) {
+      if (Salvage.isDamage(e)) {
+        condemn(e);
+      }
+      throw Halt.because(folder, e);
+    } finally {
+      use.readLock().unlock();
+    }
+  }
+
+  /** Damage that shows only now would show again after every restart. */
+  private void condemn(RocksDBException damage) {
+    try {
+      Files.writeString(folder.resolve(Salvage.CONDEMNED), String.valueOf(damage.getMessage()));
+    } catch (IOException e) {
+      damage.addSuppressed(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    use.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        db.close();
+        writing.close();
+      }
+    } finally {
+      use.writeLock().unlock();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.fermata.node.storage;
+
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+
+/** Ends the process when its disk fails. After a failed fsync, no later one can be believed. */
+final class Halt {
+  private static final int IO_ERROR = 74;
+
+  private Halt() {}
+
+  /** Never returns. The result is there to be thrown, so that the compiler knows. */
+  static Error because(Path where, Throwable cause) {
+    String message =
+        "The disk failed at %s: %s. This node stops, and has acknowledged nothing that is not on disk. Free some space or replace the disk, then start it again: it will catch up from the other replicas."
+            .formatted(where, cause.getMessage() == null ? cause : cause.getMessage());
+    try {
+      LoggerFactory.getLogger(Storage.class).error(message, cause);
+      System.err.println(message);
+    } finally {
+      Runtime.getRuntime().halt(IO_ERROR);
+    }
+    return new AssertionError(cause);
+  }
+}

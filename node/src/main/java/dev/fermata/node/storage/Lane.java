@@ -1,0 +1,80 @@
+package dev.fermata.node.storage;
+
+import dev.fermata.replication.disk.Change;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+
+/**
+ * A thread that serves all the requests that are waiting with one operation on the disk. Its queue
+ * is bounded by its callers: a replica stops taking entries while too many bytes are on their way.
+ */
+final class Lane implements AutoCloseable {
+  private record Request(List<Change> changes, Executor loop, Runnable done) {}
+
+  private static final Request STOP = new Request(List.of(), Runnable::run, () -> {});
+
+  private final BlockingQueue<Request> queue = new LinkedBlockingQueue<>();
+  private final Thread thread;
+  private volatile boolean closing;
+
+  Lane(String name, Path folder, Consumer<List<Change>> operation) {
+    thread =
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .uncaughtExceptionHandler(
+                (_, failure) -> {
+                  throw Halt.because(folder, failure);
+                })
+            .unstarted(() -> serve(operation));
+    thread.start();
+  }
+
+  void submit(List<Change> changes, Executor loop, Runnable done) {
+    queue.add(new Request(changes, loop, done));
+  }
+
+  private void serve(Consumer<List<Change>> operation) {
+    var requests = new ArrayList<Request>();
+    var changes = new ArrayList<Change>();
+    while (!closing) {
+      try {
+        requests.add(queue.take());
+      } catch (InterruptedException e) {
+        return;
+      }
+      queue.drainTo(requests);
+      requests.forEach(request -> changes.addAll(request.changes));
+      operation.accept(changes);
+      requests.forEach(Lane::answer);
+      requests.clear();
+      changes.clear();
+    }
+  }
+
+  private static void answer(Request request) {
+    try {
+      request.loop.execute(request.done);
+    } catch (RejectedExecutionException _) {
+      // The loop has been shut down, and nobody is left to tell.
+    }
+  }
+
+  /** Requests that are still waiting may be dropped, as in a crash. */
+  @Override
+  public void close() {
+    closing = true;
+    queue.add(STOP);
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

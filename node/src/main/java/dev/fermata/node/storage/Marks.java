@@ -1,0 +1,119 @@
+package dev.fermata.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.fermata.replication.schema.Mark;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The latest write of each group's log, in shared memory: it outlives the process and whatever is
+ * done to the data folder, but not the machine's boot. Having no mark is always safe. It costs only
+ * the time to be proven again.
+ */
+final class Marks {
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final int MAX_GROUPS = 4096;
+  private static final int SLOT_BYTES = 2 * Long.BYTES;
+  private static final int FILE_BYTES = MAX_GROUPS * SLOT_BYTES;
+
+  private final ByteBuffer slots;
+  private final @Nullable Path file;
+  private final Path dataFolder;
+
+  private Marks(ByteBuffer slots, @Nullable Path file, Path dataFolder) {
+    this.slots = slots;
+    this.file = file;
+    this.dataFolder = dataFolder;
+  }
+
+  static Marks open(Path dataFolder) {
+    try {
+      Path folder = SHARED_MEMORY.resolve("fermata-" + System.getProperty("user.name"));
+      Files.createDirectories(
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      String key = Files.readString(BOOT_ID) + dataFolder;
+      Path file = folder.resolve(UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + ".marks");
+      try (var channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+        // Claims the memory now: a mapped page that cannot be had later would kill the process.
+        channel.write(
+            ByteBuffer.allocate((int) Math.max(0, FILE_BYTES - channel.size())), channel.size());
+        var slots = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+        return new Marks(slots, file, dataFolder);
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      LoggerFactory.getLogger(Marks.class)
+          .warn(
+              "Cannot keep marks in {} ({}). No data is at risk, but after every restart this node must hear from all the other replicas before it counts.",
+              SHARED_MEMORY,
+              e.toString());
+      return new Marks(ByteBuffer.allocate(FILE_BYTES), null, dataFolder);
+    }
+  }
+
+  /**
+   * Says which node this is, and deletes marks that would mislead or will never be read again:
+   * those that the same node left under another folder, and those of folders that are long gone.
+   */
+  void claim(String identity) throws IOException {
+    if (file == null) {
+      return;
+    }
+    Files.writeString(ownerOf(file), identity + "\n" + dataFolder);
+    try (var all = Files.newDirectoryStream(file.resolveSibling("."), "*.marks")) {
+      for (Path other : all) {
+        if (!other.getFileName().equals(file.getFileName()) && isObsolete(other, identity)) {
+          Files.deleteIfExists(other);
+          Files.deleteIfExists(ownerOf(other));
+        }
+      }
+    }
+  }
+
+  private static boolean isObsolete(Path marks, String identity) {
+    try {
+      var owner = Files.readAllLines(ownerOf(marks));
+      // A folder alone may be missing because an old copy is about to take its place.
+      return owner.size() == 2
+          && (owner.getFirst().equals(identity)
+              || Files.notExists(Path.of(owner.getLast()).resolveSibling(".")));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static Path ownerOf(Path marks) {
+    return marks.resolveSibling(marks.getFileName() + ".owner");
+  }
+
+  @Nullable Mark get(int group) {
+    long start = group < MAX_GROUPS ? slots.getLong(group * SLOT_BYTES) : 0;
+    if (start == 0) {
+      return null;
+    }
+    long serial = slots.getLong(group * SLOT_BYTES + Long.BYTES);
+    return Mark.newBuilder().setStart(start).setSerial(serial).build();
+  }
+
+  /** A kill between the two stores leaves a new start with too high a serial, which is safe. */
+  void set(int group, Mark mark) {
+    if (group < MAX_GROUPS) {
+      slots.putLong(group * SLOT_BYTES, mark.getStart());
+      VarHandle.storeStoreFence();
+      slots.putLong(group * SLOT_BYTES + Long.BYTES, mark.getSerial());
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.fermata.node.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.schema.Mark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+
+/**
+ * A node's data folder. All loops share its log, with one fsync for all that is waiting, and its
+ * state, which has no log of its own. A write that fails ends the process.
+ */
+public final class Storage implements AutoCloseable {
+  private final Path folder;
+  private final FileChannel lock;
+  private final Tuning tuning;
+  private final Marks marks;
+  private final Records records;
+  private final Database log;
+  private final Database state;
+  private final Lane logSyncs;
+  private final Lane stateWrites;
+  private final Lane stateFlushes;
+
+  private Storage(Path folder, FileChannel lock) throws IOException {
+    this.folder = folder;
+    this.lock = lock;
+    RocksDB.loadLibrary();
+    tuning = new Tuning();
+    marks = Marks.open(folder);
+    records = new Records(folder.resolve("node"));
+    log = new Database(folder.resolve("log"), tuning.log, true);
+    state = new Database(folder.resolve("state"), tuning.state, false);
+    // The folders may be new, and a power cut must not take their names away.
+    Records.sync(folder, READ);
+    Records.sync(folder.resolve(".."), READ);
+    logSyncs = new Lane("log-sync", folder, log::write);
+    stateWrites = new Lane("state-write", folder, state::write);
+    stateFlushes = new Lane("state-flush", folder, _ -> state.flush());
+  }
+
+  /**
+   * Opens a folder, which may be missing, old or damaged.
+   *
+   * @throws IllegalStateException if it is in use or cannot be written
+   */
+  public static Storage open(Path dataFolder) {
+    try {
+      Path folder = Files.createDirectories(dataFolder).toRealPath();
+      FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+      try {
+        if (lock.tryLock() == null) {
+          throw new OverlappingFileLockException();
+        }
+        return new Storage(folder, lock);
+      } catch (IOException | RuntimeException e) {
+        lock.close();
+        throw e;
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IllegalStateException(
+          "The data folder %s is in use by another node. Stop that one, or give this one a folder of its own."
+              .formatted(dataFolder),
+          e);
+    } catch (IOException e) {
+      throw new IllegalStateException(
+          "Cannot use the data folder %s: %s. Check that it can be written and that its disk has room."
+              .formatted(dataFolder, e),
+          e);
+    }
+  }
+
+  /**
+   * Says whose folder this is, before any replica is opened. If the same node has run from another
+   * folder on this machine, that one no longer passes for current.
+   *
+   * @param identity names the cluster and the node, on one line
+   */
+  public void claim(String identity) {
+    try {
+      marks.claim(identity);
+    } catch (IOException e) {
+      throw Halt.because(folder, e);
+    }
+  }
+
+  /** The disk for one loop. The executor is called from other threads, and runs tasks on it. */
+  public Disk diskFor(Executor loop) {
+    return new LoopDisk(loop);
+  }
+
+  /** One of the node's own records; null if it is missing or damaged. */
+  public byte @Nullable [] read(String name) {
+    try {
+      return records.read(name);
+    } catch (IOException e) {
+      throw Halt.because(folder, e);
+    }
+  }
+
+  /** Replaces one of the node's own records, and blocks until that is durable. */
+  public void write(String name, byte[] value) {
+    try {
+      records.write(name, value);
+    } catch (IOException e) {
+      throw Halt.because(folder, e);
+    }
+  }
+
+  /** Stop the loops first: a read after this throws. */
+  @Override
+  public void close() {
+    List.of(logSyncs, stateWrites, stateFlushes).forEach(Lane::close);
+    log.close();
+    state.close();
+    tuning.close();
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class LoopDisk implements Disk {
+    private final Executor loop;
+
+    LoopDisk(Executor loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public Reader log() {
+      return log;
+    }
+
+    @Override
+    public void syncLog(List<Change> changes, Runnable durable) {
+      logSyncs.submit(changes, loop, durable);
+    }
+
+    @Override
+    public Reader state() {
+      return state;
+    }
+
+    @Override
+    public View freezeState() {
+      return state.freeze();
+    }
+
+    @Override
+    public void writeState(List<Change> changes, Runnable readable) {
+      stateWrites.submit(changes, loop, readable);
+    }
+
+    @Override
+    public void flushState(Runnable durable) {
+      stateFlushes.submit(List.of(), loop, durable);
+    }
+
+    @Override
+    public @Nullable Mark mark(int group) {
+      return marks.get(group);
+    }
+
+    @Override
+    public void mark(int group, Mark mark) {
+      marks.set(group, mark);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.fermata.node.storage;
+
+import java.util.List;
+import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WALRecoveryMode;
+
+/**
+ * RocksDB's settings. Its native memory is at most three memtables of 16 MB for each database, and
+ * one cache of 64 MB that also holds the indexes and filters.
+ */
+final class Tuning implements AutoCloseable {
+  private static final long MB = 1 << 20;
+
+  private final LRUCache cache = new LRUCache(64 * MB, 3);
+  private final BloomFilter filter = new BloomFilter(10);
+
+  /** Written once, seldom read and soon deleted, so it is worth neither filters nor compression. */
+  final Options log =
+      common()
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setLevel0FileNumCompactionTrigger(16)
+          .setLevel0SlowdownWritesTrigger(64)
+          .setLevel0StopWritesTrigger(96)
+          .setMaxBytesForLevelBase(1024 * MB)
+          .setTableFormatConfig(table().setBlockSize(32 << 10));
+
+  final Options state =
+      common()
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setMemtablePrefixBloomSizeRatio(0.05)
+          .setMemtableWholeKeyFiltering(true)
+          .setMaxBytesForLevelBase(128 * MB)
+          .setTableFormatConfig(
+              table()
+                  .setFilterPolicy(filter)
+                  .setIndexType(IndexType.kTwoLevelIndexSearch)
+                  .setPartitionFilters(true));
+
+  private static Options common() {
+    // A log file that has gone missing between two others must not pass unnoticed.
+    var unwrapped = new Properties();
+    unwrapped.setProperty("track_and_verify_wals_in_manifest", "true");
+    try (var database = DBOptions.getDBOptionsFromProps(unwrapped);
+        var family = new ColumnFamilyOptions()) {
+      return new Options(database, family)
+          .setCreateIfMissing(true)
+          .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+          .setWriteBufferSize(16 * MB)
+          .setMaxWriteBufferNumber(3)
+          .setAllowConcurrentMemtableWrite(false)
+          .setMaxBackgroundJobs(3)
+          .setMaxOpenFiles(512)
+          // Background files reach the disk in small steps, so that no fsync waits behind a big
+          // one.
+          .setBytesPerSync(MB)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setStatsDumpPeriodSec(0)
+          .setKeepLogFileNum(2);
+    }
+  }
+
+  private BlockBasedTableConfig table() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  @Override
+  public void close() {
+    List.of(log, state, filter, cache).forEach(resource -> resource.close());
+  }
+}

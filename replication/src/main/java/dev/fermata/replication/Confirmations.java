@@ -1,0 +1,63 @@
+package dev.fermata.replication;
+
+import java.util.ArrayDeque;
+
+/**
+ * Calls that wait to hear that their leader still leads. Any answer from a proven voter will do, if
+ * it is to a message sent after the call. Those that come while a ping is out share the next.
+ */
+final class Confirmations {
+  /** Waits for answers to anything later than {@code round}. */
+  private record Waiter(long round, Runnable confirmed) {}
+
+  private final Guard guard;
+  private final Leadership leadership;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long pingedAfterRound = -1;
+  private long pingedAt;
+
+  Confirmations(Guard guard, Leadership leadership) {
+    this.guard = guard;
+    this.leadership = leadership;
+  }
+
+  void add(Runnable confirmed) {
+    waiters.add(new Waiter(guard.post.round(), confirmed));
+  }
+
+  boolean hasWaiting() {
+    return !waiters.isEmpty();
+  }
+
+  /** Answers those that may be. Calls that they make in turn wait for the next time. */
+  void release() {
+    if (waiters.isEmpty()) {
+      return;
+    }
+    long confirmed = confirmedRound();
+    for (int n = waiters.size(); n > 0 && waiters.element().round < confirmed; n--) {
+      waiters.remove().confirmed.run();
+    }
+  }
+
+  /** Pings the voters, unless an earlier ping can still be expected back. */
+  void ask() {
+    long now = guard.host.now();
+    if (waiters.isEmpty()
+        || (confirmedRound() <= pingedAfterRound && now - pingedAt <= Host.TICK_MILLIS)) {
+      return;
+    }
+    pingedAfterRound = guard.post.round();
+    pingedAt = now;
+    for (String voter : guard.engine.voters()) {
+      // A voter that is down is pinged on the tick.
+      if (!voter.equals(guard.host.self) && leadership.follower(voter).isUp(now)) {
+        leadership.ping(leadership.follower(voter));
+      }
+    }
+  }
+
+  private long confirmedRound() {
+    return leadership.reachedByMajority(Long.MAX_VALUE, follower -> follower.confirmedRound);
+  }
+}

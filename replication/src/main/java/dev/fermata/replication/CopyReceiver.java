@@ -1,0 +1,116 @@
+package dev.fermata.replication;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Chunk;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Fetch;
+import dev.fermata.replication.schema.StateHead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers one copy of another replica's state under a new generation, beside the state in use. It
+ * asks for a chunk when the one before is written, so a copy of any size takes one chunk of heap.
+ */
+final class CopyReceiver {
+  private static final long FIRST_RETRY_MILLIS = 400;
+  private static final long PATIENCE_MILLIS = 10_000;
+  private static final ByteString LOWEST_BYTE = ByteString.copyFrom(new byte[1]);
+
+  final String source;
+
+  private final Host host;
+  private final int group;
+  private final long generation;
+  private final Consumer<StateHead> complete;
+  private Fetch wanted;
+  private long appliedIndex;
+  private long progressAt;
+  private long retryAt;
+  private boolean writing;
+  private boolean ended;
+
+  /** The caller has taken a place in the {@link CopyBudget}, which this gives back. */
+  CopyReceiver(Host host, int group, String source, Consumer<StateHead> complete) {
+    this.host = host;
+    this.group = group;
+    this.source = source;
+    this.complete = complete;
+    generation = host.uniqueNumber();
+    wanted = Fetch.newBuilder().setCopy(generation).build();
+    progressAt = host.now();
+    ask();
+  }
+
+  void onChunk(ByteString sealed) {
+    Chunk chunk = Seal.open(sealed.toByteArray(), Chunk.parser());
+    if (chunk == null
+        || writing
+        || chunk.getCopy() != generation
+        || chunk.getNumber() != wanted.getNumber()
+        // A source that has restarted answers a repeated first request from a later state.
+        || (chunk.getNumber() > 0 && chunk.getApplied().getIndex() != appliedIndex)) {
+      return;
+    }
+    appliedIndex = chunk.getApplied().getIndex();
+    var changes = new ArrayList<Change>(chunk.getKeysCount());
+    for (int i = 0; i < chunk.getKeysCount(); i++) {
+      byte[] key = Keys.of(group, generation, chunk.getKeys(i).toByteArray());
+      changes.add(new Change.Put(key, chunk.getValues(i).toByteArray()));
+    }
+    writing = true;
+    host.disk.writeState(changes, () -> onWritten(chunk));
+  }
+
+  private void onWritten(Chunk chunk) {
+    writing = false;
+    progressAt = host.now();
+    if (ended) {
+      return;
+    }
+    if (chunk.getLast()) {
+      complete.accept(
+          StateHead.newBuilder()
+              .setGeneration(generation)
+              .setApplied(chunk.getApplied())
+              .setCopied(true)
+              .build());
+    } else {
+      ByteString next = chunk.getKeysList().getLast().concat(LOWEST_BYTE);
+      wanted = wanted.toBuilder().setNumber(chunk.getNumber() + 1).setFrom(next).build();
+      ask();
+    }
+  }
+
+  private void ask() {
+    retryAt = host.now() + Math.max(FIRST_RETRY_MILLIS, (host.now() - progressAt) / 2);
+    host.send(source, group, Envelope.newBuilder().setFetch(wanted).build(), false);
+  }
+
+  void tick() {
+    if (!writing && host.now() >= retryAt) {
+      ask();
+    }
+  }
+
+  /** A source is given less time once another replica leads. */
+  boolean isStuck(@Nullable String leader) {
+    long patience =
+        leader == null || leader.equals(source) ? PATIENCE_MILLIS : 2 * FIRST_RETRY_MILLIS;
+    return !writing && host.now() - progressAt > patience;
+  }
+
+  void finish() {
+    ended = true;
+    host.copies.stopReceiving();
+  }
+
+  void abandon() {
+    finish();
+    host.disk.writeState(List.of(Keys.delete(group, generation, generation + 1)), () -> {});
+  }
+}

@@ -1,0 +1,142 @@
+package dev.fermata.replication;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Chunk;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Fetch;
+import dev.fermata.replication.schema.StateHead;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
+final class CopySender {
+  /** Outlasts the receiver's own patience, and the time that it needs to install a copy. */
+  private static final long EXPIRY_MILLIS = 15_000;
+
+  private static final class Copy {
+    final long number;
+    final Disk.View view;
+    final StateHead head;
+    long askedAt;
+    boolean busy;
+    boolean dropped;
+
+    Copy(long number, Disk.View view, StateHead head) {
+      this.number = number;
+      this.view = view;
+      this.head = head;
+    }
+
+    /** The view may be in use on another thread, and is then closed when that ends. */
+    void drop() {
+      dropped = true;
+      if (!busy) {
+        view.close();
+      }
+    }
+  }
+
+  private final Host host;
+  private final int group;
+  private final Map<String, Copy> copies = new LinkedHashMap<>();
+
+  CopySender(Host host, int group) {
+    this.host = host;
+    this.group = group;
+  }
+
+  void onFetch(String receiver, Fetch fetch) {
+    Copy copy = copies.get(receiver);
+    if ((copy == null || copy.number != fetch.getCopy()) && fetch.getNumber() == 0) {
+      begin(receiver, fetch.getCopy());
+      copy = copies.get(receiver);
+    }
+    if (copy != null && copy.number == fetch.getCopy() && !copy.busy) {
+      serve(receiver, copy, fetch);
+    }
+  }
+
+  private void begin(String receiver, long number) {
+    Disk.View view = host.disk.freezeState();
+    StateHead head = Seal.open(view.get(Keys.head(group)), StateHead.parser());
+    if (head == null) {
+      view.close();
+      return;
+    }
+    Copy replaced = copies.put(receiver, new Copy(number, view, head));
+    if (replaced != null) {
+      replaced.drop();
+    }
+  }
+
+  private void serve(String receiver, Copy copy, Fetch fetch) {
+    copy.busy = true;
+    copy.askedAt = host.now();
+    host.loop.offload(
+        () -> read(copy, fetch),
+        chunk -> host.copies.pace(chunk.getChunk().size(), () -> send(receiver, copy, chunk)));
+  }
+
+  private void send(String receiver, Copy copy, Envelope chunk) {
+    copy.busy = false;
+    if (copy.dropped) {
+      copy.view.close();
+    } else {
+      host.send(receiver, group, chunk, true);
+    }
+  }
+
+  /** Runs on another thread. */
+  private Envelope read(Copy copy, Fetch fetch) {
+    var chunk =
+        Chunk.newBuilder()
+            .setCopy(copy.number)
+            .setNumber(fetch.getNumber())
+            .setApplied(copy.head.getApplied())
+            .setLast(true);
+    long generation = copy.head.getGeneration();
+    long[] bytes = {0};
+    copy.view.scan(
+        Keys.of(group, generation, fetch.getFrom().toByteArray()),
+        Keys.of(group, generation + 1),
+        (key, value) -> {
+          chunk.addKeys(UnsafeByteOperations.unsafeWrap(Keys.withoutPrefix(key)));
+          chunk.addValues(UnsafeByteOperations.unsafeWrap(value));
+          bytes[0] += key.length + value.length;
+          chunk.setLast(bytes[0] < host.settings.batchBytes());
+          return chunk.getLast();
+        });
+    byte[] sealed = Seal.seal(chunk.build());
+    return Envelope.newBuilder().setChunk(UnsafeByteOperations.unsafeWrap(sealed)).build();
+  }
+
+  /** The index above which some receiver will need the log. */
+  long wantedAbove() {
+    return copies.values().stream()
+        .mapToLong(copy -> copy.head.getApplied().getIndex())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void tick() {
+    if (!copies.isEmpty()) {
+      dropAskedBefore(host.now() - EXPIRY_MILLIS);
+    }
+  }
+
+  void close() {
+    dropAskedBefore(Long.MAX_VALUE);
+  }
+
+  private void dropAskedBefore(long time) {
+    for (var open = copies.values().iterator(); open.hasNext(); ) {
+      Copy copy = open.next();
+      if (copy.askedAt < time) {
+        copy.drop();
+        open.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package dev.fermata.replication;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.LogHead;
+import dev.fermata.replication.schema.Mark;
+import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Standing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One replica's term, vote, standing and entries. A change shows at once and is durable later, so
+ * whatever must not run ahead of the disk goes through {@link #whenDurable}.
+ */
+final class DurableLog {
+  private static final long IDLE_MILLIS = 2000;
+
+  /** Not even a replica that is catching up keeps more than this from being trimmed. */
+  private static final long MAX_BYTES = 2L << 30;
+
+  /** The changes of one turn, on their way to the disk. */
+  private static final class Write {
+    final List<Change> changes = new ArrayList<>(2);
+    final List<Runnable> waiters = new ArrayList<>(2);
+    long since;
+    long bytes;
+    long last;
+    int term;
+    boolean handedOver;
+  }
+
+  private final Host host;
+  private final int group;
+  private final Runnable afterSync;
+  private final LogHead.Builder head;
+  private final RecentEntries recent = new RecentEntries();
+  private final ArrayDeque<Write> writes = new ArrayDeque<>();
+  private final long start;
+  private long serial;
+  private long durableIndex;
+  private int durableTerm;
+  private long unsyncedBytes;
+  private long appendedAt;
+  private boolean closed;
+
+  /** Takes over a log whose entries above its commit index are {@code tail}. */
+  DurableLog(Host host, int group, LogHead head, List<Entry> tail, Runnable afterSync) {
+    this.host = host;
+    this.group = group;
+    this.afterSync = afterSync;
+    this.head = head.toBuilder();
+    start = host.uniqueNumber();
+    durableIndex = head.getLast();
+    durableTerm = head.getTerm();
+    recent.restartAt(head.getCommit() + 1);
+    tail.forEach(recent::add);
+  }
+
+  int term() {
+    return head.getTerm();
+  }
+
+  /** Empty if there is none in this term. */
+  String vote() {
+    return head.getVote();
+  }
+
+  Standing standing() {
+    return head.getStanding();
+  }
+
+  boolean isProven() {
+    return standing() == Standing.PROVEN;
+  }
+
+  /** The log holds the entries above this index. */
+  long floor() {
+    return head.getFloor();
+  }
+
+  long commit() {
+    return head.getCommit();
+  }
+
+  long last() {
+    return head.getLast();
+  }
+
+  int lastTerm() {
+    return head.getLastTerm();
+  }
+
+  long durableIndex() {
+    return durableIndex;
+  }
+
+  boolean isTermDurable() {
+    return durableTerm == term();
+  }
+
+  long unsyncedBytes() {
+    return unsyncedBytes;
+  }
+
+  /** How long the oldest change has been waiting for the disk. */
+  long stalledMillis() {
+    return writes.isEmpty() ? 0 : host.now() - writes.getFirst().since;
+  }
+
+  /** Has at least every entry that is not yet both applied and durable. */
+  RecentEntries recent() {
+    return recent;
+  }
+
+  void setTerm(int term, String vote) {
+    head.setTerm(term).setVote(vote);
+    write();
+  }
+
+  void prove() {
+    head.setStanding(Standing.PROVEN);
+    write();
+  }
+
+  /** Worth no write of its own: it only lets a restart apply more before it hears of a leader. */
+  void setCommit(long index) {
+    head.setCommit(index);
+  }
+
+  void append(long index, Entry entry) {
+    invariant(
+        index == last() + 1 && entry.getPriorTerm() == lastTerm(),
+        "an entry does not continue the log");
+    byte[] sealed = Seal.seal(entry);
+    Write write = write();
+    write.changes.add(new Change.Put(Keys.of(group, index), sealed));
+    write.bytes += sealed.length;
+    unsyncedBytes += sealed.length;
+    head.setLast(index).setLastTerm(entry.getTerm()).setBytes(head.getBytes() + sealed.length);
+    recent.add(entry);
+    appendedAt = host.now();
+  }
+
+  /** The records stay until they are overwritten, since only the head says what the log is. */
+  void truncateFrom(long index) {
+    invariant(index > commit(), "group %s was told to drop committed entry %s", group, index);
+    head.setLast(index - 1).setLastTerm(recent.get(index).getPriorTerm());
+    recent.dropFrom(index);
+    distrustFrom(index);
+    write();
+  }
+
+  /** Empties the log, to go on from a copied state. */
+  void restartAfter(Point point) {
+    long index = point.getIndex();
+    distrustFrom(commit() + 1);
+    head.setFloor(index).setCommit(index).setLast(index).setLastTerm(point.getTerm()).setBytes(0);
+    if (point.getTerm() > term()) {
+      head.setTerm(point.getTerm()).clearVote();
+    }
+    recent.restartAt(index + 1);
+    write().changes.add(Keys.delete(group, 1, Long.MAX_VALUE));
+  }
+
+  private void distrustFrom(long index) {
+    durableIndex = Math.min(durableIndex, index - 1);
+    writes.forEach(write -> write.last = Math.min(write.last, index - 1));
+  }
+
+  /**
+   * Deletes old entries once there are clearly more than should be kept.
+   *
+   * @param flushed the index up to which the state no longer needs them
+   * @param wanted the index above which another replica still does
+   */
+  void trim(long flushed, long wanted) {
+    long bytes = head.getBytes();
+    long surplus = bytes - host.settings.keptLogBytes();
+    long count = last() - floor();
+    if (surplus < host.settings.keptLogBytes() / 4 || count == 0) {
+      return;
+    }
+    double bytesEach = (double) bytes / count;
+    long upTo = Math.min(flushed, floor() + (long) (surplus / bytesEach));
+    trimUpTo(bytes > MAX_BYTES ? upTo : Math.min(upTo, wanted));
+  }
+
+  void trimUpTo(long index) {
+    if (index > floor()) {
+      double share = (double) (last() - index) / (last() - floor());
+      head.setBytes((long) (head.getBytes() * share)).setFloor(index);
+      write().changes.add(Keys.delete(group, 1, index + 1));
+    }
+  }
+
+  void tick() {
+    boolean idle = host.now() - appendedAt > IDLE_MILLIS;
+    recent.shrink(Math.min(commit(), durableIndex), idle ? 0 : host.settings.cachedLogBytes());
+  }
+
+  /** Runs a task once all changes so far are durable and marked, which may be now. */
+  void whenDurable(Runnable task) {
+    if (writes.isEmpty()) {
+      task.run();
+    } else {
+      writes.getLast().waiters.add(task);
+    }
+  }
+
+  /** Nothing more is written, and no waiter runs. */
+  void close() {
+    closed = true;
+  }
+
+  /** This turn's write. */
+  private Write write() {
+    if (writes.isEmpty() || writes.getLast().handedOver) {
+      var write = new Write();
+      write.since = host.now();
+      writes.add(write);
+      host.writer.enlist(changes -> handOver(write, changes));
+    }
+    return writes.getLast();
+  }
+
+  private Runnable handOver(Write write, List<Change> changes) {
+    Mark mark = Mark.newBuilder().setStart(start).setSerial(++serial).build();
+    write.handedOver = true;
+    write.last = last();
+    write.term = term();
+    if (!closed) {
+      changes.addAll(write.changes);
+      changes.add(new Change.Put(Keys.head(group), Seal.seal(head.setMark(mark).build())));
+    }
+    return () -> onDurable(mark);
+  }
+
+  private void onDurable(Mark mark) {
+    if (closed) {
+      return;
+    }
+    host.disk.mark(group, mark);
+    Write write = writes.remove();
+    durableIndex = write.last;
+    durableTerm = write.term;
+    unsyncedBytes -= write.bytes;
+    write.waiters.forEach(Runnable::run);
+    afterSync.run();
+  }
+}

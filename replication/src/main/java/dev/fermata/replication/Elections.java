@@ -1,0 +1,182 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.schema.Candidacy;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.Vote;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Guards votes and pre-votes. A candidate's are held back from MicroRaft until they may count. */
+final class Elections {
+  private final Guard guard;
+  private final Host host;
+  private final DurableLog log;
+  private final Engine engine;
+  private final Map<String, Envelope> granted = new LinkedHashMap<>();
+  private @Nullable RaftMessage campaign;
+  private long campaignRound;
+  private long standsFrom;
+  private boolean vouchedFor;
+  private boolean yielding;
+
+  Elections(Guard guard) {
+    this.guard = guard;
+    host = guard.host;
+    log = guard.log;
+    engine = guard.engine;
+  }
+
+  void holdBack(long millis) {
+    standsFrom = host.now() + millis;
+  }
+
+  void vouch() {
+    vouchedFor = true;
+  }
+
+  /** Sends the library's request for a vote or a pre-vote. All voters get the same object. */
+  void ask(String voter, RaftMessage request) {
+    if (request != campaign) {
+      campaign = request;
+      campaignRound = guard.post.round();
+      granted.clear();
+    }
+    if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
+      return;
+    }
+    var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
+    var envelope = guard.post.envelope(request.getTerm());
+    if (request instanceof VoteRequest vote) {
+      envelope.setVoteRequest(candidacy.setSticky(vote.isSticky()));
+    } else {
+      envelope.setPreVoteRequest(candidacy);
+    }
+    guard.post.sendWhenDurable(voter, envelope);
+  }
+
+  void onRequest(String candidate, Envelope request) {
+    boolean binding = request.hasVoteRequest();
+    int term = request.getTerm();
+    if (binding && term == log.term() && !log.vote().isEmpty() && host.enforces(Rule.VOTE_ONCE)) {
+      return;
+    }
+    Candidacy candidacy = binding ? request.getVoteRequest() : request.getPreVoteRequest();
+    yielding = yieldsTo(candidacy);
+    if (yielding) {
+      candidacy = candidacy.toBuilder().setLast(log.last()).setLastTerm(log.lastTerm()).build();
+    }
+    engine.deliver(
+        binding
+            ? Models.voteRequest(candidate, term, candidacy)
+            : Models.preVoteRequest(candidate, term, candidacy));
+    yielding = false;
+  }
+
+  /**
+   * A learner is asked when the candidate's log has its promotion. If the learner's own log is
+   * better it votes all the same, but as an unproven replica, and never against a known commit.
+   */
+  private boolean yieldsTo(Candidacy candidate) {
+    Point applied = guard.owner.applied();
+    return !engine.isVoter()
+        && isBehind(candidate, log.lastTerm(), log.last())
+        && !isBehind(candidate, applied.getTerm(), applied.getIndex())
+        && host.enforces(Rule.LEARNER_YIELDS);
+  }
+
+  private static boolean isBehind(Candidacy candidate, int term, long index) {
+    return candidate.getLastTerm() < term
+        || (candidate.getLastTerm() == term && candidate.getLast() < index);
+  }
+
+  /** Sends the library's answer to a request. */
+  void answer(String candidate, Envelope request, RaftMessage answer) {
+    var envelope = guard.post.answer(request, answer.getTerm());
+    if (yielding && log.isProven()) {
+      envelope.setStanding(Standing.UNPROVEN);
+    }
+    if (answer instanceof VoteResponse vote) {
+      envelope.setVote(Vote.newBuilder().setGranted(vote.isGranted()));
+    } else {
+      envelope.setPreVote(Vote.newBuilder().setGranted(((PreVoteResponse) answer).isGranted()));
+    }
+    guard.post.sendWhenDurable(candidate, envelope);
+  }
+
+  void onVote(String voter, Envelope vote) {
+    if (vote.getVote().getGranted() || vote.getPreVote().getGranted()) {
+      onGranted(voter, vote);
+    } else if (vote.hasVote()) {
+      deliver(voter, vote, false);
+    } else if (vote.getTerm() > log.term() + 1 && host.enforces(Rule.LEARN_TERM_FROM_PRE_VOTE)) {
+      // A request for a vote from an empty log is refused, but its term is taken.
+      engine.deliver(Models.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
+    }
+  }
+
+  private void onGranted(String voter, Envelope vote) {
+    if (vote.getAnswersStart() != guard.post.start
+        || vote.getAnswersRound() <= campaignRound
+        || engine.leader() != null
+        || !engine.voters().contains(voter)) {
+      return;
+    }
+    granted.put(voter, vote);
+    if (isProvenMajority() || (isUnanimous() && !isMostlyLost())) {
+      new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
+    }
+  }
+
+  private void deliver(String voter, Envelope vote, boolean isGranted) {
+    engine.deliver(
+        vote.hasVote()
+            ? Models.vote(voter, vote.getTerm(), isGranted)
+            : Models.preVote(voter, vote.getTerm(), isGranted));
+  }
+
+  private boolean isProvenMajority() {
+    return !host.enforces(Rule.UNPROVEN_VOTES_NEED_UNANIMITY)
+        || (log.isProven() && count(Standing.PROVEN) >= engine.majority());
+  }
+
+  private boolean isUnanimous() {
+    return missingVoters().isEmpty();
+  }
+
+  /**
+   * Then a commit may have been on lost disks alone. The exception is a founder that knows of no
+   * commit, whose fellows missed the founding and have never held anything.
+   */
+  boolean isMostlyLost() {
+    boolean founder = log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
+    return count(Standing.LOST) >= engine.majority()
+        && !founder
+        && !vouchedFor
+        && host.enforces(Rule.LOST_MAJORITY_WAITS);
+  }
+
+  private long count(Standing standing) {
+    long others = granted.values().stream().filter(vote -> vote.getStanding() == standing).count();
+    return others + (log.standing() == standing ? 1 : 0);
+  }
+
+  /** The voters that have not granted the latest request. */
+  List<String> missingVoters() {
+    return engine.voters().stream()
+        .filter(voter -> !voter.equals(host.self) && !granted.containsKey(voter))
+        .toList();
+  }
+
+  /** The votes of the election just won, if every voter gave one; otherwise none. */
+  Map<String, Envelope> unanimousVoters() {
+    return isUnanimous() && !engine.isLoneVoter() ? granted : Map.of();
+  }
+}

@@ -1,0 +1,210 @@
+package dev.fermata.replication;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import dev.fermata.core.port.Invariants;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.Members;
+import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Standing;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftGroupMembers;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of MicroRaft, used only through its public interfaces. Every call finishes in line. The
+ * library applies nothing: it only moves the commit index, so no machine runs inside its handlers,
+ * which swallow exceptions.
+ */
+final class Engine {
+  /** Called from inside the library, so it must not call back. */
+  interface Listener {
+    void onSend(String to, RaftMessage message);
+
+    /** The entry that opens the new term is about to be appended. */
+    void onElected();
+  }
+
+  /**
+   * With fewer than 20 entries between snapshots the library keeps one entry behind each. Keeping
+   * more breaks its ring when it was started from a point just before a snapshot.
+   */
+  private static final int ENTRIES_PER_SNAPSHOT = 16;
+
+  /** Room for an append, and for the entries of terms that end before they commit. */
+  private static final int MAX_UNCOMMITTED = 1024;
+
+  private final Host host;
+  private final DurableLog log;
+  private final Listener listener;
+  private final EngineTasks tasks;
+  private final RaftNode node;
+  private @Nullable RaftGroupMembers translated;
+  private Members members;
+  private long lastRun;
+  private @Nullable Throwable failure;
+
+  Engine(Host host, int group, DurableLog log, Point applied, Listener listener) {
+    this.host = host;
+    this.log = log;
+    this.listener = listener;
+    tasks = new EngineTasks(host, log);
+    members = applied.getMembers();
+    lastRun = applied.getIndex();
+    var callbacks = new Callbacks();
+    node =
+        RaftNode.newBuilder()
+            .setGroupId(group)
+            .setConfig(config((int) (log.last() - lastRun)))
+            .setRestoredState(Models.restored(host.self, log, applied))
+            .setStore(new EngineStore(log))
+            .setExecutor(tasks)
+            .setClock(tasks.clock())
+            .setRandom(new Random(0))
+            .setTransport(callbacks)
+            .setStateMachine(callbacks)
+            .build();
+  }
+
+  private static RaftConfig config(int uncommitted) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(Host.TIMEOUT_MILLIS * EngineTasks.TIME_SCALE / 1000)
+        .setLeaderElectionTimeoutMillis(EngineTasks.ELECTION_MILLIS)
+        .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
+        .setMaxPendingLogEntryCount(MAX_UNCOMMITTED + uncommitted)
+        .setAppendEntriesRequestBatchSize(1)
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+        .build();
+  }
+
+  void start() {
+    expectAccepted(node.start());
+  }
+
+  void deliver(RaftMessage message) {
+    node.handle(message);
+  }
+
+  void append(Entry.Builder entry) {
+    expectAccepted(node.replicate(wrap(entry)));
+  }
+
+  void changeMembers(String member, MembershipChangeMode mode) {
+    long current = node.getCommittedMembers().getLogIndex();
+    expectAccepted(node.changeMembership(new Peer(member), mode, current));
+  }
+
+  void tick() {
+    // A lone voter elects itself from a timer, with no message for the guard to stop.
+    if (!(isLoneVoter() && log.standing() == Standing.LOST)) {
+      tasks.tick(leader() != null);
+    }
+  }
+
+  /** Ends each turn with the library. */
+  void settle() {
+    tasks.runFlushIfDurable();
+    if (failure != null) {
+      throw new IllegalStateException("replication failed inside MicroRaft", failure);
+    }
+    invariant(!RaftNodeStatus.isTerminal(node.getStatus()), "MicroRaft has stopped itself");
+  }
+
+  long commit() {
+    return Math.max(lastRun, node.getCommittedMembers().getLogIndex());
+  }
+
+  @Nullable String leader() {
+    RaftEndpoint leader = node.getTerm().getLeaderEndpoint();
+    return leader == null ? null : Peer.nameOf(leader);
+  }
+
+  /** The members by the latest entry, committed or not. */
+  Members members() {
+    RaftGroupMembers now = node.getEffectiveMembers();
+    if (now != translated) {
+      translated = now;
+      members = Models.members(now.getLogIndex(), now.getMembers(), now.getVotingMembers());
+    }
+    return members;
+  }
+
+  List<String> voters() {
+    return members().getVotersList();
+  }
+
+  int majority() {
+    return voters().size() / 2 + 1;
+  }
+
+  boolean isVoter() {
+    return voters().contains(host.self);
+  }
+
+  boolean isLoneVoter() {
+    return voters().size() == 1 && isVoter();
+  }
+
+  boolean isMember(String name) {
+    return voters().contains(name) || members().getLearnersList().contains(name);
+  }
+
+  private Models.Parcel wrap(Entry.Builder entry) {
+    return new Models.Parcel(entry.setTerm(log.term()).setPriorTerm(log.lastTerm()).build());
+  }
+
+  private static void expectAccepted(CompletableFuture<?> call) {
+    if (call.isCompletedExceptionally()) {
+      throw new Invariants.Broken("MicroRaft refused a call: " + call.exceptionNow());
+    }
+  }
+
+  private final class Callbacks implements Transport, StateMachine {
+    @Override
+    public void send(RaftEndpoint to, RaftMessage message) {
+      try {
+        listener.onSend(Peer.nameOf(to), message);
+      } catch (RuntimeException | Error e) {
+        failure = e;
+      }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+
+    @Override
+    public Object runOperation(long index, Object operation) {
+      lastRun = index;
+      return operation;
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+      listener.onElected();
+      return wrap(Entry.newBuilder());
+    }
+
+    @Override
+    public void takeSnapshot(long index, Consumer<Object> chunks) {
+      chunks.accept(Models.SNAPSHOT);
+    }
+
+    @Override
+    public void installSnapshot(long index, List<Object> chunks) {}
+  }
+}

@@ -1,0 +1,72 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.schema.Entry;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.util.List;
+
+/**
+ * Passes MicroRaft's term, vote and entries to the log, and never blocks. Its snapshots and its
+ * idea of what to trim are ignored: the saved state is the only snapshot.
+ */
+final class EngineStore implements RaftStore {
+  private final DurableLog log;
+
+  EngineStore(DurableLog log) {
+    this.log = log;
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState state) {
+    RaftEndpoint vote = state.getVotedFor();
+    log.setTerm(state.getTerm(), vote == null ? "" : Peer.nameOf(vote));
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> entries) {
+    for (LogEntry entry : entries) {
+      log.append(entry.getIndex(), unwrap(entry));
+    }
+  }
+
+  private Entry unwrap(LogEntry entry) {
+    if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+      return Entry.newBuilder()
+          .setTerm(entry.getTerm())
+          .setPriorTerm(log.lastTerm())
+          .setMembers(
+              Models.members(entry.getIndex(), change.getMembers(), change.getVotingMembers()))
+          .build();
+    }
+    return ((Models.Parcel) entry.getOperation()).take();
+  }
+
+  @Override
+  public void truncateLogEntriesFrom(long index) {
+    log.truncateFrom(index);
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {}
+
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
+  @Override
+  public void truncateLogEntriesUntil(long index) {}
+
+  @Override
+  public void deleteSnapshotChunks(long index, int count) {}
+}

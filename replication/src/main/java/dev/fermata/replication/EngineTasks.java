@@ -1,0 +1,124 @@
+package dev.fermata.replication;
+
+import io.microraft.executor.RaftNodeExecutor;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs MicroRaft's tasks: calls in line, timers on the loop's tick, flushes after the disk's. */
+final class EngineTasks implements RaftNodeExecutor {
+  /** The library counts heartbeats in whole seconds, so its time runs this much too fast. */
+  static final int TIME_SCALE = 10;
+
+  /** In the library's time. No other timer that it sets in milliseconds is as long. */
+  static final long ELECTION_MILLIS = 1000;
+
+  private record Timer(long due, Runnable task) {}
+
+  private final Host host;
+  private final DurableLog log;
+  private final List<Timer> timers = new ArrayList<>();
+  private @Nullable Timer election;
+  private @Nullable Runnable flush;
+  private int attempts;
+  private int termOfLastLeader;
+
+  EngineTasks(Host host, DurableLog log) {
+    this.host = host;
+    this.log = log;
+    termOfLastLeader = log.term();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  /** The library submits only its flush, which has a leader count its whole log as durable. */
+  @Override
+  public void submit(Runnable task) {
+    flush = task;
+  }
+
+  void runFlushIfDurable() {
+    while (flush != null
+        && (log.durableIndex() == log.last() || !host.enforces(Rule.LEADER_COUNTS_ONLY_SYNCED))) {
+      Runnable task = flush;
+      flush = null;
+      task.run();
+    }
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    if (unit == TimeUnit.MILLISECONDS && delay >= ELECTION_MILLIS) {
+      timers.remove(election);
+      election = new Timer(host.now() + electionMillis(), task);
+      timers.add(election);
+    } else {
+      timers.add(new Timer(host.now() + unit.toMillis(delay) / TIME_SCALE, task));
+    }
+  }
+
+  /**
+   * Short at first, for a quick failover. It grows with each failed round, or a slow network or
+   * slow disks would never finish one. A vote takes two syncs in sequence, and a pre-vote none.
+   */
+  private long electionMillis() {
+    long base = ELECTION_MILLIS / TIME_SCALE;
+    boolean standing = log.vote().equals(host.self) && !log.isTermDurable();
+    long factor =
+        standing
+            ? 1L << Math.min(log.term() - termOfLastLeader, 4)
+            : 1 + Math.min(attempts++ / 4, 4);
+    return factor * host.loop.random().nextLong(base, 2 * base);
+  }
+
+  void tick(boolean hasLeader) {
+    if (hasLeader) {
+      attempts = 0;
+      termOfLastLeader = log.term();
+    }
+    for (Timer due = takeDue(); due != null; due = takeDue()) {
+      due.task.run();
+    }
+  }
+
+  private @Nullable Timer takeDue() {
+    for (int i = 0; i < timers.size(); i++) {
+      if (timers.get(i).due <= host.now()) {
+        return timers.remove(i);
+      }
+    }
+    return null;
+  }
+
+  Clock clock() {
+    return new Clock() {
+      @Override
+      public long millis() {
+        return host.now() * TIME_SCALE;
+      }
+
+      @Override
+      public Instant instant() {
+        return Instant.ofEpochMilli(millis());
+      }
+
+      @Override
+      public ZoneId getZone() {
+        return ZoneOffset.UTC;
+      }
+
+      @Override
+      public Clock withZone(ZoneId zone) {
+        return this;
+      }
+    };
+  }
+}

@@ -1,0 +1,131 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Append;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.Point;
+import io.microraft.model.message.AppendEntriesRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Builds a leader's appends. MicroRaft says when a follower should get one; the entries come from
+ * the heap or the disk, and if neither has them the follower is told to copy the state.
+ */
+final class Feeder {
+  private static final int MAX_ENTRIES = 512;
+
+  /** An empty append this soon after another would only spread the commit index, which can wait. */
+  private static final long HEARTBEAT_GAP_MILLIS = 75;
+
+  /** The slowest link allowed for, before a large append is taken for lost. */
+  private static final long BYTES_PER_MILLI = 4 << 10;
+
+  /** A larger append goes the way of copies, so that heartbeats do not queue behind it. */
+  private static final int BULK_BYTES = 2 << 20;
+
+  private final Guard guard;
+  private final Leadership leadership;
+  private final Host host;
+  private final DurableLog log;
+
+  Feeder(Guard guard, Leadership leadership) {
+    this.guard = guard;
+    this.leadership = leadership;
+    host = guard.host;
+    log = guard.log;
+  }
+
+  void onAppend(Follower follower, AppendEntriesRequest request) {
+    long flow = request.getFlowControlSequenceNumber();
+    if (!request.getLogEntries().isEmpty()) {
+      feed(follower, request.getPreviousLogIndex(), flow);
+    } else if (flow != 0 || host.now() - follower.fedAt >= HEARTBEAT_GAP_MILLIS) {
+      send(follower, after(request.getPreviousLogIndex(), request.getPreviousLogTerm(), flow));
+    }
+  }
+
+  /** Sends the entries above an index, which is 0 if the follower's place is not known yet. */
+  void feed(Follower follower, long index, long flow) {
+    boolean inFlight = index == follower.largeAfterIndex && host.now() < follower.largeUntil;
+    if (inFlight || follower.loading || follower.silentMillis(host.now()) >= Host.TIMEOUT_MILLIS) {
+      return;
+    }
+    if (log.recent().has(index + 1)) {
+      int maxBytes = host.settings.batchBytes();
+      sendEntries(follower, index, log.recent().from(index + 1, maxBytes, MAX_ENTRIES), flow);
+    } else if (index >= log.floor()) {
+      load(follower, index, flow);
+    } else {
+      Point applied = guard.owner.applied();
+      send(follower, after(applied.getIndex(), applied.getTerm(), flow).setFloor(log.floor()));
+    }
+  }
+
+  private void load(Follower follower, long index, long flow) {
+    long last = Math.min(Math.min(log.commit(), log.durableIndex()), index + MAX_ENTRIES);
+    if (last <= index) {
+      return;
+    }
+    follower.loading = true;
+    host.loop.offload(
+        () -> read(index + 1, last),
+        entries -> {
+          follower.loading = false;
+          if (guard.owner.leadership() != leadership) {
+            return;
+          }
+          if (entries.isEmpty()) {
+            guard.owner.onUnreadable(index + 1);
+          } else {
+            sendEntries(follower, index, entries, flow);
+          }
+        });
+  }
+
+  /** Runs on another thread. Stops at an entry that is damaged or has just been trimmed. */
+  private List<Entry> read(long first, long last) {
+    var entries = new ArrayList<Entry>();
+    long[] bytes = {0};
+    host.disk
+        .log()
+        .scan(
+            Keys.of(guard.group, first),
+            Keys.of(guard.group, last + 1),
+            (key, value) -> {
+              Entry entry = Seal.open(value, Entry.parser());
+              if (entry == null
+                  || Keys.number(key) != first + entries.size()
+                  || (!entries.isEmpty() && entry.getPriorTerm() != entries.getLast().getTerm())) {
+                return false;
+              }
+              entries.add(entry);
+              bytes[0] += value.length;
+              return bytes[0] < host.settings.batchBytes();
+            });
+    return entries;
+  }
+
+  private void sendEntries(Follower follower, long index, List<Entry> entries, long flow) {
+    send(follower, after(index, entries.getFirst().getPriorTerm(), flow).addAllEntries(entries));
+  }
+
+  private Append.Builder after(long index, int term, long flow) {
+    return Append.newBuilder()
+        .setPriorIndex(index)
+        .setPriorTerm(term)
+        .setFlow(flow)
+        .setCommit(guard.engine.commit());
+  }
+
+  private void send(Follower follower, Append.Builder builder) {
+    Append append = builder.build();
+    int bytes = append.getSerializedSize();
+    long transitMillis = bytes / BYTES_PER_MILLI;
+    follower.fedAt = host.now();
+    follower.largeAfterIndex = append.getPriorIndex();
+    follower.largeUntil = transitMillis < Host.TICK_MILLIS ? 0 : host.now() + transitMillis;
+    var envelope = leadership.envelopeFor(follower).setAppend(append);
+    leadership.send(follower, envelope, bytes > BULK_BYTES);
+  }
+}

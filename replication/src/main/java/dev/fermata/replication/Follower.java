@@ -1,0 +1,75 @@
+package dev.fermata.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows of another node in one term. Rounds are the leader's own. */
+final class Follower {
+  /**
+   * What an unproven start must meet.
+   *
+   * @param index it must hold the log up to here
+   * @param round the other members must answer something later than this
+   * @param unanimous they need not, because all of them elected this leader
+   */
+  record Admission(long index, long round, boolean unanimous) {}
+
+  final String name;
+
+  /** Answers to earlier rounds belong to an earlier membership of the same node. */
+  final long firstRound;
+
+  final long since;
+
+  long start;
+  boolean proven;
+  @Nullable Admission admission;
+
+  /** The start that has met its admission, to be told so with every message. */
+  long admits;
+
+  long answeredRound;
+  long answeredAt;
+
+  /** When it last gave an answer that keeps the leader in office. */
+  long countedAt;
+
+  /** The latest round that it answered while proven. */
+  long confirmedRound;
+
+  /** How much of the log it says that it holds, and how much it said so of while proven. */
+  long heldIndex;
+
+  long provenIndex;
+
+  /** How much of that MicroRaft has been told, and in which round. */
+  long matchIndex;
+
+  long matchRound;
+
+  long fedAt;
+  long pingedAt;
+
+  /** A large append is not sent again to the same place before this time. */
+  long largeUntil;
+
+  long largeAfterIndex;
+
+  /** Entries are being read from disk for it. */
+  boolean loading;
+
+  Follower(String name, long firstRound, long now) {
+    this.name = name;
+    this.firstRound = firstRound;
+    this.since = now;
+    this.countedAt = now;
+  }
+
+  /** It has answered within a timeout. */
+  boolean isUp(long now) {
+    return now - answeredAt < Host.TIMEOUT_MILLIS;
+  }
+
+  long silentMillis(long now) {
+    return now - Math.max(answeredAt, since);
+  }
+}

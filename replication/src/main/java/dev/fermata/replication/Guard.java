@@ -1,0 +1,150 @@
+package dev.fermata.replication;
+
+import dev.fermata.core.port.Invariants;
+import dev.fermata.replication.schema.Accepted;
+import dev.fermata.replication.schema.Append;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Rejected;
+import dev.fermata.replication.schema.Signal;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between one run of MicroRaft and the network. It answers leaders itself, and leaves votes
+ * to the {@link Elections} and, while this replica leads, its followers to a {@link Leadership}.
+ */
+final class Guard implements Engine.Listener {
+  /** The replica, as far as its guard needs it. */
+  interface Owner {
+    Point applied();
+
+    /** The leader's log no longer reaches back to this replica. */
+    void needsCopyFrom(String leader);
+
+    /** An entry that the log should have could not be read. */
+    void onUnreadable(long index);
+
+    /** The present leadership, if any. A guard that was replaced still has its old one. */
+    @Nullable Leadership leadership();
+  }
+
+  final Host host;
+  final int group;
+  final DurableLog log;
+  final Owner owner;
+  final Post post;
+  final Engine engine;
+  final Elections elections;
+
+  private @Nullable Leadership leadership;
+  private Envelope handling = Envelope.getDefaultInstance();
+
+  Guard(Host host, int group, DurableLog log, Owner owner) {
+    this.host = host;
+    this.group = group;
+    this.log = log;
+    this.owner = owner;
+    post = new Post(host, group, log);
+    engine = new Engine(host, group, log, owner.applied(), this);
+    elections = new Elections(this);
+  }
+
+  /** Null unless MicroRaft leads. */
+  @Nullable Leadership leadership() {
+    if (leadership != null
+        && (leadership.term != log.term() || !host.self.equals(engine.leader()))) {
+      leadership = null;
+    }
+    return leadership;
+  }
+
+  void receive(String from, Envelope envelope) {
+    if (envelope.getAdmits() == post.start && !log.isProven()) {
+      log.prove();
+    }
+    handling = envelope;
+    int term = envelope.getTerm();
+    switch (envelope.getBodyCase()) {
+      case APPEND -> engine.deliver(Models.append(from, term, envelope.getAppend()));
+      // To the library a ping is an append from before its commit index, which it always accepts.
+      case PING -> engine.deliver(Models.append(from, term, Append.getDefaultInstance()));
+      case ACCEPTED, REJECTED, PONG -> {
+        Leadership leading = leadership();
+        if (leading != null) {
+          leading.onReply(from, envelope);
+        }
+      }
+      case PRE_VOTE_REQUEST, VOTE_REQUEST -> elections.onRequest(from, envelope);
+      case PRE_VOTE, VOTE -> elections.onVote(from, envelope);
+      case TAKE_OVER -> engine.deliver(Models.takeOver(from, term, envelope.getTakeOver()));
+      case FETCH, CHUNK, BODY_NOT_SET -> {}
+    }
+    handling = Envelope.getDefaultInstance();
+  }
+
+  void tick() {
+    engine.tick();
+    Leadership leading = leadership();
+    if (leading != null) {
+      leading.tick();
+    }
+  }
+
+  @Override
+  public void onElected() {
+    if (!log.isProven()) {
+      log.prove();
+    }
+    leadership = new Leadership(this);
+    elections.unanimousVoters().forEach(leadership::onUnanimousVote);
+  }
+
+  @Override
+  public void onSend(String to, RaftMessage message) {
+    switch (message) {
+      case AppendEntriesRequest append -> Objects.requireNonNull(leadership).feed(to, append);
+      case InstallSnapshotRequest offer -> Objects.requireNonNull(leadership).feed(to, offer);
+      case AppendEntriesSuccessResponse success -> accept(to, success);
+      case AppendEntriesFailureResponse failure -> reject(to, failure);
+      case PreVoteRequest _, VoteRequest _ -> elections.ask(to, message);
+      case PreVoteResponse _, VoteResponse _ -> elections.answer(to, handling, message);
+      default -> throw new Invariants.Broken("MicroRaft was not expected to send " + message);
+    }
+  }
+
+  private void accept(String leader, AppendEntriesSuccessResponse success) {
+    Envelope.Builder answer = post.answer(handling, success.getTerm());
+    if (handling.hasPing()) {
+      post.sendNow(leader, answer.setPong(Signal.getDefaultInstance()), false);
+      return;
+    }
+    answer.setAccepted(
+        Accepted.newBuilder()
+            .setIndex(success.getLastLogIndex())
+            .setFlow(success.getFlowControlSequenceNumber()));
+    post.sendWhenDurable(leader, answer);
+  }
+
+  private void reject(String leader, AppendEntriesFailureResponse failure) {
+    Append append = handling.getAppend();
+    if (append.getFloor() > engine.commit() && handling.getTerm() == log.term()) {
+      owner.needsCopyFrom(leader);
+    }
+    var rejected =
+        Rejected.newBuilder()
+            .setPriorIndex(append.getPriorIndex())
+            .setCommit(engine.commit())
+            .setFlow(append.getFlow());
+    post.sendWhenDurable(leader, post.answer(handling, failure.getTerm()).setRejected(rejected));
+  }
+}

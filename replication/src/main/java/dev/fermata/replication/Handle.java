@@ -1,0 +1,142 @@
+package dev.fermata.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
+import dev.fermata.replication.schema.StateHead;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log port of one group. It exists before its {@link Replica}, because the machine is built at
+ * once but must not be called from inside {@code open}.
+ */
+final class Handle<C extends MessageLite, R> implements Log<C, R> {
+  private final Host host;
+  private final int group;
+  private final Parser<C> commands;
+  private final BiFunction<Log<C, R>, Store, Machine<C, R>> machines;
+  private final StateHead opened;
+  private final Runnable erase;
+  private @Nullable Replica<C, R> replica;
+  private boolean retired;
+
+  Handle(
+      Host host,
+      int group,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines,
+      StateHead opened,
+      Runnable erase) {
+    this.host = host;
+    this.group = group;
+    this.commands = commands;
+    this.machines = machines;
+    this.opened = opened;
+    this.erase = erase;
+  }
+
+  void start(Recovery recovery) {
+    Applier<C, R> applier = applierOn(opened);
+    host.loop.soon(
+        () -> {
+          if (!retired) {
+            applier.store.sweep();
+            replica = new Replica<>(host, group, recovery, applier, this::applierOn);
+            // The machine may have retired its group while the log was replayed.
+            if (retired) {
+              replica.close();
+            } else {
+              replica.start();
+            }
+          }
+        });
+  }
+
+  private Applier<C, R> applierOn(StateHead head) {
+    var store = new StateStore(host, group, head);
+    return new Applier<>(host, commands, machines.apply(this, store), store, head.getApplied());
+  }
+
+  /** Null until it has started, and once it has retired. */
+  @Nullable Replica<C, R> running() {
+    return retired ? null : replica;
+  }
+
+  @Override
+  public void propose(C command, Consumer<R> applied) {
+    requireNonNull(replica, "only a leader may propose").propose(command, applied);
+  }
+
+  @Override
+  public void confirm(Runnable confirmed) {
+    requireNonNull(replica, "only a leader may confirm").confirm(confirmed);
+  }
+
+  @Override
+  public long backlogBytes() {
+    return replica == null ? 0 : replica.backlogBytes();
+  }
+
+  @Override
+  public @Nullable String leader() {
+    return replica == null ? null : replica.leader();
+  }
+
+  @Override
+  public Report report() {
+    if (replica != null && !retired) {
+      return replica.report();
+    }
+    var applied = opened.getApplied();
+    return new Report(
+        applied.getTerm(),
+        null,
+        List.copyOf(applied.getMembers().getVotersList()),
+        List.copyOf(applied.getMembers().getLearnersList()),
+        false,
+        applied.getIndex(),
+        retired ? "it has retired" : "reading its log");
+  }
+
+  @Override
+  public void moveTo(List<String> voters) {
+    if (replica != null) {
+      replica.reshape(reshaper -> reshaper.moveTo(voters));
+    }
+  }
+
+  @Override
+  public void handOver(String node) {
+    if (replica != null) {
+      replica.reshape(reshaper -> reshaper.handOver(node));
+    }
+  }
+
+  @Override
+  public void vouch() {
+    host.loop.soon(
+        () -> {
+          if (replica != null && !retired) {
+            replica.vouch();
+          }
+        });
+  }
+
+  @Override
+  public void retire() {
+    if (!retired) {
+      retired = true;
+      if (replica != null) {
+        replica.close();
+      }
+      erase.run();
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.Follower.Admission;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Members;
+import dev.fermata.replication.schema.Rejected;
+import dev.fermata.replication.schema.Signal;
+import dev.fermata.replication.schema.Standing;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** One term as leader: decides how much each answer counts, and which replicas to admit. */
+final class Leadership {
+  /** A follower is pinged after this much silence, as its disk may be holding its answers back. */
+  private static final long QUIET_MILLIS = 150;
+
+  private static final long PING_MILLIS = 100;
+
+  /** A leader whose own disk is stuck for this long makes way for another. */
+  private static final long MAX_STALL_MILLIS = 5000;
+
+  /** Answers no append, so MicroRaft keeps waiting for the one that it has in flight. */
+  private static final long NO_FLOW = -1;
+
+  final int term;
+
+  /** The index of the entry that opens the term. */
+  final long firstIndex;
+
+  final Confirmations confirmations;
+  final Reshaper reshaper;
+
+  private final Guard guard;
+  private final Host host;
+  private final DurableLog log;
+  private final Engine engine;
+  private final Feeder feeder;
+  private final Map<String, Follower> followers = new LinkedHashMap<>();
+
+  Leadership(Guard guard) {
+    this.guard = guard;
+    host = guard.host;
+    log = guard.log;
+    engine = guard.engine;
+    term = log.term();
+    firstIndex = log.last() + 1;
+    feeder = new Feeder(guard, this);
+    confirmations = new Confirmations(guard, this);
+    reshaper = new Reshaper(guard, this);
+    others(engine.members()).forEach(this::follower);
+  }
+
+  Follower follower(String name) {
+    Follower known = followers.get(name);
+    if (known == null) {
+      known = new Follower(name, guard.post.round(), host.now());
+      followers.put(name, known);
+    }
+    return known;
+  }
+
+  void forget(String name) {
+    followers.remove(name);
+  }
+
+  private Stream<String> others(Members members) {
+    return Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
+        .filter(name -> !name.equals(host.self));
+  }
+
+  void onUnanimousVote(String voter, Envelope vote) {
+    follower(voter).start = vote.getStart();
+    follower(voter).admission = new Admission(firstIndex, 0, true);
+  }
+
+  void feed(String to, AppendEntriesRequest append) {
+    feeder.onAppend(follower(to), append);
+  }
+
+  void feed(String to, InstallSnapshotRequest offer) {
+    Follower follower = follower(to);
+    feeder.feed(follower, follower.matchIndex, offer.getFlowControlSequenceNumber());
+  }
+
+  Envelope.Builder envelopeFor(Follower follower) {
+    return guard.post.envelope(term).setAdmits(follower.proven ? 0 : follower.admits);
+  }
+
+  /** Does not wait for the leader's entries to be durable, but a lone voter's term may not be. */
+  void send(Follower follower, Envelope.Builder envelope, boolean bulk) {
+    if (log.isTermDurable()) {
+      guard.post.sendNow(follower.name, envelope, bulk);
+    }
+  }
+
+  void ping(Follower follower) {
+    follower.pingedAt = host.now();
+    send(follower, envelopeFor(follower).setPing(Signal.getDefaultInstance()), false);
+  }
+
+  void pingIfQuiet(Follower follower) {
+    long now = host.now();
+    if (now - follower.answeredAt >= QUIET_MILLIS && now - follower.pingedAt >= PING_MILLIS) {
+      ping(follower);
+    }
+  }
+
+  void tick() {
+    for (Follower follower : followers.values()) {
+      if (engine.isMember(follower.name)) {
+        pingIfQuiet(follower);
+      }
+    }
+    boolean deserted =
+        reachedByMajority(Long.MAX_VALUE, f -> f.countedAt) < host.now() - Host.TIMEOUT_MILLIS
+            && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
+    if (deserted || (log.stalledMillis() > MAX_STALL_MILLIS && !engine.isLoneVoter())) {
+      endTerm();
+    }
+  }
+
+  void onReply(String from, Envelope reply) {
+    Follower follower = followers.get(from);
+    if (follower == null) {
+      return;
+    }
+    if (reply.getTerm() > term) {
+      follower.answeredAt = host.now();
+      if (engine.isMember(from)) {
+        engine.deliver(Models.rejected(from, reply.getTerm()));
+      }
+    } else if (reply.getTerm() == term && hear(follower, reply) && engine.isMember(from)) {
+      boolean proven = reply.getStanding() == Standing.PROVEN;
+      if (reply.hasAccepted()) {
+        long index = reply.getAccepted().getIndex();
+        considerAdmitting(follower, index);
+        acknowledge(follower, proven, index, reply.getAccepted().getFlow());
+      } else if (reply.hasRejected()) {
+        onRejected(follower, proven, reply);
+      } else {
+        tell(follower, 0, NO_FLOW);
+      }
+    }
+  }
+
+  /** Notes that a follower has answered, unless the answer is for or from an earlier start. */
+  private boolean hear(Follower follower, Envelope reply) {
+    long round = reply.getAnswersRound();
+    boolean latest = round > follower.answeredRound;
+    if (reply.getAnswersStart() != guard.post.start
+        || round <= follower.firstRound
+        || (reply.getStart() != follower.start && !latest)) {
+      return false;
+    }
+    if (reply.getStart() != follower.start) {
+      follower.start = reply.getStart();
+      follower.admission = null;
+      follower.heldIndex = 0;
+    }
+    boolean proven = reply.getStanding() == Standing.PROVEN;
+    if (latest) {
+      follower.answeredRound = round;
+      follower.proven = proven;
+    }
+    if (!proven && follower.admission == null) {
+      follower.admission = new Admission(log.last(), guard.post.round(), false);
+    }
+    if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_CONFIRM)) {
+      follower.confirmedRound = Math.max(follower.confirmedRound, round);
+    }
+    if (proven || (follower.admission != null && follower.admission.unanimous())) {
+      follower.countedAt = host.now();
+    }
+    follower.answeredAt = host.now();
+    return true;
+  }
+
+  private void considerAdmitting(Follower follower, long heldIndex) {
+    Admission admission = follower.admission;
+    if (admission != null
+        && follower.admits != follower.start
+        && heldIndex >= admission.index()
+        && (admission.unanimous() || othersAnsweredSince(admission.round(), follower))) {
+      follower.admits = follower.start;
+      ping(follower);
+    }
+  }
+
+  private boolean othersAnsweredSince(long round, Follower newcomer) {
+    // A member whose removal is not yet committed could still win with a forgotten vote.
+    boolean settled = engine.members().getIndex() <= engine.commit();
+    boolean everyone =
+        others(engine.members())
+            .map(this::follower)
+            .allMatch(other -> other == newcomer || other.answeredRound > round);
+    long provenRound =
+        reachedByMajority(Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.answeredRound : 0);
+    return provenRound > round
+        && ((settled && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
+  }
+
+  private void onRejected(Follower follower, boolean proven, Envelope reply) {
+    Rejected rejected = reply.getRejected();
+    boolean forgot =
+        rejected.getPriorIndex() <= follower.matchIndex
+            && reply.getAnswersRound() > follower.matchRound;
+    if (forgot && host.enforces(Rule.NEW_TERM_AFTER_ROLLBACK)) {
+      endTerm();
+    } else if (rejected.getCommit() > follower.matchIndex
+        && host.enforces(Rule.SKIP_TO_COMMIT_INDEX)) {
+      // What a follower knows to be committed matches every later leader's log.
+      acknowledge(follower, proven, rejected.getCommit(), rejected.getFlow());
+    } else {
+      tell(follower, 0, NO_FLOW);
+    }
+  }
+
+  /** Passes on as much of an acknowledgement as may count. */
+  private void acknowledge(Follower follower, boolean proven, long index, long flow) {
+    if (index > log.last()) {
+      return; // Only after an operator has vouched for the wrong disk.
+    }
+    follower.heldIndex = Math.max(follower.heldIndex, index);
+    if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_COMMIT)) {
+      follower.provenIndex = Math.max(follower.provenIndex, index);
+      tell(follower, commitsOnHalf() ? Math.min(index, heldByTrueMajority()) : index, flow);
+    } else {
+      tell(follower, Math.min(index, harmlessIndex()), flow);
+    }
+  }
+
+  /** In an even group, the leader's own sync may be what a true majority was waiting for. */
+  void onDurable() {
+    if (commitsOnHalf()) {
+      for (Follower follower : List.copyOf(followers.values())) {
+        long index = Math.min(follower.provenIndex, heldByTrueMajority());
+        if (index > follower.matchIndex && engine.isMember(follower.name)) {
+          tell(follower, index, NO_FLOW);
+        }
+      }
+    }
+  }
+
+  private void tell(Follower follower, long index, long flow) {
+    if (index > follower.matchIndex) {
+      follower.matchIndex = index;
+      follower.matchRound = guard.post.round();
+    }
+    engine.deliver(Models.accepted(follower.name, term, index, flow));
+  }
+
+  private boolean commitsOnHalf() {
+    return engine.voters().size() % 2 == 0 && host.enforces(Rule.TRUE_MAJORITY_WHEN_EVEN);
+  }
+
+  private long heldByTrueMajority() {
+    return Math.max(harmlessIndex(), reachedByMajority(log.durableIndex(), f -> f.provenIndex));
+  }
+
+  /** Acknowledging this much commits nothing: it is committed already, or of an earlier term. */
+  private long harmlessIndex() {
+    return Math.max(engine.commit(), firstIndex - 1);
+  }
+
+  /** The highest value that a majority of the voters has reached. */
+  long reachedByMajority(long own, ToLongFunction<Follower> value) {
+    List<String> voters = engine.voters();
+    long[] values = new long[voters.size()];
+    for (int i = 0; i < values.length; i++) {
+      String voter = voters.get(i);
+      values[i] = voter.equals(host.self) ? own : value.applyAsLong(follower(voter));
+    }
+    Arrays.sort(values);
+    return values[values.length - engine.majority()];
+  }
+
+  /** The index above which some follower that is catching up still needs the log. */
+  long wantedAbove() {
+    return followers.values().stream()
+        .filter(follower -> follower.isUp(host.now()) && follower.matchIndex >= log.floor())
+        .mapToLong(follower -> follower.matchIndex)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** A rejection from the next term makes MicroRaft step down. */
+  private void endTerm() {
+    engine.deliver(Models.rejected(host.self, term + 1));
+  }
+}

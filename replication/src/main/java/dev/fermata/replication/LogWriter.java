@@ -1,0 +1,41 @@
+package dev.fermata.replication;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Disk;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers what a loop's logs wrote in one turn, so that it costs one hand-over to the disk. */
+final class LogWriter {
+  interface Source {
+    /** Adds its changes to the list, and returns what to do once they are durable. */
+    Runnable drainTo(List<Change> changes);
+  }
+
+  private final Loop loop;
+  private final Disk disk;
+  private final List<Source> waiting = new ArrayList<>();
+
+  LogWriter(Loop loop, Disk disk) {
+    this.loop = loop;
+    this.disk = disk;
+  }
+
+  void enlist(Source source) {
+    if (waiting.isEmpty()) {
+      loop.soon(this::write);
+    }
+    waiting.add(source);
+  }
+
+  private void write() {
+    var changes = new ArrayList<Change>();
+    var afterwards = new ArrayList<Runnable>(waiting.size());
+    for (Source source : waiting) {
+      afterwards.add(source.drainTo(changes));
+    }
+    waiting.clear();
+    disk.syncLog(changes, () -> afterwards.forEach(Runnable::run));
+  }
+}

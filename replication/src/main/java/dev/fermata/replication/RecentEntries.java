@@ -1,0 +1,68 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.schema.Entry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The end of a log, on the heap. */
+final class RecentEntries {
+  /** Roughly what the objects around an entry's or a command's bytes take. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  private final List<Entry> entries = new ArrayList<>();
+  private long first;
+  private long bytes;
+
+  /** Forgets everything. The next entry added has this index. */
+  void restartAt(long index) {
+    entries.clear();
+    first = index;
+    bytes = 0;
+  }
+
+  void add(Entry entry) {
+    entries.add(entry);
+    bytes += weight(entry);
+  }
+
+  boolean has(long index) {
+    return index >= first && index < first + entries.size();
+  }
+
+  Entry get(long index) {
+    return entries.get((int) (index - first));
+  }
+
+  /** The entries from an index on, until they pass a size or a count. */
+  List<Entry> from(long index, int maxBytes, int maxCount) {
+    var found = new ArrayList<Entry>();
+    long size = 0;
+    for (long i = index; has(i) && size < maxBytes && found.size() < maxCount; i++) {
+      found.add(get(i));
+      size += get(i).getSerializedSize();
+    }
+    return found;
+  }
+
+  void dropFrom(long index) {
+    while (has(index)) {
+      bytes -= weight(entries.removeLast());
+    }
+  }
+
+  /** Drops the oldest, but none above an index, until the rest fit a size. */
+  void shrink(long upTo, long maxBytes) {
+    int count = 0;
+    while (bytes > maxBytes && count < entries.size() && first + count <= upTo) {
+      bytes -= weight(entries.get(count++));
+    }
+    if (count > 0) {
+      entries.subList(0, count).clear();
+      first += count;
+    }
+  }
+
+  private static long weight(Entry entry) {
+    return entry.getSerializedSize() + OVERHEAD_BYTES * (2L + entry.getCommandsCount());
+  }
+}

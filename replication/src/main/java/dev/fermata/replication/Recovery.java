@@ -1,0 +1,144 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.LogHead;
+import dev.fermata.replication.schema.Mark;
+import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.StateHead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out what a replica's disk is worth. The state is the starting point, and the log counts as
+ * far as it continues that state in one piece. Nothing is written, so a disk that was put in by
+ * mistake can still be taken out.
+ */
+final class Recovery {
+  private final Host host;
+  private final int group;
+  private final StateHead state;
+  private final LogHead.Builder head;
+  private final List<Entry> tail = new ArrayList<>();
+  private final boolean founds;
+  private long reached;
+  private int reachedTerm;
+  private boolean diverges;
+  private String damage = "";
+
+  Recovery(Host host, int group, StateHead state, @Nullable LogHead found, boolean founding) {
+    this.host = host;
+    this.group = group;
+    this.state = state;
+    Point applied = state.getApplied();
+    reached = applied.getIndex();
+    reachedTerm = applied.getTerm();
+    founds = founding && found == null && reached == StateStore.GENESIS;
+    if (found != null) {
+      head = found.toBuilder().clearInherited();
+      checkMark(found);
+    } else {
+      head = LogHead.newBuilder().setFloor(reached).setLast(reached).setLastTerm(reachedTerm);
+      if (!founds) {
+        lose(reached == StateStore.GENESIS ? "its disk is empty" : "its log is missing");
+      }
+    }
+  }
+
+  private void checkMark(LogHead found) {
+    Mark mark = host.disk.mark(group);
+    if (mark == null) {
+      if (found.getStanding() == Standing.PROVEN) {
+        head.setStanding(Standing.UNPROVEN);
+      }
+    } else if (holds(found, mark)) {
+      head.setInherited(mark);
+    } else {
+      lose("its disk is older than what it has acknowledged");
+    }
+  }
+
+  private static boolean holds(LogHead head, Mark mark) {
+    return head.getInherited().equals(mark)
+        || (head.getMark().getStart() == mark.getStart()
+            && head.getMark().getSerial() >= mark.getSerial());
+  }
+
+  /** Whether this is the first start of a founder. */
+  boolean founds() {
+    return founds;
+  }
+
+  /** What was found wrong, in words for an operator; empty if nothing. */
+  String damage() {
+    return damage;
+  }
+
+  /** Applies the committed entries that the state lacks, and returns the log. */
+  DurableLog replay(Consumer<Entry> apply, Runnable afterSync) {
+    long applied = reached;
+    if (applied < head.getFloor()) {
+      lose("its state is missing, or older than its log");
+    } else if (applied < head.getLast()) {
+      host.disk
+          .log()
+          .scan(
+              Keys.of(group, applied + 1),
+              Keys.of(group, head.getLast() + 1),
+              (key, value) -> take(Keys.number(key), Seal.open(value, Entry.parser()), apply));
+    }
+    if (reached != head.getLast() || reachedTerm != head.getLastTerm()) {
+      cutShort(applied);
+    }
+    if (reachedTerm > head.getTerm()) {
+      head.setTerm(reachedTerm).clearVote();
+    }
+    head.setCommit(reached - tail.size());
+    var log = new DurableLog(host, group, head.build(), tail, afterSync);
+    if (founds || !host.enforces(Rule.DISTRUST_DISKS)) {
+      log.prove();
+    }
+    return log;
+  }
+
+  private boolean take(long index, @Nullable Entry entry, Consumer<Entry> apply) {
+    if (entry == null || index != reached + 1) {
+      return false;
+    }
+    diverges = entry.getPriorTerm() != reachedTerm;
+    if (diverges) {
+      return false;
+    }
+    reached = index;
+    reachedTerm = entry.getTerm();
+    if (index <= head.getCommit()) {
+      apply.accept(entry);
+    } else {
+      tail.add(entry);
+    }
+    return true;
+  }
+
+  private void cutShort(long applied) {
+    boolean useless = reached == applied;
+    // A crash between installing a copy and emptying the log leaves just this, and loses nothing.
+    boolean superseded = state.getCopied() && useless && (diverges || head.getLast() <= applied);
+    if (!superseded) {
+      lose("its log is damaged, or older than its state");
+    }
+    if (useless) {
+      head.setFloor(applied).setBytes(0);
+    }
+    head.setLast(reached).setLastTerm(reachedTerm);
+  }
+
+  private void lose(String why) {
+    head.setStanding(Standing.LOST);
+    if (damage.isEmpty()) {
+      damage = why;
+    }
+  }
+}

@@ -1,0 +1,330 @@
+package dev.fermata.replication;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import com.google.protobuf.MessageLite;
+import dev.fermata.core.port.Log;
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.StateHead;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A replica that has read its disk: joins its guard, its log and its machine. */
+final class Replica<C extends MessageLite, R> implements Guard.Owner {
+  /** With this much waiting for the disk, no more entries are made or taken. */
+  private static final long CONGESTED_BYTES = 32 << 20;
+
+  /** How long the other founders leave the first election to the first of them. */
+  private static final long HEAD_START_MILLIS = 1500;
+
+  private final Host host;
+  private final int group;
+  private final Function<StateHead, Applier<C, R>> appliers;
+  private final DurableLog log;
+  private final String damage;
+  private final CopySender sender;
+  private final Proposals<C, R> proposals = new Proposals<>();
+  private Applier<C, R> applier;
+  private Guard guard;
+  private @Nullable CopyReceiver receiver;
+
+  /** The leadership that the machine has been told of. */
+  private @Nullable Leadership serving;
+
+  /** While a copy is being installed, and for good after closing. */
+  private boolean stopped;
+
+  private boolean closed;
+  private boolean pumping;
+
+  Replica(
+      Host host,
+      int group,
+      Recovery recovery,
+      Applier<C, R> applier,
+      Function<StateHead, Applier<C, R>> appliers) {
+    this.host = host;
+    this.group = group;
+    this.applier = applier;
+    this.appliers = appliers;
+    sender = new CopySender(host, group);
+    log = recovery.replay(applier::apply, this::onDurable);
+    damage = recovery.damage();
+    guard = new Guard(host, group, log, this);
+    if (recovery.founds() && !guard.engine.voters().getFirst().equals(host.self)) {
+      guard.elections.holdBack(HEAD_START_MILLIS);
+    }
+  }
+
+  void start() {
+    guard.engine.start();
+    settle();
+  }
+
+  void receive(String from, Envelope envelope) {
+    if (envelope.hasFetch()) {
+      sender.onFetch(from, envelope.getFetch());
+    } else if (envelope.hasChunk() && receiver != null) {
+      receiver.onChunk(envelope.getChunk());
+    } else if (!stopped && !(envelope.getAppend().getEntriesCount() > 0 && isCongested())) {
+      guard.receive(from, envelope);
+      settle();
+    }
+  }
+
+  void tick() {
+    sender.tick();
+    if (receiver != null && receiver.isStuck(leader())) {
+      abandonCopy();
+    } else if (receiver != null) {
+      receiver.tick();
+    }
+    if (!stopped) {
+      log.tick();
+      applier.saveIfDue(log);
+      guard.tick();
+      settle();
+      pump();
+    }
+  }
+
+  private void onDurable() {
+    Leadership leadership = leadership();
+    if (leadership != null) {
+      leadership.onDurable();
+      settle();
+    }
+  }
+
+  /** Lets the machine catch up with whatever MicroRaft has just decided. */
+  private void settle() {
+    guard.engine.settle();
+    Leadership leadership = leadership();
+    if (serving != leadership) {
+      follow();
+    }
+    while (!stopped && applier.index() < guard.engine.commit()) {
+      long index = applier.index() + 1;
+      Entry entry = log.recent().get(index);
+      log.setCommit(index);
+      if (proposals.isInFlight(index)) {
+        applier.apply(entry, proposals.takeInFlight());
+      } else {
+        applier.apply(entry);
+      }
+    }
+    if (leadership != null && !stopped) {
+      lead(leadership);
+    }
+  }
+
+  private void lead(Leadership leadership) {
+    if (serving == null && applier.index() >= leadership.firstIndex && log.isTermDurable()) {
+      serving = leadership;
+      applier.machine.lead(leadership.term);
+    }
+    leadership.confirmations.release();
+    boolean hasWork = proposals.hasWaiting() || leadership.reshaper.isHandingOver();
+    if (leadership.confirmations.hasWaiting() || (hasWork && isAllCommitted())) {
+      pumpSoon();
+    }
+  }
+
+  private void follow() {
+    if (serving != null) {
+      serving = null;
+      proposals.clear();
+      applier.machine.follow();
+    }
+  }
+
+  void propose(C command, Consumer<R> applied) {
+    invariant(serving != null, "only a leader may propose");
+    proposals.add(command, applied);
+    if (isAllCommitted()) {
+      pumpSoon();
+    }
+  }
+
+  void confirm(Runnable confirmed) {
+    Leadership leadership = serving;
+    invariant(leadership != null, "only a leader may confirm");
+    if (leadership != null) {
+      leadership.confirmations.add(confirmed);
+      pumpSoon();
+    }
+  }
+
+  void reshape(Consumer<Reshaper> request) {
+    if (serving != null) {
+      request.accept(serving.reshaper);
+      pumpSoon();
+    }
+  }
+
+  private void pumpSoon() {
+    if (!pumping) {
+      pumping = true;
+      host.loop.soon(
+          () -> {
+            pumping = false;
+            pump();
+          });
+    }
+  }
+
+  /** Sends off what has gathered. A new entry goes first, so that no ping delays it. */
+  private void pump() {
+    Leadership leadership = serving;
+    if (leadership == null || stopped) {
+      return;
+    }
+    if (isAllCommitted()
+        && !leadership.reshaper.act()
+        && proposals.hasWaiting()
+        && !isCongested()) {
+      guard.engine.append(proposals.nextEntry(log.last() + 1, host.settings.batchBytes()));
+    }
+    leadership.confirmations.release();
+    leadership.confirmations.ask();
+  }
+
+  private boolean isAllCommitted() {
+    return applier.index() == log.last();
+  }
+
+  private boolean isCongested() {
+    return log.unsyncedBytes() > CONGESTED_BYTES || applier.store.unsavedBytes() > CONGESTED_BYTES;
+  }
+
+  long backlogBytes() {
+    return proposals.bytes();
+  }
+
+  @Nullable String leader() {
+    return stopped ? null : guard.engine.leader();
+  }
+
+  Log.Report report() {
+    var members = applied().getMembers();
+    return new Log.Report(
+        log.term(),
+        leader(),
+        List.copyOf(members.getVotersList()),
+        List.copyOf(members.getLearnersList()),
+        log.isProven(),
+        applier.index(),
+        waitingFor());
+  }
+
+  private String waitingFor() {
+    if (receiver != null) {
+      return "copying the state from " + receiver.source;
+    }
+    return stopped ? "installing a copy of the state" : Waiting.reason(guard, damage);
+  }
+
+  void vouch() {
+    guard.elections.vouch();
+    log.prove();
+  }
+
+  boolean hasUnflushedState() {
+    return applier.store.savedIndex() > applier.store.flushedIndex();
+  }
+
+  /** Returns what to do once the state that is saved now has been flushed. */
+  Runnable beforeFlush() {
+    StateStore store = applier.store;
+    long saved = store.savedIndex();
+    return () -> {
+      store.onFlushed(saved);
+      if (!stopped) {
+        trim();
+      }
+    };
+  }
+
+  private void trim() {
+    long wanted = Long.MAX_VALUE;
+    if (host.enforces(Rule.KEEP_LOG_FOR_COPIES)) {
+      wanted = Math.min(sender.wantedAbove(), serving == null ? wanted : serving.wantedAbove());
+    }
+    boolean careful = host.enforces(Rule.TRIM_ONLY_FLUSHED);
+    log.trim(careful ? applier.store.flushedIndex() : applier.index(), wanted);
+  }
+
+  @Override
+  public Point applied() {
+    return applier.point();
+  }
+
+  @Override
+  public @Nullable Leadership leadership() {
+    return stopped ? null : guard.leadership();
+  }
+
+  /** With the entry below the floor, followers that need it take a copy instead. */
+  @Override
+  public void onUnreadable(long index) {
+    log.trimUpTo(Math.min(index, applier.store.flushedIndex()));
+  }
+
+  @Override
+  public void needsCopyFrom(String leader) {
+    if (receiver == null && host.copies.tryStartReceiving()) {
+      receiver = new CopyReceiver(host, group, leader, this::install);
+    }
+  }
+
+  /** Writing the copy's head is the switch. The log is emptied only after that is durable. */
+  private void install(StateHead copy) {
+    long index = copy.getApplied().getIndex();
+    boolean inLog =
+        log.recent().has(index) && log.recent().get(index).getTerm() == copy.getApplied().getTerm();
+    if (receiver == null || index <= applier.index() || inLog || leadership() != null) {
+      abandonCopy();
+      return;
+    }
+    receiver.finish();
+    receiver = null;
+    stopped = true;
+    List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Seal.seal(copy)));
+    log.whenDurable(
+        () -> host.disk.writeState(switchOver, () -> host.disk.flushState(() -> restartOn(copy))));
+  }
+
+  private void restartOn(StateHead copy) {
+    if (closed) {
+      return;
+    }
+    host.disk.writeState(List.of(applier.store.erasure()), () -> {});
+    log.restartAfter(copy.getApplied());
+    applier = appliers.apply(copy);
+    guard = new Guard(host, group, log, this);
+    stopped = closed;
+    start();
+  }
+
+  private void abandonCopy() {
+    if (receiver != null) {
+      receiver.abandon();
+      receiver = null;
+    }
+  }
+
+  void close() {
+    closed = true;
+    stopped = true;
+    log.close();
+    sender.close();
+    abandonCopy();
+    host.loop.soon(this::follow);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.fermata.replication;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
+import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.LogHead;
+import dev.fermata.replication.schema.StateHead;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas of one loop. They share one timer, one write of the log a turn, and one flush. */
+public final class Replicas implements Logs {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+  private final Host host;
+  private final Map<Integer, Handle<?, ?>> groups = new LinkedHashMap<>();
+
+  /** Groups whose records may still be readable, though their deletion is on its way. */
+  private final Set<Integer> retired = new HashSet<>();
+
+  private long flushAt;
+  private boolean flushing;
+
+  public Replicas(String self, Loop loop, Disk disk) {
+    this(self, loop, disk, Settings.DEFAULT);
+  }
+
+  public Replicas(String self, Loop loop, Disk disk, Settings settings) {
+    host = new Host(self, loop, disk, settings);
+  }
+
+  @Override
+  public void connect(Wire wire) {
+    host.connect(wire);
+    host.loop.every(Host.TICK_MILLIS, this::tick);
+  }
+
+  @Override
+  public <C extends MessageLite, R> Log<C, R> open(
+      int group,
+      List<String> founders,
+      boolean founding,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+    invariant(!groups.containsKey(group), "group %s is open already", group);
+    boolean erased = retired.remove(group);
+    byte[] key = Keys.head(group);
+    LogHead log = erased ? null : Seal.open(host.disk.log().get(key), LogHead.parser());
+    StateHead saved = erased ? null : Seal.open(host.disk.state().get(key), StateHead.parser());
+    StateHead state = saved == null ? StateStore.genesis(host, founders) : saved;
+    boolean founder = founding && !erased && founders.contains(host.self);
+
+    var handle = new Handle<>(host, group, commands, machines, state, () -> erase(group));
+    groups.put(group, handle);
+    handle.start(new Recovery(host, group, state, log, founder));
+    return handle;
+  }
+
+  @Override
+  public void receive(String node, int group, ByteString message) {
+    Handle<?, ?> handle = groups.get(group);
+    Replica<?, ?> replica = handle == null ? null : handle.running();
+    if (replica == null) {
+      return;
+    }
+    try {
+      replica.receive(node, Envelope.parseFrom(message));
+    } catch (InvalidProtocolBufferException e) {
+      LOG.warn("Dropped a message from {} for group {}: {}", node, group, e.getMessage());
+    }
+  }
+
+  private void erase(int group) {
+    groups.remove(group);
+    retired.add(group);
+    host.disk.syncLog(List.of(Keys.deleteGroup(group)), () -> {});
+    host.disk.writeState(List.of(Keys.deleteGroup(group)), () -> host.disk.flushState(() -> {}));
+  }
+
+  private void tick() {
+    host.tick();
+    // A machine may open or retire groups from inside a tick.
+    for (Handle<?, ?> handle : List.copyOf(groups.values())) {
+      Replica<?, ?> replica = handle.running();
+      if (replica != null) {
+        replica.tick();
+      }
+    }
+    if (!flushing && host.now() >= flushAt) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    flushAt = host.now() + host.settings.flushMillis();
+    var afterwards = new ArrayList<Runnable>();
+    for (Handle<?, ?> handle : groups.values()) {
+      Replica<?, ?> replica = handle.running();
+      if (replica != null && replica.hasUnflushedState()) {
+        afterwards.add(replica.beforeFlush());
+      }
+    }
+    if (!afterwards.isEmpty()) {
+      flushing = true;
+      host.disk.flushState(
+          () -> {
+            flushing = false;
+            afterwards.forEach(Runnable::run);
+          });
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.fermata.replication;
+
+import static io.microraft.MembershipChangeMode.ADD_LEARNER;
+import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
+
+import dev.fermata.replication.schema.Candidacy;
+import io.microraft.MembershipChangeMode;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes who is in a group and who leads it. A newcomer is a learner until it is proven, and a
+ * leader never removes itself: it hands over, and its successor removes it.
+ */
+final class Reshaper {
+  /** MicroRaft's own limit. */
+  private static final int MAX_LEARNERS = 2;
+
+  /** A replica that lacks no more entries than this has caught up. */
+  private static final int NEAR_ENTRIES = 64;
+
+  /** How long a hand-over may hold up new entries. */
+  private static final long HAND_OVER_MILLIS = 400;
+
+  private static final long GONE_MILLIS = 2 * Host.TIMEOUT_MILLIS;
+
+  private record Step(String member, MembershipChangeMode mode) {}
+
+  private final Guard guard;
+  private final Leadership leadership;
+  private final Host host;
+  private final Engine engine;
+  private List<String> target = List.of();
+  private long plannedAt;
+  private @Nullable String heir;
+  private boolean heirTold;
+  private long handOverUntil;
+
+  Reshaper(Guard guard, Leadership leadership) {
+    this.guard = guard;
+    this.leadership = leadership;
+    host = guard.host;
+    engine = guard.engine;
+  }
+
+  void moveTo(List<String> voters) {
+    target = List.copyOf(voters);
+  }
+
+  void handOver(String node) {
+    if (heir == null && !node.equals(host.self) && engine.voters().contains(node) && isFit(node)) {
+      heir = node;
+      heirTold = false;
+      handOverUntil = host.now() + HAND_OVER_MILLIS;
+    }
+  }
+
+  boolean isHandingOver() {
+    return heir != null;
+  }
+
+  /** Called while all of the log is committed. Says whether new commands must wait. */
+  boolean act() {
+    if (heir != null) {
+      return continueHandOver(leadership.follower(heir));
+    }
+    if (target.isEmpty() || plannedAt == host.now()) {
+      return false;
+    }
+    plannedAt = host.now();
+    Optional<Step> step = dropLearner().or(this::promote).or(this::recruit).or(this::dropVoter);
+    if (step.isPresent()) {
+      take(step.get());
+    } else if (engine.voters().containsAll(target) && !target.contains(host.self)) {
+      target.forEach(this::handOver);
+    } else if (engine.voters().containsAll(target) && target.containsAll(engine.voters())) {
+      target = List.of();
+    }
+    return step.isPresent();
+  }
+
+  /** The library's own transfer is not used: it polls slowly, and a change of members wedges it. */
+  private boolean continueHandOver(Follower successor) {
+    DurableLog log = guard.log;
+    if (host.now() >= handOverUntil) {
+      heir = null;
+    } else if (!heirTold && successor.provenIndex == log.last()) {
+      heirTold = true;
+      var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
+      leadership.send(successor, leadership.envelopeFor(successor).setTakeOver(candidacy), false);
+    }
+    return heir != null;
+  }
+
+  private void take(Step step) {
+    if (step.mode != ADD_OR_PROMOTE_TO_FOLLOWER) {
+      leadership.forget(step.member);
+    }
+    if (step.mode == ADD_LEARNER) {
+      leadership.follower(step.member);
+    }
+    engine.changeMembers(step.member, step.mode);
+  }
+
+  private Optional<Step> dropLearner() {
+    return learners().stream()
+        .filter(learner -> !target.contains(learner) || (isGone(learner) && someVoterWaits()))
+        .findFirst()
+        .map(learner -> new Step(learner, REMOVE_MEMBER));
+  }
+
+  private Optional<Step> promote() {
+    return learners().stream()
+        .filter(this::isFit)
+        .findFirst()
+        .map(learner -> new Step(learner, ADD_OR_PROMOTE_TO_FOLLOWER));
+  }
+
+  /** Only a node that answers is added, since a silent member keeps all others from admission. */
+  private Optional<Step> recruit() {
+    for (String node : target) {
+      if (!engine.isMember(node) && learners().size() < MAX_LEARNERS) {
+        Follower recruit = leadership.follower(node);
+        if (recruit.isUp(host.now())) {
+          return Optional.of(new Step(node, ADD_LEARNER));
+        }
+        leadership.pingIfQuiet(recruit);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A voter leaves after its replacement has been promoted. One that is gone must leave before, as
+   * nobody is admitted without its answer; but not until someone is ready to be.
+   */
+  private Optional<Step> dropVoter() {
+    boolean replaced = engine.voters().containsAll(target);
+    boolean inTheWay =
+        someVoterWaits() || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
+    return engine.voters().stream()
+        .filter(voter -> !target.contains(voter) && !voter.equals(host.self))
+        .filter(voter -> (replaced || (inTheWay && isGone(voter))) && keepsMajorityWithout(voter))
+        .findFirst()
+        .map(voter -> new Step(voter, REMOVE_MEMBER));
+  }
+
+  private boolean keepsMajorityWithout(String leaver) {
+    long fit =
+        engine.voters().stream()
+            .filter(voter -> !voter.equals(leaver) && (voter.equals(host.self) || isFit(voter)))
+            .count();
+    return fit > (engine.voters().size() - 1) / 2;
+  }
+
+  private boolean someVoterWaits() {
+    return engine.voters().stream()
+        .filter(voter -> !voter.equals(host.self))
+        .map(leadership::follower)
+        .anyMatch(voter -> voter.isUp(host.now()) && !voter.proven);
+  }
+
+  private List<String> learners() {
+    return engine.members().getLearnersList();
+  }
+
+  private boolean isFit(String node) {
+    return isNear(node) && leadership.follower(node).proven;
+  }
+
+  private boolean isNear(String node) {
+    Follower follower = leadership.follower(node);
+    long needed = Math.max(leadership.firstIndex, engine.commit() - NEAR_ENTRIES);
+    return follower.isUp(host.now()) && follower.heldIndex >= needed;
+  }
+
+  private boolean isGone(String node) {
+    return leadership.follower(node).silentMillis(host.now()) >= GONE_MILLIS;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.fermata.replication;
+
+/**
+ * What is enforced around MicroRaft. Each can be switched off in {@link Settings}, only to show
+ * that a test notices. The library's bugs are described in docs/microraft-bugs.md.
+ */
+public enum Rule {
+  /** A replica starts unproven unless the outside mark vouches for its disk. */
+  DISTRUST_DISKS,
+  /** Votes count if they are a proven majority for a proven candidate, or else unanimous. */
+  UNPROVEN_VOTES_NEED_UNANIMITY,
+  /** Not even a unanimous vote counts if most of the voters know that they have lost data. */
+  LOST_MAJORITY_WAITS,
+  /** An unproven follower is filled, but its acknowledgements commit nothing. */
+  UNPROVEN_DOES_NOT_COMMIT,
+  /** It may have forgotten a later term, so it cannot confirm a leader either. */
+  UNPROVEN_DOES_NOT_CONFIRM,
+  /** A proven majority is too few to admit a replica, whose forgotten vote may count elsewhere. */
+  ADMISSION_HEARS_EVERYONE,
+  /** MicroRaft grants a vote again to the same name, which may by now be a rolled-back disk. */
+  VOTE_ONCE,
+  /** MicroRaft's match index never goes back within a term. */
+  NEW_TERM_AFTER_ROLLBACK,
+  /** MicroRaft's own check counts any reply, so the unanimous election would never come. */
+  LEADER_NEEDS_PROVEN_MAJORITY,
+  /**
+   * MicroRaft commits on half of an even group, which is unsafe while a member is being removed.
+   */
+  TRUE_MAJORITY_WHEN_EVEN,
+  /** MicroRaft lets a replica stand, and count its own vote, though its log says it was removed. */
+  ONLY_VOTERS_STAND,
+  /** A learner cannot stand, so it must not block a unanimous vote by having the best log. */
+  LEARNER_YIELDS,
+  /**
+   * MicroRaft ignores the term in a refused pre-vote, so the best log can stay at too low a term.
+   */
+  LEARN_TERM_FROM_PRE_VOTE,
+  /**
+   * MicroRaft looks for a follower's position one entry in each round trip, and only on its heap.
+   */
+  SKIP_TO_COMMIT_INDEX,
+  /** MicroRaft takes a write for durable at once. Votes and acknowledgements wait until it is. */
+  SYNC_BEFORE_REPLY,
+  /** A leader sends an entry while writing it, but counts itself only afterwards. */
+  LEADER_COUNTS_ONLY_SYNCED,
+  /** The state has no log of its own, so the entries that it has not flushed must stay. */
+  TRIM_ONLY_FLUSHED,
+  /** The entries after a copy stay until its receiver has them, however slow the copy is. */
+  KEEP_LOG_FOR_COPIES
+}

@@ -1,0 +1,51 @@
+package dev.fermata.replication;
+
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * The limits of a loop's replicas. A simulation shrinks them to reach the rare paths.
+ *
+ * @param batchBytes where an entry, an append and a chunk of a copy stop growing
+ * @param cachedLogBytes how much of a group's applied log stays on the heap for slow followers
+ * @param keptLogBytes how much of it stays on disk, so that a short absence needs no copy
+ * @param copyBytesPerSecond how fast the loop sends state, over all its copies
+ * @param saveMillis how long a state may differ from what is written
+ * @param flushMillis how often written state is made durable, which bounds a restart's replay
+ */
+public record Settings(
+    int batchBytes,
+    int cachedLogBytes,
+    long keptLogBytes,
+    long copyBytesPerSecond,
+    long saveMillis,
+    long flushMillis,
+    Set<Rule> rules) {
+  public static final Settings DEFAULT =
+      new Settings(512 << 10, 1 << 20, 8 << 20, 48 << 20, 1000, 5000, EnumSet.allOf(Rule.class));
+
+  /**
+   * So small that trimming, catching up from disk and copies in many chunks happen all the time.
+   */
+  public static final Settings TINY =
+      new Settings(256, 1024, 2048, 64 << 10, 200, 700, EnumSet.allOf(Rule.class));
+
+  public Settings {
+    rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
+  }
+
+  /** These settings with a planted mistake. */
+  public Settings without(Rule rule) {
+    var rest = EnumSet.copyOf(rules);
+    rest.remove(rule);
+    return new Settings(
+        batchBytes,
+        cachedLogBytes,
+        keptLogBytes,
+        copyBytesPerSecond,
+        saveMillis,
+        flushMillis,
+        rest);
+  }
+}

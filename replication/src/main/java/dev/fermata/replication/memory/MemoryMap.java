@@ -1,0 +1,68 @@
+package dev.fermata.replication.memory;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Disk;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An ordered map of bytes. */
+final class MemoryMap implements Disk.View {
+  private final TreeMap<byte[], byte[]> entries;
+
+  MemoryMap() {
+    entries = new TreeMap<>(Arrays::compareUnsigned);
+  }
+
+  private MemoryMap(MemoryMap original) {
+    entries = new TreeMap<>(original.entries);
+  }
+
+  MemoryMap copy() {
+    return new MemoryMap(this);
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  void apply(List<Change> changes) {
+    for (Change change : changes) {
+      switch (change) {
+        case Change.Put(var key, var value) -> entries.put(key, value);
+        case Change.Delete(var key) -> entries.remove(key);
+        case Change.DeleteRange(var from, var to) -> entries.subMap(from, to).clear();
+      }
+    }
+  }
+
+  /** Flips one bit of one value. */
+  void corrupt(RandomGenerator random) {
+    if (!entries.isEmpty()) {
+      var victim = List.copyOf(entries.entrySet()).get(random.nextInt(entries.size()));
+      byte[] damaged = victim.getValue().clone();
+      damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      entries.put(victim.getKey(), damaged);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return entries.get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
+    for (var entry : entries.subMap(from, to).entrySet()) {
+      if (!visitor.visit(entry.getKey(), entry.getValue())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void close() {}
+}
