@@ -24,6 +24,7 @@ public final class Liveness {
 
   private static final class Peer {
     int silentTicks;
+    int lostLinks;
     long askedAboutAt;
     long start;
     long startAsOfMillis = Long.MIN_VALUE;
@@ -61,6 +62,11 @@ public final class Liveness {
     return restarted || peer.silentTicks >= TICKS_UNTIL_DEAD;
   }
 
+  /** Goes up whenever packets to the node may have been lost. */
+  public int lostLinks(String node) {
+    return node.equals(self.getNode()) ? 0 : interestIn(node).lostLinks;
+  }
+
   private int silence(String node) {
     return node.equals(self.getNode()) ? 0 : interestIn(node).silentTicks;
   }
@@ -80,6 +86,7 @@ public final class Liveness {
 
   void linkLost(String node) {
     var peer = interestIn(node);
+    peer.lostLinks++;
     peer.silentTicks = Math.max(peer.silentTicks, TICKS_FOR_A_LOST_LINK);
   }
 

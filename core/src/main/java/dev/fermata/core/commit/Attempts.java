@@ -1,0 +1,97 @@
+package dev.fermata.core.commit;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.Part;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A home's attempts, oldest first, from their intent until every shard has settled them. Most are
+ * gone before the replica saves, and never reach the store.
+ */
+public final class Attempts {
+  private static final byte TABLE = 0x60;
+
+  private final Store store;
+  private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private final Set<AttemptId> changed = new LinkedHashSet<>();
+  private final Set<AttemptId> stored = new HashSet<>();
+
+  public Attempts(Store store) {
+    this.store = store;
+    store.scan(
+        new byte[] {TABLE},
+        new byte[] {TABLE + 1},
+        (_, value) -> {
+          var attempt = Stored.parse(Attempt.parser(), value);
+          attempts.put(attempt.getId(), attempt);
+          return stored.add(attempt.getId());
+        });
+  }
+
+  public void intend(Attempt attempt) {
+    attempts.put(attempt.getId(), attempt);
+    changed.add(attempt.getId());
+  }
+
+  /** The first decision stands. Returns the attempt if this was it. */
+  public @Nullable Attempt decide(Decision decision) {
+    var open = attempts.get(decision.getAttempt());
+    if (open == null || open.getDecided()) {
+      return null;
+    }
+    var decided =
+        Attempt.newBuilder().setId(open.getId()).setContender(open.getContender()).setDecided(true);
+    open.getPartsList()
+        .forEach(part -> decided.addParts(Part.newBuilder().setShard(part.getShard())));
+    if (decision.hasPosition()) {
+      decided.setPosition(decision.getPosition());
+    }
+    var attempt = decided.build();
+    intend(attempt);
+    return attempt;
+  }
+
+  public void forget(AttemptId id) {
+    attempts.remove(id);
+    changed.remove(id);
+    if (stored.remove(id)) {
+      store.delete(key(id));
+    }
+  }
+
+  public void save() {
+    for (var id : changed) {
+      store.put(key(id), Objects.requireNonNull(attempts.get(id)).toByteArray());
+    }
+    stored.addAll(changed);
+    changed.clear();
+  }
+
+  boolean contains(AttemptId id) {
+    return attempts.containsKey(id);
+  }
+
+  Collection<Attempt> all() {
+    return attempts.values();
+  }
+
+  private static byte[] key(AttemptId id) {
+    return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+        .put(TABLE)
+        .putLong(id.getTerm())
+        .putLong(id.getCounter())
+        .array();
+  }
+}

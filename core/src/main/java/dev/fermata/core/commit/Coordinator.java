@@ -1,0 +1,190 @@
+package dev.fermata.core.commit;
+
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Decide;
+import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.Decisions;
+import dev.fermata.core.schema.Forget;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.Inquiry;
+import dev.fermata.core.schema.Position;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two-phase commit, driven by a home's leader for one term. Prepares go out while the attempt is
+ * still being logged. That is safe because a decision counts only for an attempt that the log has,
+ * and a hold whose attempt never got there is dropped when its shard inquires.
+ */
+public final class Coordinator {
+  /** One attempt, until every shard has settled it. */
+  private static final class Drive {
+    final Attempt attempt;
+    @Nullable Voting voting;
+    @Nullable Decision decision;
+    int unsettledShards;
+
+    Drive(Attempt attempt) {
+      this.attempt = attempt;
+      this.unsettledShards = attempt.getPartsCount();
+    }
+  }
+
+  private final int home;
+  private final long term;
+  private final Attempts attempts;
+  private final Router router;
+  private final Consumer<Consumer<Position>> positions;
+  private final Consumer<HomeCommand> propose;
+  private final Map<AttemptId, Drive> drives = new LinkedHashMap<>();
+  private final Map<Integer, Settling> settling = new LinkedHashMap<>();
+  private final Forget.Builder forgettable = Forget.newBuilder();
+  private long counter;
+
+  public Coordinator(
+      int home,
+      long term,
+      Attempts attempts,
+      Router router,
+      Consumer<Consumer<Position>> positions,
+      Consumer<HomeCommand> propose) {
+    this.home = home;
+    this.term = term;
+    this.attempts = attempts;
+    this.router = router;
+    this.positions = positions;
+    this.propose = propose;
+  }
+
+  /** Drives on whatever earlier leaders left open. */
+  public void inherit() {
+    attempts.all().forEach(this::track);
+    for (var drive : drives.values()) {
+      if (drive.attempt.getDecided()) {
+        decided(drive.attempt);
+      } else {
+        vote(drive, true);
+      }
+    }
+  }
+
+  /** Names the attempt that an append asks for, and prepares it. The caller proposes it at once. */
+  public Append begin(Append append) {
+    var id = AttemptId.newBuilder().setHome(home).setTerm(term).setCounter(++counter);
+    var named = append.toBuilder().setAttempt(id).build();
+    vote(track(attemptOf(named)), false);
+    return named;
+  }
+
+  public static Attempt attemptOf(Append append) {
+    return Attempt.newBuilder()
+        .setId(append.getAttempt())
+        .setContender(append.getContender())
+        .addAllParts(append.getPartsList())
+        .build();
+  }
+
+  /** The append that named this attempt has been applied. If it was refused, so is the attempt. */
+  public void appended(AttemptId id) {
+    if (!attempts.contains(id)) {
+      settle(Decision.newBuilder().setAttempt(id).build());
+    }
+  }
+
+  /** The home's log has decided this attempt. */
+  public void decided(Attempt attempt) {
+    var decision = Decision.newBuilder().setAttempt(attempt.getId());
+    if (attempt.hasPosition()) {
+      decision.setPosition(attempt.getPosition());
+    }
+    settle(decision.build());
+  }
+
+  /**
+   * An attempt of this term or an earlier one that is not being driven either never reached the log
+   * and no longer can, or has been settled on every shard. In both cases no hold of it may apply.
+   */
+  public Decisions answer(Inquiry inquiry) {
+    var decisions = Decisions.newBuilder();
+    for (var id : inquiry.getAttemptsList()) {
+      var drive = drives.get(id);
+      if (drive == null && id.getTerm() <= term) {
+        decisions.addDecisions(Decision.newBuilder().setAttempt(id));
+      } else if (drive != null && drive.decision != null) {
+        decisions.addDecisions(drive.decision);
+      }
+    }
+    return decisions.build();
+  }
+
+  /** The workflows whose commit is not yet settled on every shard. */
+  public int committing() {
+    var workflows = drives.values().stream().map(d -> d.attempt.getContender().getWorkflow());
+    return (int) workflows.distinct().count();
+  }
+
+  public void tick(long now) {
+    for (var drive : List.copyOf(drives.values())) {
+      if (drive.voting != null) {
+        drive.voting.tick(now);
+      }
+    }
+    if (forgettable.getAttemptsCount() > 0) {
+      propose.accept(HomeCommand.newBuilder().setForget(forgettable.build()).build());
+      forgettable.clear();
+    }
+  }
+
+  public void close() {
+    drives.values().forEach(Coordinator::stopVoting);
+    settling.values().forEach(Settling::stop);
+  }
+
+  private Drive track(Attempt attempt) {
+    var drive = new Drive(attempt);
+    drives.put(attempt.getId(), drive);
+    attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).expect(attempt.getId()));
+    return drive;
+  }
+
+  private void vote(Drive drive, boolean inherited) {
+    drive.voting = new Voting(drive.attempt, inherited, router, positions, this::decide);
+    drive.voting.prepare();
+  }
+
+  private void decide(Decide decide) {
+    propose.accept(HomeCommand.newBuilder().setDecide(decide).build());
+  }
+
+  private void settle(Decision decision) {
+    var drive = Objects.requireNonNull(drives.get(decision.getAttempt()));
+    stopVoting(drive);
+    drive.decision = decision;
+    drive.attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).tell(decision));
+  }
+
+  private void onSettled(AttemptId id) {
+    if (--Objects.requireNonNull(drives.get(id)).unsettledShards == 0) {
+      drives.remove(id);
+      forgettable.addAttempts(id);
+    }
+  }
+
+  private Settling settlingOf(int shard) {
+    return settling.computeIfAbsent(shard, _ -> new Settling(shard, router, this::onSettled));
+  }
+
+  private static void stopVoting(Drive drive) {
+    if (drive.voting != null) {
+      drive.voting.stop();
+      drive.voting = null;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.fermata.core.home;
+
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.schema.Wake;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes that run one home's workflows. The leader runs them itself, which saves every hop,
+ * except for a fair share that goes to a few of the nodes that lead no shard.
+ */
+final class Crew {
+  private final int shard;
+  private final Router router;
+  private final boolean alwaysElsewhere;
+  private View view = View.getDefaultInstance();
+  private List<String> hands = List.of();
+  private int leaders;
+  private int others;
+
+  Crew(int shard, Router router, boolean alwaysElsewhere) {
+    this.shard = shard;
+    this.router = router;
+    this.alwaysElsewhere = alwaysElsewhere;
+  }
+
+  /** The same for one workflow as long as nodes stay up, so that it finds its continuation warm. */
+  String workerFor(String workflow) {
+    refresh();
+    int hash = workflow.hashCode() * 0x9e3779b9 >>> 8;
+    if (!hands.isEmpty() && hash % (leaders + others) >= leaders) {
+      var hand = hands.get(hash / (leaders + others) % hands.size());
+      if (!router.liveness().isSuspect(hand)) {
+        return hand;
+      }
+    }
+    return router.self().getNode();
+  }
+
+  void send(String worker, Wake.Builder wake) {
+    router.send(worker, Packet.newBuilder().setWorker(Groups.ofShard(shard)).setWake(wake).build());
+  }
+
+  private void refresh() {
+    if (view == router.view()) {
+      return;
+    }
+    view = router.view();
+    var busy =
+        view.getGroupsList().stream()
+            .skip(1)
+            .map(GroupInfo::getPreferredLeader)
+            .filter(leader -> !alwaysElsewhere)
+            .collect(Collectors.toSet());
+    var free =
+        view.getNodesList().stream()
+            .filter(node -> node.getUp() && node.getWorker())
+            .map(NodeInfo::getId)
+            .filter(id -> !busy.contains(id) && !id.equals(router.self().getNode()))
+            .toList();
+    leaders = busy.size();
+    others = free.size();
+    int teams = Math.max(1, Math.min(others, Groups.shardCount(view)));
+    hands =
+        IntStream.range(0, others)
+            .filter(i -> i % teams == shard % teams)
+            .mapToObj(free::get)
+            .toList();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.fermata.core.home;
+
+import dev.fermata.core.commit.Attempts;
+import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.journal.Retention;
+import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.journal.Workflows;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Appended;
+import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.Decide;
+import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.HomeResponse.Refusal;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.Sends;
+import dev.fermata.core.schema.Start;
+import java.util.function.Function;
+
+/** The replicated state of a shard's workflows and their attempts, and the commands on it. */
+public final class Home {
+  /** Whoever leads this replica. It hears of each change while the command is being applied. */
+  interface Listener {
+    Listener NONE = new Listener() {};
+
+    default void changed(Workflow workflow) {}
+
+    default void decided(Attempt attempt) {}
+  }
+
+  private static final HomeResponse NOTHING = HomeResponse.getDefaultInstance();
+  private static final Ending CANCELLED = Ending.newBuilder().setReason("cancelled").build();
+
+  final Workflows workflows;
+  final Attempts attempts;
+  final Retention retention;
+  Listener listener = Listener.NONE;
+  private long time;
+
+  public Home(Store store) {
+    workflows = new Workflows(store);
+    attempts = new Attempts(store);
+    retention = new Retention(store, workflows);
+  }
+
+  public HomeResponse apply(HomeCommand command, long shardTime) {
+    time = shardTime;
+    return switch (command.getKindCase()) {
+      case START -> start(command.getStart());
+      case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
+      case INPUT -> change(command.getInput().getWorkflow(), w -> record(w, command.getInput()));
+      case RECLAIM ->
+          change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
+      case CANCEL -> change(command.getCancel(), this::cancel);
+      case EXPIRE -> change(command.getExpire(), this::expire);
+      case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
+      case DECIDE -> decide(command.getDecide());
+      case FORGET -> {
+        command.getForget().getAttemptsList().forEach(attempts::forget);
+        yield NOTHING;
+      }
+      case PURGE -> {
+        retention.purge(command.getPurge());
+        yield NOTHING;
+      }
+      case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version");
+    };
+  }
+
+  public void save() {
+    workflows.save();
+    attempts.save();
+    retention.save();
+  }
+
+  static HomeResponse statusOf(Workflow workflow) {
+    return HomeResponse.newBuilder().setStatus(workflow.status()).build();
+  }
+
+  static HomeResponse refusal(Refusal refusal) {
+    return HomeResponse.newBuilder().setRefusal(refusal).build();
+  }
+
+  static HomeResponse restart(Workflow workflow, Start start) {
+    return workflow.isSameAs(start) ? statusOf(workflow) : refusal(Refusal.ID_TAKEN);
+  }
+
+  private HomeResponse start(Start start) {
+    var existing = workflows.find(start.getWorkflow());
+    if (existing != null) {
+      return restart(existing, start);
+    }
+    var workflow = workflows.create(start, time);
+    listener.changed(workflow);
+    return statusOf(workflow);
+  }
+
+  private HomeResponse change(String id, Function<Workflow, HomeResponse> change) {
+    var workflow = workflows.find(id);
+    if (workflow == null) {
+      return refusal(Refusal.NO_SUCH_WORKFLOW);
+    }
+    boolean wasFinished = workflow.isFinished();
+    var response = change.apply(workflow);
+    if (!wasFinished) {
+      workflows.changed(workflow);
+      if (workflow.isFinished()) {
+        retention.finished(id, time);
+      }
+      listener.changed(workflow);
+    }
+    return response;
+  }
+
+  private HomeResponse append(Workflow workflow, Append append) {
+    var appended = Appended.newBuilder().setAccepted(workflow.isRepeat(append));
+    if (workflow.accepts(append)) {
+      appended.setAccepted(true);
+      workflow.append(append, time);
+      if (append.hasAttempt()) {
+        attempts.intend(Coordinator.attemptOf(append));
+      }
+    }
+    for (var intent : workflow.calls().givenBy(append.getNonce())) {
+      appended.addCalls(intent.getCall());
+    }
+    return HomeResponse.newBuilder().setAppended(appended).build();
+  }
+
+  private static HomeResponse record(Workflow workflow, Input input) {
+    return HomeResponse.newBuilder().setReceipt(workflow.record(input.getAnswer())).build();
+  }
+
+  private static HomeResponse reclaim(Workflow workflow, Reclaim reclaim) {
+    workflow.reclaim(reclaim);
+    var sends =
+        Sends.newBuilder()
+            .setTrace(workflow.start().getTrace())
+            .addAllIntents(workflow.calls().givenBy(reclaim.getNonce()));
+    return HomeResponse.newBuilder().setSends(sends).build();
+  }
+
+  private HomeResponse expire(Workflow workflow) {
+    workflow.expire(time);
+    return NOTHING;
+  }
+
+  private static HomeResponse childrenStarted(Workflow workflow) {
+    workflow.childrenStarted();
+    return NOTHING;
+  }
+
+  /** A cancel decides the open attempt in the same entry, so no commit can follow it. */
+  private HomeResponse cancel(Workflow workflow) {
+    var open = workflow.attempt();
+    var aborted =
+        open == null ? null : attempts.decide(Decision.newBuilder().setAttempt(open).build());
+    if (aborted != null) {
+      listener.decided(aborted);
+    }
+    if (!workflow.hasEnded()) {
+      workflow.end(CANCELLED, time);
+    }
+    return statusOf(workflow);
+  }
+
+  private HomeResponse decide(Decide decide) {
+    var attempt = attempts.decide(decide.getDecision());
+    if (attempt == null) {
+      return NOTHING;
+    }
+    listener.decided(attempt);
+    return change(
+        attempt.getContender().getWorkflow(),
+        workflow -> {
+          if (attempt.hasPosition()) {
+            workflow.commit(attempt.getPosition(), time);
+          } else {
+            workflow.meet(decide.getConflict());
+          }
+          return NOTHING;
+        });
+  }
+}

@@ -1,0 +1,208 @@
+package dev.fermata.core.home;
+
+import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.Decisions;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.HomeResponse.Refusal;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Inquiry;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Purge;
+import dev.fermata.core.schema.Start;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** What a home's leader does, for one term. */
+public final class HomeLeader implements Home.Listener {
+  private final Home home;
+  private final Office office;
+  private final Policy policy;
+  private final Loop loop;
+  private final Coordinator coordinator;
+  private final Scheduler scheduler;
+  private final Alarms alarms;
+  private final Audience audience;
+  private final List<Duty> duties;
+
+  /** Workflows with a cancel of calls on its way through the log, which an answer may lose to. */
+  private final Set<String> cancelling = new HashSet<>();
+
+  private boolean purging;
+
+  public HomeLeader(
+      int shard,
+      long term,
+      Home home,
+      Office office,
+      Policy policy,
+      Router router,
+      Loop loop,
+      Consumer<Consumer<Position>> positions) {
+    this.home = home;
+    this.office = office;
+    this.policy = policy;
+    this.loop = loop;
+    var crew = new Crew(shard, router, policy.runElsewhere());
+    coordinator = new Coordinator(shard, term, home.attempts, router, positions, office::propose);
+    scheduler = new Scheduler(home.workflows, crew, router.liveness(), loop);
+    alarms = new Alarms(home.workflows, office, loop);
+    audience = new Audience(home.workflows, office, loop);
+    duties =
+        List.of(
+            audience,
+            scheduler,
+            alarms,
+            new Owners(crew, router.liveness(), loop),
+            new Watches(router, this::lookAgain),
+            new Children(router, office));
+  }
+
+  /** Takes over from earlier leaders. Of a workflow that sleeps it reads only the deadline. */
+  public void open() {
+    home.listener = this;
+    coordinator.inherit();
+    home.workflows
+        .agendas()
+        .forEach(
+            (id, agenda) -> {
+              if (agenda.getActive()) {
+                changed(Objects.requireNonNull(home.workflows.find(id)));
+              } else {
+                alarms.set(id, agenda.getDeadline());
+              }
+            });
+  }
+
+  public void close() {
+    home.listener = Home.Listener.NONE;
+    coordinator.close();
+    duties.forEach(Duty::close);
+  }
+
+  public void tick() {
+    coordinator.tick(loop.millis());
+    duties.forEach(Duty::tick);
+    purgeIfDue();
+  }
+
+  public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
+    var command = HomeCommand.newBuilder();
+    switch (request.getKindCase()) {
+      case START -> start(request.getStart(), reply);
+      case CHILD -> office.propose(command.setStart(request.getChild()).build(), reply);
+      case APPEND -> append(request.getAppend(), reply);
+      case INPUT -> input(request.getInput(), reply);
+      case RECLAIM -> office.propose(command.setReclaim(request.getReclaim()).build(), reply);
+      case CANCEL -> office.propose(command.setCancel(request.getCancel()).build(), reply);
+      case AWAIT -> audience.await(request.getAwait(), reply);
+      case LOAD ->
+          reply.accept(
+              HomeResponse.newBuilder().setLoaded(scheduler.load(request.getLoad())).build());
+      case KIND_NOT_SET -> reply.accept(HomeResponse.getDefaultInstance());
+    }
+  }
+
+  public Decisions answer(Inquiry inquiry) {
+    return coordinator.answer(inquiry);
+  }
+
+  public int committing() {
+    return coordinator.committing();
+  }
+
+  /** Whether it matters that shard time goes on. */
+  public boolean hasDeadlines() {
+    return !alarms.isEmpty();
+  }
+
+  @Override
+  public void changed(Workflow workflow) {
+    for (var duty : duties) {
+      duty.attend(workflow);
+    }
+  }
+
+  @Override
+  public void decided(Attempt attempt) {
+    coordinator.decided(attempt);
+  }
+
+  private void start(Start start, Consumer<HomeResponse> reply) {
+    if (office.isOverloaded() && home.workflows.find(start.getWorkflow()) == null) {
+      reply.accept(Home.refusal(Refusal.OVERLOADED));
+    } else {
+      office.propose(HomeCommand.newBuilder().setStart(start).build(), reply);
+    }
+  }
+
+  private void append(Append asked, Consumer<HomeResponse> reply) {
+    var append = asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked;
+    boolean cancels =
+        append.getProgress().getCancelsCount() > 0 && cancelling.add(append.getWorkflow());
+    office.propose(
+        HomeCommand.newBuilder().setAppend(append).build(),
+        response -> {
+          if (cancels) {
+            cancelling.remove(append.getWorkflow());
+          }
+          if (append.hasAttempt()) {
+            coordinator.appended(append.getAttempt());
+          }
+          reply.accept(response);
+        });
+  }
+
+  private void input(Input input, Consumer<HomeResponse> reply) {
+    var answer = input.getAnswer();
+    var workflow = home.workflows.find(input.getWorkflow());
+    var command = HomeCommand.newBuilder().setInput(input).build();
+    if (workflow == null || !isLikelyToStand(workflow, answer)) {
+      office.propose(command, reply);
+      return;
+    }
+    var applied = scheduler.foretell(workflow, answer);
+    office.propose(
+        command,
+        response -> {
+          applied.run();
+          reply.accept(response);
+        });
+  }
+
+  private boolean isLikelyToStand(Workflow workflow, Answer answer) {
+    return answer.getKind() != Answer.Kind.ACCEPTED
+        && workflow.isOpen()
+        && workflow.calls().isOpen(answer.getCall())
+        && !cancelling.contains(workflow.id());
+  }
+
+  private void lookAgain(String id) {
+    var workflow = home.workflows.find(id);
+    if (workflow != null && workflow.isOpen()) {
+      scheduler.lookAgain(workflow);
+    }
+  }
+
+  private void purgeIfDue() {
+    var purge =
+        Purge.newBuilder()
+            .setJournalsBefore(office.now() - policy.journalRetention().toMillis())
+            .setOutcomesBefore(office.now() - policy.outcomeRetention().toMillis())
+            .build();
+    if (!purging && home.retention.isDue(purge)) {
+      purging = true;
+      office.propose(HomeCommand.newBuilder().setPurge(purge).build(), _ -> purging = false);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.fermata.core.home;
+
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
+import java.util.function.Consumer;
+
+/** What a home's leader can do with its shard's log, for as long as it leads. */
+public interface Office {
+  void propose(HomeCommand command, Consumer<HomeResponse> applied);
+
+  default void propose(HomeCommand command) {
+    propose(command, _ -> {});
+  }
+
+  /** Calls back once it is certain that this replica still led after the call. */
+  void confirm(Runnable confirmed);
+
+  /** Shard time, which is what deadlines are in. */
+  long now();
+
+  /** New work should be refused. */
+  boolean isOverloaded();
+}

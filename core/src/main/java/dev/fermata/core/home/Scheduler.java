@@ -1,0 +1,207 @@
+package dev.fermata.core.home;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.journal.Answers;
+import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.journal.Workflows;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Liveness;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Load;
+import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Wake;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Hands runnable workflows to workers. A workflow that is parked has no entry here. Giving one to a
+ * second worker is always safe, since only one of them can append.
+ */
+final class Scheduler implements Duty {
+  /** Well over the time for which a worker may put off parking a workflow. */
+  private static final long REMIND_AFTER_MILLIS = 5_000;
+
+  private static final int TICKS_BETWEEN_REMINDERS = 10;
+
+  private static final class Assignment {
+    final String worker;
+
+    /** The calls whose answers the worker has been sent. */
+    final Set<ByteString> told = new HashSet<>();
+
+    /** Answers that were sent ahead of the log, and that it has not applied yet. */
+    int foretold;
+
+    boolean woken;
+    boolean lookAgain;
+    long revision;
+    long activeAt;
+
+    Assignment(String worker) {
+      this.worker = worker;
+    }
+  }
+
+  private final Workflows workflows;
+  private final Crew crew;
+  private final Liveness liveness;
+  private final Loop loop;
+  private final Map<String, Assignment> assignments = new LinkedHashMap<>();
+
+  /** For each worker in use, how many lost links have been made up for. */
+  private final Map<String, Integer> workers = new LinkedHashMap<>();
+
+  private long ticks;
+
+  Scheduler(Workflows workflows, Crew crew, Liveness liveness, Loop loop) {
+    this.workflows = workflows;
+    this.crew = crew;
+    this.liveness = liveness;
+    this.loop = loop;
+  }
+
+  @Override
+  public void attend(Workflow workflow) {
+    var assignment = assignments.get(workflow.id());
+    if (assignment != null && assignment.revision != workflow.revision()) {
+      assignment.revision = workflow.revision();
+      assignment.activeAt = loop.millis();
+      assignment.lookAgain = false;
+      assignment.woken &= workflow.conflict() == null;
+      // A timer can be answered again after it was cancelled.
+      assignment.told.retainAll(new HashSet<>(callsOf(workflow.calls().unseen())));
+    }
+    if (workflow.hasEnded()) {
+      dismiss(workflow);
+    } else if (workflow.isRunnable()) {
+      tell(workflow, assign(workflow), workflow.calls().unseen());
+    } else if (assignment != null && assignment.foretold == 0 && !assignment.lookAgain) {
+      assignments.remove(workflow.id());
+    }
+  }
+
+  /**
+   * Lets the worker act on an answer while the log is still writing it, which takes one replicated
+   * write off the way to the ack. Returns what to run once the answer has been applied.
+   */
+  Runnable foretell(Workflow workflow, Answer answer) {
+    var assignment = assign(workflow);
+    assignment.foretold++;
+    tell(workflow, assignment, List.of(answer));
+    return () -> assignment.foretold--;
+  }
+
+  /** The space has changed in a way that a blocked branch cares about. */
+  void lookAgain(Workflow workflow) {
+    var assignment = assign(workflow);
+    assignment.lookAgain = true;
+    assignment.woken = false;
+    tell(workflow, assignment, workflow.calls().unseen());
+  }
+
+  Loaded load(Load load) {
+    var workflow = workflows.find(load.getWorkflow());
+    var assignment = assignments.get(load.getWorkflow());
+    if (workflow == null
+        || !workflow.isOpen()
+        || assignment == null
+        || !assignment.worker.equals(load.getWorker())) {
+      return Loaded.getDefaultInstance();
+    }
+    long until = load.hasUntil() ? load.getUntil() : Long.MAX_VALUE;
+    long limit = load.hasCheckpointBefore() ? load.getCheckpointBefore() - 1 : Long.MAX_VALUE;
+    var loaded =
+        Loaded.newBuilder()
+            .setHistory(workflow.history(until, limit))
+            .setRevision(workflow.revision())
+            .setContender(workflow.contender());
+    var unseen = workflow.calls().unseen();
+    unseen.forEach(answer -> loaded.addUnseen(Answers.seen(answer)));
+    // Whatever was foretold may have gone with the execution that this load replaces.
+    assignment.told.retainAll(new HashSet<>(callsOf(unseen)));
+    var conflict = workflow.conflict();
+    return (conflict == null ? loaded : loaded.setConflict(conflict)).build();
+  }
+
+  @Override
+  public void tick() {
+    var troubled = new HashSet<String>();
+    workers.forEach(
+        (worker, lostLinks) -> {
+          if (liveness.isSuspect(worker) || liveness.lostLinks(worker) != lostLinks) {
+            troubled.add(worker);
+          }
+        });
+    boolean remind = ++ticks % TICKS_BETWEEN_REMINDERS == 0;
+    if (remind || !troubled.isEmpty()) {
+      workers.keySet().removeAll(troubled);
+      reassign(troubled);
+    }
+    if (assignments.isEmpty()) {
+      workers.clear();
+    }
+  }
+
+  private void reassign(Set<String> troubled) {
+    long quietSince = loop.millis() - REMIND_AFTER_MILLIS;
+    var stuck =
+        assignments.entrySet().stream()
+            .filter(e -> troubled.contains(e.getValue().worker) || e.getValue().activeAt < quietSince)
+            .map(entry -> Map.entry(entry.getKey(), entry.getValue().lookAgain))
+            .toList();
+    for (var entry : stuck) {
+      assignments.remove(entry.getKey());
+      var workflow = workflows.find(entry.getKey());
+      if (workflow != null && entry.getValue() && workflow.isOpen()) {
+        lookAgain(workflow);
+      } else if (workflow != null) {
+        attend(workflow);
+      }
+    }
+  }
+
+  private Assignment assign(Workflow workflow) {
+    var assignment = assignments.get(workflow.id());
+    if (assignment == null) {
+      assignment = new Assignment(crew.workerFor(workflow.id()));
+      assignment.revision = workflow.revision();
+      assignment.activeAt = loop.millis();
+      assignments.put(workflow.id(), assignment);
+      workers.computeIfAbsent(assignment.worker, liveness::lostLinks);
+    }
+    return assignment;
+  }
+
+  private void tell(Workflow workflow, Assignment assignment, List<Answer> answers) {
+    var wake = Wake.newBuilder();
+    for (var answer : answers) {
+      if (assignment.told.add(answer.getCall())) {
+        wake.addAnswers(answer);
+      }
+    }
+    if (assignment.woken && wake.getAnswersCount() == 0) {
+      return;
+    }
+    assignment.woken = true;
+    wake.setWorkflow(workflow.id()).setRevision(workflow.revision());
+    wake.setLookAgain(assignment.lookAgain);
+    if (workflow.isNew()) {
+      wake.setStart(workflow.start());
+    }
+    var conflict = workflow.conflict();
+    crew.send(assignment.worker, conflict == null ? wake : wake.setConflict(conflict));
+  }
+
+  private void dismiss(Workflow workflow) {
+    var assignment = assignments.remove(workflow.id());
+    var worker = assignment == null ? crew.workerFor(workflow.id()) : assignment.worker;
+    crew.send(worker, Wake.newBuilder().setWorkflow(workflow.id()).setEnded(true));
+  }
+
+  private static List<ByteString> callsOf(List<Answer> answers) {
+    return answers.stream().map(Answer::getCall).toList();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.fermata.core.journal;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Checkpoint;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Landmark;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.WorkflowRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** One workflow's events and checkpoints. They lie in the store; only their outline is in memory. */
+final class Journal {
+  private static final int MOST_CHECKPOINTS = 32;
+
+  private final Store store;
+  private final String workflow;
+
+  /** Where each segment starts. It ends where the next one does, whatever more its bytes hold. */
+  private final List<Long> segments;
+
+  private final List<Landmark> landmarks;
+  private long length;
+
+  Journal(Store store, String workflow, WorkflowRecord record) {
+    this.store = store;
+    this.workflow = workflow;
+    this.segments = new ArrayList<>(record.getSegmentsList());
+    this.landmarks = new ArrayList<>(record.getLandmarksList());
+    this.length = record.getStatus().getEvents();
+  }
+
+  long length() {
+    return length;
+  }
+
+  void append(Progress progress) {
+    var segment = progress.getSegment();
+    invariant(segment.getFrom() <= length, "%s: a gap in the journal at %d", workflow, length);
+    cut(segment.getFrom());
+    if (segment.getCount() > 0) {
+      store.put(Table.SEGMENTS.key(workflow, length), segment.getEvents().toByteArray());
+      segments.add(length);
+      length += segment.getCount();
+    }
+    if (progress.getObserved() && !landmarks.isEmpty()) {
+      landmarks.add(landmarks.removeLast().toBuilder().setObserved(true).build());
+    }
+    if (progress.hasCheckpoint()) {
+      keep(progress.getCheckpoint());
+    }
+  }
+
+  /** Adds the newest checkpoint that is not after {@code checkpointLimit}, and the events since. */
+  void read(long until, long checkpointLimit, History.Builder history) {
+    long from = 0;
+    for (var landmark : landmarks.reversed()) {
+      if (landmark.getAt() <= Math.min(until, checkpointLimit)) {
+        from = landmark.getAt();
+        var state = store.get(Table.CHECKPOINTS.key(workflow, from));
+        history.setCheckpoint(
+            Checkpoint.newBuilder()
+                .setAt(from)
+                .setState(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(state))));
+        break;
+      }
+    }
+    for (int i = 0; i < segments.size(); i++) {
+      long start = segments.get(i);
+      long end = i + 1 < segments.size() ? segments.get(i + 1) : length;
+      if (end > from && start < until) {
+        var events = store.get(Table.SEGMENTS.key(workflow, start));
+        history.addSegments(
+            Segment.newBuilder()
+                .setFrom(start)
+                .setCount((int) (end - start))
+                .setEvents(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(events))));
+      }
+    }
+    history.setUntil(until);
+  }
+
+  /** Deletes everything, and remembers only how long it was. */
+  void purge() {
+    long was = length;
+    dropCheckpoints();
+    cut(0);
+    length = was;
+  }
+
+  void dropCheckpoints() {
+    while (!landmarks.isEmpty()) {
+      drop(landmarks.size() - 1);
+    }
+  }
+
+  void outline(WorkflowRecord.Builder record) {
+    record.addAllSegments(segments).addAllLandmarks(landmarks);
+  }
+
+  private void cut(long at) {
+    while (!segments.isEmpty() && segments.getLast() >= at) {
+      store.delete(Table.SEGMENTS.key(workflow, segments.removeLast()));
+    }
+    while (!landmarks.isEmpty() && landmarks.getLast().getAt() > at) {
+      drop(landmarks.size() - 1);
+    }
+    length = at;
+  }
+
+  /** Only an observation can be rewound to, so only one makes an older checkpoint worth keeping. */
+  private void keep(Checkpoint checkpoint) {
+    if (!landmarks.isEmpty()) {
+      var last = landmarks.getLast();
+      if (!last.getObserved() || last.getAt() == checkpoint.getAt()) {
+        drop(landmarks.size() - 1);
+      }
+    }
+    store.put(
+        Table.CHECKPOINTS.key(workflow, checkpoint.getAt()), checkpoint.getState().toByteArray());
+    landmarks.add(Landmark.newBuilder().setAt(checkpoint.getAt()).build());
+    if (landmarks.size() > MOST_CHECKPOINTS) {
+      drop(mostCrowded());
+    }
+  }
+
+  private int mostCrowded() {
+    int crowded = 1;
+    for (int i = 2; i < landmarks.size() - 1; i++) {
+      if (gapWithout(i) < gapWithout(crowded)) {
+        crowded = i;
+      }
+    }
+    return crowded;
+  }
+
+  private long gapWithout(int index) {
+    return landmarks.get(index + 1).getAt() - landmarks.get(index - 1).getAt();
+  }
+
+  private void drop(int index) {
+    store.delete(Table.CHECKPOINTS.key(workflow, landmarks.remove(index).getAt()));
+  }
+}

@@ -1,0 +1,55 @@
+package dev.fermata.core.journal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+
+/** This package's share of a shard's store. A key is a table's byte and then what it is about. */
+enum Table {
+  RECORDS(0x50),
+  AGENDAS(0x51),
+  SEGMENTS(0x52),
+  CHECKPOINTS(0x53),
+  FINISHED(0x54),
+  PURGED(0x55);
+
+  private final byte prefix;
+
+  Table(int prefix) {
+    this.prefix = (byte) prefix;
+  }
+
+  byte[] first() {
+    return new byte[] {prefix};
+  }
+
+  byte[] end() {
+    return new byte[] {(byte) (prefix + 1)};
+  }
+
+  byte[] key(String workflow) {
+    var id = workflow.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + id.length).put(prefix).put(id).array();
+  }
+
+  byte[] key(long number) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(prefix).putLong(number).array();
+  }
+
+  byte[] key(String workflow, long event) {
+    var id = workflow.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + id.length + Long.BYTES)
+        .put(prefix)
+        .put(id)
+        .putLong(event)
+        .array();
+  }
+
+  static String workflowOf(byte[] key) {
+    return new String(key, 1, key.length - 1, UTF_8);
+  }
+
+  static long numberOf(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+}

@@ -1,0 +1,265 @@
+package dev.fermata.core.journal;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Agenda;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Conflict;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.tuple.Digests;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One workflow at its home. It runs, perhaps with an attempt open; then it has ended; and once its
+ * sequel has happened it is finished, and only waits to be purged.
+ */
+public final class Workflow {
+  private final String id;
+
+  /** Everything but the calls, the journal's outline and the status, which are kept apart. */
+  private final WorkflowRecord.Builder record;
+
+  private final Status.Builder status;
+  private final Journal journal;
+  private CallTable calls;
+
+  /** What the store holds as its agenda. */
+  @Nullable Agenda storedAgenda;
+
+  /** The number of the save after which it was last used. */
+  long usedAt;
+
+  Workflow(Store store, WorkflowRecord stored) {
+    id = stored.getStatus().getWorkflow();
+    record = stored.toBuilder().clearCalls().clearSegments().clearLandmarks().clearAgenda();
+    status = stored.getStatus().toBuilder();
+    journal = new Journal(store, id, stored);
+    calls = new CallTable(stored.getCallsList());
+    storedAgenda = stored.hasAgenda() ? stored.getAgenda() : null;
+  }
+
+  static Workflow started(Store store, Start start, long time) {
+    var status =
+        Status.newBuilder()
+            .setWorkflow(start.getWorkflow())
+            .setType(start.getType())
+            .setStartedWallMillis(start.getWallMillis());
+    // Revisions begin at the time, so an append meant for a purged namesake can match none.
+    var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
+    return new Workflow(store, record.setRevision(time << 16).build());
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public Start start() {
+    return record.getStart();
+  }
+
+  public Status status() {
+    return status.setEvents(journal.length()).build();
+  }
+
+  public long revision() {
+    return record.getRevision();
+  }
+
+  public CallTable calls() {
+    return calls;
+  }
+
+  public boolean hasEnded() {
+    return status.hasEnding();
+  }
+
+  /** Nothing has been appended yet, so its start is all that a worker needs. */
+  public boolean isNew() {
+    return record.getLastNonce() == 0;
+  }
+
+  /** A worker could append to it. */
+  public boolean isOpen() {
+    return !hasEnded() && !record.hasAttempt();
+  }
+
+  public boolean isRunnable() {
+    return isOpen() && (!record.getParked() || calls.hasUnseen());
+  }
+
+  public boolean isFinished() {
+    return hasEnded() && children().isEmpty() && calls.owners().isEmpty();
+  }
+
+  public @Nullable Blocked blocked() {
+    return isOpen() && record.hasBlocked() ? record.getBlocked() : null;
+  }
+
+  public @Nullable AttemptId attempt() {
+    return record.hasAttempt() ? record.getAttempt() : null;
+  }
+
+  public @Nullable Conflict conflict() {
+    return record.hasConflict() ? record.getConflict() : null;
+  }
+
+  public Contender contender() {
+    return record.getContender();
+  }
+
+  public List<Start> children() {
+    return record.getChildrenList();
+  }
+
+  /** Whether a start with this workflow's id asks for the same thing. */
+  public boolean isSameAs(Start other) {
+    return other.getType().equals(status.getType())
+        && (isPurged()
+            ? Digests.sha256(other.getInput()).equals(record.getDigest())
+            : other.getInput().equals(start().getInput()));
+  }
+
+  public boolean isPurged() {
+    return !record.getDigest().isEmpty();
+  }
+
+  /** Its history up to an event, from the newest checkpoint that is not after the limit. */
+  public History history(long until, long checkpointLimit) {
+    var history = History.newBuilder().setStart(start());
+    journal.read(Math.min(until, journal.length()), checkpointLimit, history);
+    calls.read(history);
+    return history.build();
+  }
+
+  public boolean isRepeat(Append append) {
+    return append.getNonce() == record.getLastNonce();
+  }
+
+  /** The compare of compare-and-set: it fences replaced workers, and answers that did not stand. */
+  public boolean accepts(Append append) {
+    if (!isOpen() || append.getRevision() != revision()) {
+      return false;
+    }
+    for (var seen : append.getSeenList()) {
+      if (!calls.stands(seen)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public void append(Append append, long time) {
+    var progress = append.getProgress();
+    if (progress.hasSegment()) {
+      journal.append(progress);
+    }
+    calls.markSeen(append.getSeenList());
+    for (var intent : progress.getIntentsList()) {
+      calls.intend(intent, append.getWorker(), append.getNonce(), time);
+    }
+    progress.getCancelsList().forEach(calls::cancel);
+    record.setRevision(revision() + 1).setLastNonce(append.getNonce());
+    record.setParked(append.getParked()).clearBlocked().clearConflict();
+    if (append.hasBlocked()) {
+      record.setBlocked(append.getBlocked());
+    }
+    count(append);
+    if (append.hasAttempt()) {
+      record.setAttempt(append.getAttempt()).setProposed(append.getEnding());
+      record.setContender(append.getContender());
+    } else if (append.hasEnding()) {
+      end(append.getEnding(), time);
+    }
+  }
+
+  public void commit(Position position, long time) {
+    end(record.getProposed().toBuilder().setPosition(position).build(), time);
+  }
+
+  public void meet(Conflict conflict) {
+    record.clearAttempt().clearProposed().setConflict(conflict).setRevision(revision() + 1);
+  }
+
+  public void end(Ending ending, long time) {
+    invariant(!hasEnded(), "%s ends twice", id);
+    status.setEnding(ending.hasSequel() ? ending.toBuilder().clearSequel().build() : ending);
+    record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
+    journal.dropCheckpoints();
+    calls.cancelAll();
+    if (ending.getCommitted()) {
+      record.addAllChildren(ending.getSequel().getWorkflowsList());
+      for (var intent : ending.getSequel().getCallsList()) {
+        // A promised call has no timeout: it is sent until the service takes it.
+        calls.intend(intent.toBuilder().clearTimeoutMillis().build(), CallTable.NOBODY, 0, time);
+      }
+    }
+  }
+
+  public Receipt record(Answer answer) {
+    var receipt = isPurged() ? Receipt.TOO_LATE : calls.record(answer);
+    // The sender of the answer that stood may ask again for ever; any other is late after the end.
+    boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.stands(answer);
+    return late ? Receipt.TOO_LATE : receipt;
+  }
+
+  public void expire(long time) {
+    calls.expire(time);
+  }
+
+  public void reclaim(Reclaim reclaim) {
+    calls.reclaim(reclaim);
+  }
+
+  public void childrenStarted() {
+    record.clearChildren();
+  }
+
+  /** Keeps only what a repeated start or a question about its outcome needs. */
+  void purge() {
+    journal.purge();
+    calls = new CallTable(List.of());
+    record.setDigest(Digests.sha256(start().getInput())).clearStart();
+  }
+
+  /** Null once it is finished. */
+  @Nullable Agenda agenda() {
+    if (isFinished()) {
+      return null;
+    }
+    boolean active = hasEnded() || isRunnable() || blocked() != null || !calls.owners().isEmpty();
+    return Agenda.newBuilder().setDeadline(calls.deadline()).setActive(active).build();
+  }
+
+  WorkflowRecord toRecord() {
+    var stored = record.clone().setStatus(status());
+    journal.outline(stored);
+    calls.write(stored);
+    if (storedAgenda != null) {
+      stored.setAgenda(storedAgenda);
+    }
+    return stored.build();
+  }
+
+  private void count(Append append) {
+    status.setWorker(append.getWorker().getNode());
+    status.setRewinds(status.getRewinds() + append.getRewinds());
+    status.setResumes(status.getResumes() + append.getResumes());
+    status.setMostReplayed(Math.max(status.getMostReplayed(), append.getMostReplayed()));
+    if (!append.getProgress().getWarning().isEmpty()) {
+      status.setWarning(append.getProgress().getWarning());
+    }
+  }
+}

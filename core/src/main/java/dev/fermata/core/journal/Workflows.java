@@ -1,0 +1,117 @@
+package dev.fermata.core.journal;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Agenda;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.WorkflowRecord;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workflows of one home. Those used in the last few seconds are in memory, and reach the store
+ * only when the replica saves, so the dozen commands of a purchase cost one or two writes. A {@link
+ * Workflow} may be evicted between commands: hold on to its id instead.
+ */
+public final class Workflows {
+  private static final int SAVES_IN_MEMORY = 3;
+  private static final int MOST_UNCHANGED_IN_MEMORY = 5_000;
+
+  private final Store store;
+  private final Map<String, Workflow> inMemory = new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<Workflow> changed = new LinkedHashSet<>();
+  private long saves;
+
+  public Workflows(Store store) {
+    this.store = store;
+  }
+
+  public @Nullable Workflow find(String id) {
+    var workflow = inMemory.get(id);
+    if (workflow == null) {
+      var stored = store.get(Table.RECORDS.key(id));
+      if (stored == null) {
+        return null;
+      }
+      workflow = new Workflow(store, Stored.parse(WorkflowRecord.parser(), stored));
+      evictOneIfFull();
+      inMemory.put(id, workflow);
+    }
+    workflow.usedAt = saves;
+    return workflow;
+  }
+
+  public Workflow create(Start start, long time) {
+    var workflow = Workflow.started(store, start, time);
+    workflow.usedAt = saves;
+    inMemory.put(workflow.id(), workflow);
+    changed.add(workflow);
+    return workflow;
+  }
+
+  public void changed(Workflow workflow) {
+    changed.add(workflow);
+  }
+
+  /** The agendas of all workflows that are not finished, by id. */
+  public Map<String, Agenda> agendas() {
+    writeChanged();
+    var agendas = new LinkedHashMap<String, Agenda>();
+    store.scan(
+        Table.AGENDAS.first(),
+        Table.AGENDAS.end(),
+        (key, value) -> {
+          agendas.put(Table.workflowOf(key), Stored.parse(Agenda.parser(), value));
+          return true;
+        });
+    return agendas;
+  }
+
+  public void save() {
+    writeChanged();
+    saves++;
+    var oldestFirst = inMemory.values().iterator();
+    while (oldestFirst.hasNext() && saves - oldestFirst.next().usedAt > SAVES_IN_MEMORY) {
+      oldestFirst.remove();
+    }
+  }
+
+  /** Only for a workflow that is finished. */
+  void delete(String id) {
+    var workflow = Objects.requireNonNull(find(id));
+    inMemory.remove(id);
+    changed.remove(workflow);
+    store.delete(Table.RECORDS.key(id));
+    if (workflow.storedAgenda != null) {
+      store.delete(Table.AGENDAS.key(id));
+    }
+  }
+
+  private void evictOneIfFull() {
+    if (inMemory.size() - changed.size() < MOST_UNCHANGED_IN_MEMORY) {
+      return;
+    }
+    var oldestFirst = inMemory.values().iterator();
+    if (!changed.contains(oldestFirst.next())) {
+      oldestFirst.remove();
+    }
+  }
+
+  private void writeChanged() {
+    for (var workflow : changed) {
+      var agenda = workflow.agenda();
+      if (agenda == null && workflow.storedAgenda != null) {
+        store.delete(Table.AGENDAS.key(workflow.id()));
+      } else if (agenda != null && !agenda.equals(workflow.storedAgenda)) {
+        store.put(Table.AGENDAS.key(workflow.id()), agenda.toByteArray());
+      }
+      workflow.storedAgenda = agenda;
+      store.put(Table.RECORDS.key(workflow.id()), workflow.toRecord().toByteArray());
+    }
+    changed.clear();
+  }
+}
