@@ -1,11 +1,9 @@
 package dev.fermata.core.commit;
 
 import dev.fermata.core.route.Asking;
-import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Decision;
-import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceRequest;
 import java.util.ArrayDeque;
@@ -60,8 +58,8 @@ final class Settling {
       batch.addDecisions(untold.remove());
     }
     var settle = batch.build();
-    var request = Request.newBuilder().setSpace(SpaceRequest.newBuilder().setSettle(settle));
-    telling = router.ask(Groups.ofShard(shard), request.build(), _ -> onTold(settle));
+    var request = SpaceRequest.newBuilder().setSettle(settle);
+    telling = router.askSpace(shard, request, 0, _ -> onTold(settle));
   }
 
   private void onTold(Settle settle) {

@@ -10,7 +10,6 @@ import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
-import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Verdict;
 import java.util.ArrayList;
@@ -60,14 +59,11 @@ final class Voting {
               .setAttempt(attempt.getId())
               .setContender(attempt.getContender())
               .setPart(part);
-      var request = Request.newBuilder().setSpace(SpaceRequest.newBuilder().setPrepare(prepare));
+      var request = SpaceRequest.newBuilder().setPrepare(prepare);
       int shard = part.getShard();
       asked.put(
           shard,
-          router.ask(
-              Groups.ofShard(shard),
-              request.build(),
-              response -> onVerdict(shard, response.getSpace().getVerdict())));
+          router.askSpace(shard, request, 0, response -> onVerdict(shard, response.getVerdict())));
     }
   }
 

@@ -13,8 +13,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The clients that wait for workflows to end. This is where the commit ack goes out. An ending never
- * changes, so it is told at once; anything else might be out of date, and needs a confirmed leader.
+ * The clients that wait for workflows to end. This is where the commit ack goes out. An ending
+ * never changes, so it is told at once; anything else might be out of date, and needs a confirmed
+ * leader.
  */
 final class Audience implements Duty {
   private final class Listener {

@@ -2,11 +2,9 @@ package dev.fermata.core.home;
 
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.route.Asking;
-import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeRequest;
-import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Start;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,11 +40,10 @@ final class Children implements Duty {
 
   private void start(String parent, Start child, Map<String, Asking> open) {
     var id = child.getWorkflow();
-    var request = Request.newBuilder().setHome(HomeRequest.newBuilder().setChild(child)).build();
     var asking =
-        router.ask(
-            Groups.ofShard(router.shardOf(id)),
-            request,
+        router.askHome(
+            id,
+            HomeRequest.newBuilder().setChild(child),
             _ -> {
               open.remove(id);
               if (open.isEmpty()) {

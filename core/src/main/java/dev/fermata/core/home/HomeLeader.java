@@ -121,6 +121,11 @@ public final class HomeLeader implements Home.Listener {
     return coordinator.committing();
   }
 
+  /** The workflows that are with a worker. */
+  public int active() {
+    return scheduler.size();
+  }
+
   /** Whether it matters that shard time goes on. */
   public boolean hasDeadlines() {
     return !alarms.isEmpty();

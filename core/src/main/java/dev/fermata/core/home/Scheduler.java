@@ -102,6 +102,10 @@ final class Scheduler implements Duty {
     tell(workflow, assignment, workflow.calls().unseen());
   }
 
+  int size() {
+    return assignments.size();
+  }
+
   Loaded load(Load load) {
     var workflow = workflows.find(load.getWorkflow());
     var assignment = assignments.get(load.getWorkflow());
@@ -149,7 +153,8 @@ final class Scheduler implements Duty {
     long quietSince = loop.millis() - REMIND_AFTER_MILLIS;
     var stuck =
         assignments.entrySet().stream()
-            .filter(e -> troubled.contains(e.getValue().worker) || e.getValue().activeAt < quietSince)
+            .filter(
+                e -> troubled.contains(e.getValue().worker) || e.getValue().activeAt < quietSince)
             .map(entry -> Map.entry(entry.getKey(), entry.getValue().lookAgain))
             .toList();
     for (var entry : stuck) {

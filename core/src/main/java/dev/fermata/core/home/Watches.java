@@ -2,12 +2,11 @@ package dev.fermata.core.home;
 
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.route.Asking;
-import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Watch;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -57,22 +56,19 @@ final class Watches implements Duty {
       watches.forEach(
           (shard, watch) -> {
             watch.setWorkflow(workflow).setWaitMillis(waitMillis);
-            var request = Request.newBuilder().setSpace(SpaceRequest.newBuilder().setWatch(watch));
+            var request = SpaceRequest.newBuilder().setWatch(watch);
             asked.put(
-                shard,
-                router.ask(
-                    Groups.ofShard(shard),
-                    request.build(),
-                    waitMillis,
-                    response -> {
-                      stop();
-                      if (response.getSpace().getWatched().getChanged()) {
-                        changed.accept(workflow);
-                      } else {
-                        ifUnchanged.run();
-                      }
-                    }));
+                shard, router.askSpace(shard, request, waitMillis, r -> onWatched(r, ifUnchanged)));
           });
+    }
+
+    void onWatched(SpaceResponse response, Runnable ifUnchanged) {
+      stop();
+      if (response.getWatched().getChanged()) {
+        changed.accept(workflow);
+      } else {
+        ifUnchanged.run();
+      }
     }
 
     void stop() {

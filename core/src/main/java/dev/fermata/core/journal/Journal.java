@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** One workflow's events and checkpoints. They lie in the store; only their outline is in memory. */
+/**
+ * One workflow's events and checkpoints. They lie in the store; only their outline is in memory.
+ */
 final class Journal {
   private static final int MOST_CHECKPOINTS = 32;
 

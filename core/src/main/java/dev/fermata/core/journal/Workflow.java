@@ -6,6 +6,7 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Agenda;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
@@ -16,7 +17,6 @@ import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
-import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Digests;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class Workflow {
             .setStartedWallMillis(start.getWallMillis());
     // Revisions begin at the time, so an append meant for a purged namesake can match none.
     var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
-    return new Workflow(store, record.setRevision(time << 16).build());
+    return new Workflow(store, record.setRevision((time << 16) + 1).build());
   }
 
   public String id() {

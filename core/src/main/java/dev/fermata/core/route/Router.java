@@ -3,11 +3,15 @@ package dev.fermata.core.route;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Redirect;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.View;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -120,6 +124,26 @@ public final class Router {
     asking.put(ask.id, ask);
     dispatch(ask);
     return ask;
+  }
+
+  /** Asks the home of a workflow. */
+  public Asking askHome(
+      String workflow, HomeRequest.Builder request, Consumer<HomeResponse> answered) {
+    return ask(
+        Groups.ofShard(shardOf(workflow)),
+        Request.newBuilder().setHome(request).build(),
+        request.getAwait().getWaitMillis(),
+        response -> answered.accept(response.getHome()));
+  }
+
+  /** Asks a shard about its part of the space. */
+  public Asking askSpace(
+      int shard, SpaceRequest.Builder request, long holdMillis, Consumer<SpaceResponse> answered) {
+    return ask(
+        Groups.ofShard(shard),
+        Request.newBuilder().setSpace(request).build(),
+        holdMillis,
+        response -> answered.accept(response.getSpace()));
   }
 
   /** Whether requests to this group have lately been finding no leader. */

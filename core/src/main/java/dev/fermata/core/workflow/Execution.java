@@ -35,6 +35,10 @@ public final class Execution {
     throw new UnsupportedOperationException();
   }
 
+  public boolean mustAppend() {
+    throw new UnsupportedOperationException();
+  }
+
   public boolean needsCheck() {
     throw new UnsupportedOperationException();
   }

@@ -1,0 +1,126 @@
+package dev.fermata.core.calls;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Reclaim;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the calls that a home has given to this process. It never decides to send one itself: each
+ * send follows a log entry that names this process, and so none follows a recorded answer.
+ */
+public final class Caller {
+  private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
+
+  private static final int OK = 200;
+  private static final int ACCEPTED = 202;
+  private static final int NOT_IMPLEMENTED = 501;
+
+  /** The home times the call out first, so that the program hears "timed out" and not "lost". */
+  private static final long EXTRA_PATIENCE_MILLIS = 5_000;
+
+  private static final long FIRST_BACKOFF_MILLIS = 20;
+  private static final int MOST_DOUBLINGS = 8;
+
+  private final Router router;
+  private final Loop loop;
+  private final Outside outside;
+
+  public Caller(Router router, Loop loop, Outside outside) {
+    this.router = router;
+    this.loop = loop;
+    this.outside = outside;
+  }
+
+  /** Sends a call whose intent has just been recorded. */
+  public void send(String workflow, String trace, Intent intent) {
+    if (router.view().containsServices(intent.getService())) {
+      post(workflow, trace, intent, 0);
+      return;
+    }
+    var why = "No address is known for the service '%1$s'. Deploy with --service %1$s=URL.";
+    var body = ByteString.copyFromUtf8(why.formatted(intent.getService()));
+    deliver(workflow, answerOf(intent, new Outside.Responded(NOT_IMPLEMENTED, body)));
+  }
+
+  /** Takes over the calls of a process that is gone. */
+  public void inherit(String workflow, Owner lost) {
+    if (!lost.equals(router.self())) {
+      reclaim(Reclaim.newBuilder().setWorkflow(workflow).setLost(lost), 0);
+    }
+  }
+
+  private void post(String workflow, String trace, Intent intent, int failures) {
+    var baseUrl = router.view().getServicesMap().get(intent.getService());
+    if (baseUrl == null) {
+      onBroken(workflow, intent, failures, "no address is known for the service");
+      return;
+    }
+    var token = new ReplyToken(workflow, intent.getCall());
+    long timeout = intent.getTimeoutMillis();
+    var post =
+        new Outside.Post(
+            intent.getService(),
+            baseUrl,
+            intent.getOperation(),
+            workflow,
+            token.idempotencyKey(),
+            token.text(),
+            trace,
+            intent.getRequest(),
+            timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_PATIENCE_MILLIS));
+    outside.send(
+        post,
+        result -> {
+          switch (result) {
+            case Outside.Responded response -> deliver(workflow, answerOf(intent, response));
+            case Outside.Broken(var why) -> onBroken(workflow, intent, failures, why);
+          }
+        });
+  }
+
+  private void onBroken(String workflow, Intent intent, int failures, String why) {
+    LOG.debug("{}: {} {} broke: {}", workflow, intent.getService(), intent.getOperation(), why);
+    var reclaim = Reclaim.newBuilder().setWorkflow(workflow).setCall(intent.getCall());
+    long backoff = FIRST_BACKOFF_MILLIS << Math.min(failures, MOST_DOUBLINGS);
+    long wait = intent.getKind() == Intent.Kind.ONCE ? 0 : loop.random().nextLong(backoff) + 1;
+    loop.after(wait, () -> reclaim(reclaim, failures + 1));
+  }
+
+  private void reclaim(Reclaim.Builder reclaim, int failures) {
+    var workflow = reclaim.getWorkflow();
+    reclaim.setHeir(router.self()).setNonce(loop.random().nextLong() | 1);
+    router.askHome(
+        workflow,
+        HomeRequest.newBuilder().setReclaim(reclaim),
+        response -> {
+          var sends = response.getSends();
+          sends.getIntentsList().forEach(call -> post(workflow, sends.getTrace(), call, failures));
+        });
+  }
+
+  private void deliver(String workflow, Answer answer) {
+    var input = Input.newBuilder().setWorkflow(workflow).setAnswer(answer);
+    router.askHome(workflow, HomeRequest.newBuilder().setInput(input), _ -> {});
+  }
+
+  private static Answer answerOf(Intent intent, Outside.Responded response) {
+    return response.status() == ACCEPTED
+        ? Answer.newBuilder().setCall(intent.getCall()).setKind(Answer.Kind.ACCEPTED).build()
+        : answer(intent.getCall(), response.status(), response.body());
+  }
+
+  /** What a service has said, in a response or in a reply of its own. */
+  public static Answer answer(ByteString call, int status, ByteString body) {
+    var answer = Answer.newBuilder().setCall(call).setBody(body);
+    return (status == OK ? answer : answer.setKind(Answer.Kind.FAILED).setStatus(status)).build();
+  }
+}

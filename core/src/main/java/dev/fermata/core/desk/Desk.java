@@ -1,0 +1,257 @@
+package dev.fermata.core.desk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.calls.Caller;
+import dev.fermata.core.calls.ReplyToken;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Await;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.workflow.Program;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what a client asks, takes it to the right shards, and gives up at a deadline. */
+public final class Desk {
+  private static final long PATIENCE_MILLIS = 10_000;
+  private static final long TRANSACTION_PATIENCE_MILLIS = 20_000;
+
+  /** A wait starts again when its leader changes, so the desk ends it if the home has not. */
+  private static final long WAIT_SLACK_MILLIS = 250;
+
+  private static final long MOST_LAG_MILLIS = 100;
+  private static final int MOST_ID_BYTES = 256;
+  private static final int SECRET_BYTES = 16;
+  private static final String NOT_JOINED =
+      "This node has not joined a cluster yet. Ask another node, or found the cluster.";
+
+  private final Router router;
+  private final Loop loop;
+  private final BiConsumer<ByteString, Consumer<Program>> library;
+  private final Snapshots snapshots;
+  private final Consumer<Runnable> refreshView;
+
+  public Desk(
+      Router router,
+      Loop loop,
+      BiConsumer<ByteString, Consumer<Program>> library,
+      Snapshots snapshots,
+      Consumer<Runnable> refreshView) {
+    this.router = router;
+    this.loop = loop;
+    this.library = library;
+    this.snapshots = snapshots;
+    this.refreshView = refreshView;
+  }
+
+  /** Starts a workflow, and answers once it is durable. */
+  public void start(
+      String id, String type, ByteString input, String trace, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        PATIENCE_MILLIS,
+        then,
+        errand -> {
+          var start = startOf(id, type, input).setTrace(trace);
+          if (router.view().containsTypes(type)) {
+            startDeployed(errand, start);
+          } else {
+            refreshView.accept(() -> startDeployed(errand, start));
+          }
+        });
+  }
+
+  /** Runs a transaction, and answers once it has ended. */
+  public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        TRANSACTION_PATIENCE_MILLIS,
+        then,
+        errand ->
+            submit(
+                errand,
+                Program.TRANSACTIONS,
+                startOf(id, Program.TRANSACTION, body),
+                status -> awaitEnding(errand, status)));
+  }
+
+  /** Answers when the workflow has ended, or the wait is over. */
+  public void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        waitMillis + PATIENCE_MILLIS,
+        then,
+        errand -> {
+          Consumer<HomeResponse> tell = response -> onStatus(errand, id, response, errand::done);
+          if (waitMillis == 0) {
+            errand.ask(await(id, 0), tell);
+            return;
+          }
+          var over =
+              loop.after(waitMillis + WAIT_SLACK_MILLIS, () -> errand.ask(await(id, 0), tell));
+          errand.ask(await(id, waitMillis), tell.andThen(_ -> over.cancel()));
+        });
+  }
+
+  public void cancel(String id, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        PATIENCE_MILLIS,
+        then,
+        errand ->
+            errand.ask(
+                HomeRequest.newBuilder().setCancel(id),
+                response -> onStatus(errand, id, response, errand::done)));
+  }
+
+  /** Records a service's answer to a call. A status of 200 makes it a value. */
+  public void reply(String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
+    var parsed = ReplyToken.parse(token);
+    if (parsed.isEmpty()) {
+      then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));
+      return;
+    }
+    var id = parsed.get().workflow();
+    var input =
+        Input.newBuilder()
+            .setWorkflow(id)
+            .setAnswer(Caller.answer(parsed.get().call(), status, body));
+    begin(
+        id,
+        PATIENCE_MILLIS,
+        then,
+        errand ->
+            errand.ask(
+                HomeRequest.newBuilder().setInput(input),
+                response -> onReceipt(errand, response.getReceipt())));
+  }
+
+  public void read(
+      List<Query> queries,
+      int limit,
+      @Nullable String after,
+      Consumer<Outcome<Snapshots.Reading>> then) {
+    if (hasJoined()) {
+      snapshots.read(queries, limit, after, then);
+    } else {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+    }
+  }
+
+  public Outcome<Integer> shardOf(String keyOrId) {
+    return hasJoined()
+        ? new Outcome.Done<>(router.shardOf(keyOrId))
+        : new Outcome.Unknown<>(NOT_JOINED);
+  }
+
+  private <T> void begin(
+      String id, long patienceMillis, Consumer<Outcome<T>> then, Consumer<Errand<T>> steps) {
+    if (id.isEmpty()
+        || id.getBytes(UTF_8).length > MOST_ID_BYTES
+        || id.chars().anyMatch(Character::isISOControl)) {
+      var rule = "An id has 1 to " + MOST_ID_BYTES + " bytes, and no control characters.";
+      then.accept(new Outcome.Refused<>(Why.INVALID, rule));
+    } else if (hasJoined()) {
+      steps.accept(new Errand<>(id, patienceMillis, router, loop, then));
+    } else {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+    }
+  }
+
+  private void startDeployed(Errand<Status> errand, Start.Builder start) {
+    var hash = router.view().getTypesMap().get(start.getType());
+    if (hash == null) {
+      var types = router.view().getTypesMap().keySet().stream().sorted().toList();
+      errand.refuse(
+          Why.INVALID,
+          "No deployed program has the workflow type '%s'. The types are %s."
+              .formatted(start.getType(), types));
+      return;
+    }
+    library.accept(hash, program -> submit(errand, program, start.setProgram(hash), errand::done));
+  }
+
+  private void submit(
+      Errand<Status> errand, Program program, Start.Builder start, Consumer<Status> started) {
+    if (loop.lagMillis() > MOST_LAG_MILLIS) {
+      errand.refuseForOverload();
+      return;
+    }
+    var problem = program.problemWith(start.getType(), start.getInput());
+    if (problem.isPresent()) {
+      errand.refuse(Why.INVALID, problem.get());
+      return;
+    }
+    errand.ask(
+        HomeRequest.newBuilder().setStart(start),
+        response -> onStatus(errand, start.getWorkflow(), response, started));
+  }
+
+  private void awaitEnding(Errand<Status> errand, Status status) {
+    if (status.hasEnding()) {
+      errand.done(status);
+      return;
+    }
+    var id = status.getWorkflow();
+    errand.ask(
+        await(id, PATIENCE_MILLIS),
+        response -> onStatus(errand, id, response, newer -> awaitEnding(errand, newer)));
+  }
+
+  private static void onStatus(
+      Errand<Status> errand, String id, HomeResponse response, Consumer<Status> found) {
+    switch (response.getRefusal()) {
+      case NO_SUCH_WORKFLOW -> errand.refuse(Why.NOT_FOUND, "There is no workflow '" + id + "'.");
+      case ID_TAKEN ->
+          errand.refuse(
+              Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
+      case OVERLOADED -> errand.refuseForOverload();
+      case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> found.accept(response.getStatus());
+    }
+  }
+
+  private static void onReceipt(Errand<Receipt> errand, Receipt receipt) {
+    switch (receipt) {
+      case RECORDED, REPEATED -> errand.done(receipt);
+      case TOO_LATE ->
+          errand.refuse(
+              Why.GONE,
+              "The call has timed out, was lost or cancelled, or its workflow has ended.");
+      case NO_SUCH_CALL, RECEIPT_UNSPECIFIED, UNRECOGNIZED ->
+          errand.refuse(Why.NOT_FOUND, "No call has that reply token.");
+    }
+  }
+
+  private Start.Builder startOf(String id, String type, ByteString input) {
+    var secret = new byte[SECRET_BYTES];
+    loop.random().nextBytes(secret);
+    return Start.newBuilder()
+        .setWorkflow(id)
+        .setType(type)
+        .setInput(input)
+        .setSecret(ByteString.copyFrom(secret))
+        .setWallMillis(loop.wallMillis());
+  }
+
+  private static HomeRequest.Builder await(String id, long waitMillis) {
+    return HomeRequest.newBuilder()
+        .setAwait(Await.newBuilder().setWorkflow(id).setWaitMillis(waitMillis));
+  }
+
+  private boolean hasJoined() {
+    return router.view().getGroupsCount() > 0;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.fermata.core.desk;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One client's request about one workflow. It ends exactly once, as unknown if time runs out. */
+final class Errand<T> {
+  private final String workflow;
+  private final Router router;
+  private final Consumer<Outcome<T>> then;
+  private final Loop.Timer deadline;
+  private @Nullable Asking asking;
+  private boolean over;
+
+  Errand(
+      String workflow, long patienceMillis, Router router, Loop loop, Consumer<Outcome<T>> then) {
+    this.workflow = workflow;
+    this.router = router;
+    this.then = then;
+    this.deadline = loop.after(patienceMillis, this::giveUp);
+  }
+
+  /** Asks the workflow's home, in place of whatever was being asked. */
+  void ask(HomeRequest.Builder request, Consumer<HomeResponse> answered) {
+    if (!over) {
+      stopAsking();
+      asking = router.askHome(workflow, request, answered);
+    }
+  }
+
+  void done(T value) {
+    end(new Outcome.Done<>(value));
+  }
+
+  void refuse(Outcome.Why why, String detail) {
+    end(new Outcome.Refused<>(why, detail));
+  }
+
+  /** A refusal says that nothing changed, which one that was asked twice cannot know. */
+  void refuseForOverload() {
+    var detail = "The cluster has more work than it can take. Send the same request again shortly.";
+    boolean uncertain = asking != null && asking.isUncertain();
+    end(
+        uncertain
+            ? new Outcome.Unknown<>(detail)
+            : new Outcome.Refused<>(Outcome.Why.OVERLOADED, detail));
+  }
+
+  private void giveUp() {
+    end(
+        new Outcome.Unknown<>(
+            "No answer came in time; shard %d, the home of '%s', or a shard that it needs may lack"
+                    .formatted(router.shardOf(workflow), workflow)
+                + " a majority. The request may have taken effect. Send it again, to any node."));
+  }
+
+  private void end(Outcome<T> outcome) {
+    if (!over) {
+      over = true;
+      deadline.cancel();
+      stopAsking();
+      then.accept(outcome);
+    }
+  }
+
+  private void stopAsking() {
+    if (asking != null) {
+      asking.cancel();
+    }
+  }
+}

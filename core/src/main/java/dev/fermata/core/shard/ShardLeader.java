@@ -1,0 +1,85 @@
+package dev.fermata.core.shard;
+
+import dev.fermata.core.home.HomeLeader;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.program.ShelfLeader;
+import dev.fermata.core.route.Server;
+import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.space.SpaceLeader;
+import java.util.function.Consumer;
+
+/** Passes each request to the leader of the part that it is for. */
+final class ShardLeader implements Server {
+  private static final long TICK_MILLIS = 100;
+
+  /**
+   * The most shard time that a restart of all replicas can lose, beyond the time they were down.
+   */
+  private static final long MARK_TIME_MILLIS = 2_000;
+
+  private final Shard shard;
+  private final Term term;
+  private final SpaceLeader space;
+  private final HomeLeader home;
+  private final ShelfLeader shelf;
+  private final Loop.Timer ticker;
+
+  ShardLeader(Shard shard, long termNumber) {
+    this.shard = shard;
+    term = new Term(shard.log, shard.loop, shard.clock.lead());
+    space = new SpaceLeader(shard.space, shard.loop, shard.router, term);
+    shelf = new ShelfLeader(shard.shelf, term);
+    home =
+        new HomeLeader(
+            shard.number,
+            termNumber,
+            shard.home,
+            term,
+            shard.settings.homes(),
+            shard.router,
+            shard.loop,
+            shard.positions);
+    home.open();
+    ticker = shard.loop.every(TICK_MILLIS, this::tick);
+  }
+
+  @Override
+  public void serve(Request request, Consumer<Response> reply) {
+    var response = Response.newBuilder();
+    switch (request.getKindCase()) {
+      case SPACE ->
+          space.serve(request.getSpace(), r -> reply.accept(response.setSpace(r).build()));
+      case HOME -> home.serve(request.getHome(), r -> reply.accept(response.setHome(r).build()));
+      case PROGRAM ->
+          shelf.serve(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
+      case INQUIRY ->
+          reply.accept(response.setDecisions(home.answer(request.getInquiry())).build());
+      case CENSUS -> reply.accept(response.setCensus(census()).build());
+      case CONTROL, KIND_NOT_SET -> reply.accept(response.build());
+    }
+  }
+
+  void close() {
+    term.end();
+    ticker.cancel();
+    home.close();
+    space.close();
+  }
+
+  private Census census() {
+    return Census.newBuilder()
+        .setCommitting(home.committing())
+        .setActive(home.active())
+        .setHolds(shard.space.holds())
+        .build();
+  }
+
+  private void tick() {
+    home.tick();
+    if (home.hasDeadlines()) {
+      term.markTimeAfter(MARK_TIME_MILLIS);
+    }
+  }
+}

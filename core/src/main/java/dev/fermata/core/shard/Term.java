@@ -1,0 +1,84 @@
+package dev.fermata.core.shard;
+
+import dev.fermata.core.home.Office;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.program.ShelfLeader;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.ProgramCommand;
+import dev.fermata.core.schema.SpaceCommand;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.SpaceLeader;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** One leader's use of the shard's log: it stamps each command with shard time. */
+final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
+  private static final long MOST_BACKLOG_BYTES = 4 << 20;
+  private static final long MOST_LAG_MILLIS = 100;
+
+  private final Log<Command, Object> log;
+  private final Loop loop;
+  private final LongSupplier clock;
+  private long lastStamp;
+  private boolean over;
+
+  Term(Log<Command, Object> log, Loop loop, LongSupplier clock) {
+    this.log = log;
+    this.loop = loop;
+    this.clock = clock;
+    this.lastStamp = clock.getAsLong();
+  }
+
+  @Override
+  public void propose(HomeCommand command, Consumer<HomeResponse> applied) {
+    propose(Command.newBuilder().setHome(command), result -> applied.accept((HomeResponse) result));
+  }
+
+  @Override
+  public void propose(SpaceCommand command, Consumer<Verdict> applied) {
+    propose(Command.newBuilder().setSpace(command), result -> applied.accept((Verdict) result));
+  }
+
+  @Override
+  public void propose(ProgramCommand command, Runnable applied) {
+    propose(Command.newBuilder().setProgram(command), _ -> applied.run());
+  }
+
+  private void propose(Command.Builder command, Consumer<Object> applied) {
+    if (!over) {
+      lastStamp = now();
+      log.propose(command.setTime(lastStamp).build(), applied);
+    }
+  }
+
+  @Override
+  public void confirm(Runnable confirmed) {
+    if (!over) {
+      log.confirm(confirmed);
+    }
+  }
+
+  @Override
+  public long now() {
+    return clock.getAsLong();
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return log.backlogBytes() > MOST_BACKLOG_BYTES || loop.lagMillis() > MOST_LAG_MILLIS;
+  }
+
+  /** Logs the time if nothing else has for this long. */
+  void markTimeAfter(long quietMillis) {
+    if (now() - lastStamp >= quietMillis) {
+      propose(Command.newBuilder(), _ -> {});
+    }
+  }
+
+  void end() {
+    over = true;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.fermata.core.worker;
+
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Conflict;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Turn;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One workflow's standing among those that want the same tuples: its age, and its turn. */
+final class Contest {
+  private static final long TURN_WAIT_MILLIS = 10_000;
+
+  private final Router router;
+  private Contender contender;
+  private @Nullable Conflict conflict;
+  private @Nullable Part turn;
+  private @Nullable Asking queueing;
+
+  Contest(String workflow, Router router) {
+    this.router = router;
+    this.contender = Contender.newBuilder().setWorkflow(workflow).build();
+  }
+
+  /** Splits claims and deltas by shard. */
+  List<Part> parts(List<Claim> claims, List<Delta> deltas) {
+    var parts = new TreeMap<Integer, Part.Builder>();
+    for (var claim : claims) {
+      partOf(claim.getPattern().getChannel().getKey(), parts).addClaims(claim);
+    }
+    for (var delta : deltas) {
+      partOf(delta.getChannel().getKey(), parts).addDeltas(delta);
+    }
+    return parts.values().stream().map(Part.Builder::build).toList();
+  }
+
+  void restore(Contender stored) {
+    if (stored.getSince() != 0) {
+      contender = stored;
+    }
+  }
+
+  /** Its age is fixed at its first attempt. A turn passes to the attempt, if that needs it. */
+  Contender attempt(List<Part> parts, long wallMillis) {
+    if (contender.getSince() == 0) {
+      contender = contender.toBuilder().setSince(wallMillis).build();
+    }
+    var held = turn;
+    if (held != null && parts.stream().anyMatch(part -> part.getShard() == held.getShard())) {
+      turn = null;
+    }
+    return contender;
+  }
+
+  void met(Conflict met) {
+    conflict = met;
+  }
+
+  /** What the last attempt met, if the run has yet to deal with it. */
+  @Nullable Conflict takeConflict() {
+    var met = conflict;
+    conflict = null;
+    return met;
+  }
+
+  /** Calls back when it is this workflow's turn on the part's shard. */
+  void queue(Part part, Runnable granted) {
+    contender = contender.toBuilder().setConflicts(contender.getConflicts() + 1).build();
+    keepQueueing(part, granted);
+  }
+
+  /** Nobody may keep a turn while waiting for something outside. */
+  void leave() {
+    if (queueing != null) {
+      queueing.cancel();
+      queueing = null;
+    }
+    if (turn != null) {
+      var done = Turn.newBuilder().setContender(contender).setPart(turn).setDone(true);
+      router.askSpace(turn.getShard(), SpaceRequest.newBuilder().setTurn(done), 0, _ -> {});
+      turn = null;
+    }
+  }
+
+  private void keepQueueing(Part part, Runnable granted) {
+    var ask = Turn.newBuilder().setContender(contender).setPart(part);
+    queueing =
+        router.askSpace(
+            part.getShard(),
+            SpaceRequest.newBuilder().setTurn(ask.setWaitMillis(TURN_WAIT_MILLIS)),
+            TURN_WAIT_MILLIS,
+            response -> {
+              queueing = null;
+              if (response.getTurn().getGranted()) {
+                turn = part;
+                granted.run();
+              } else {
+                keepQueueing(part, granted);
+              }
+            });
+  }
+
+  private Part.Builder partOf(String key, TreeMap<Integer, Part.Builder> parts) {
+    return parts.computeIfAbsent(router.shardOf(key), shard -> Part.newBuilder().setShard(shard));
+  }
+}

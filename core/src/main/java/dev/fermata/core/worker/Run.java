@@ -1,0 +1,368 @@
+package dev.fermata.core.worker;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.journal.Answers;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Appended;
+import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Load;
+import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Seen;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Pause;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One workflow on one worker. It does one thing at a time: it runs the program until that pauses,
+ * gets what the pause asks for, and runs it again. Nothing leaves before its claims are checked and
+ * the journal that led to it is durable.
+ */
+final class Run {
+  private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+  private static final int MOST_APPEND_BYTES = 12 << 20;
+
+  final String id;
+  final Inbox inbox = new Inbox();
+  boolean scheduled;
+  boolean parkNow;
+
+  private final Worker worker;
+  private final Contest contest;
+
+  /** The answers that the execution has had since the last append. */
+  private final Map<ByteString, Seen> seen = new LinkedHashMap<>();
+
+  /** Gathers the counts that the next append reports. */
+  private Append.Builder next = Append.newBuilder();
+
+  private @Nullable Execution execution;
+  private @Nullable Asking looking;
+  private String trace = "";
+  private long revision;
+  private boolean busy;
+  private boolean stopped;
+  private boolean committing;
+
+  /** The home knows that every branch waits. */
+  private boolean parked;
+
+  /** It was told to look again, which may be because its claims no longer hold. */
+  private boolean doubtful;
+
+  Run(String id, Worker worker) {
+    this.id = id;
+    this.worker = worker;
+    this.contest = new Contest(id, worker.router);
+  }
+
+  void stop() {
+    stopped = true;
+    contest.leave();
+    if (looking != null) {
+      looking.cancel();
+    }
+  }
+
+  void advance() {
+    if (!busy && !stopped) {
+      guarded(this::step);
+    }
+  }
+
+  private void step() {
+    var wake = inbox.newest();
+    if (committing && wake.getRevision() == revision + 1 && wake.hasConflict()) {
+      committing = false;
+      revision++;
+      contest.met(wake.getConflict());
+    }
+    if (execution == null && revision == 0 && wake.hasStart()) {
+      revision = wake.getRevision();
+      open(History.newBuilder().setStart(wake.getStart()).build(), null);
+    } else if (execution == null || wake.getRevision() > revision) {
+      load(Load.newBuilder());
+    } else if (committing) {
+      worker.rest(this);
+    } else {
+      feed(execution);
+      proceed(execution);
+    }
+  }
+
+  private void feed(Execution execution) {
+    parked &= !inbox.takeWoken();
+    for (var answer : inbox.takeAnswers()) {
+      seen.putIfAbsent(answer.getCall(), Answers.seen(answer));
+      execution.answer(answer);
+    }
+    if (inbox.takeLookAgain()) {
+      doubtful = true;
+      execution.lookAgain();
+    }
+  }
+
+  private void proceed(Execution execution) {
+    if (parked) {
+      worker.rest(this);
+      return;
+    }
+    switch (execution.run(worker.loop.wallMillis())) {
+      case Pause.Looking(var find) -> look(execution, find);
+      case Pause.Yielded() -> checkAndAppend(execution, false, _ -> {});
+      case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
+      case Pause.Returned returned -> commit(execution, returned);
+      case Pause.Aborted(var ending) -> abort(execution, ending);
+    }
+  }
+
+  private void look(Execution execution, Find find) {
+    int shard = worker.router.shardOf(find.getPattern().getChannel().getKey());
+    var request = SpaceRequest.newBuilder().setFind(find);
+    looking =
+        worker.router.askSpace(shard, request, 0, then(found -> execution.found(found.getFound())));
+  }
+
+  private void await(Execution execution, List<Claim> blockedOn) {
+    contest.leave();
+    if (!blockedOn.isEmpty()) {
+      var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
+      boolean recheck = doubtful && blocked.getClaimsCount() > 0;
+      checkAndAppend(execution, recheck, append -> append.setParked(true).setBlocked(blocked));
+    } else if (parkNow || execution.mustAppend()) {
+      checkAndAppend(execution, false, append -> append.setParked(true));
+    } else {
+      worker.parkLater(this);
+    }
+  }
+
+  private void commit(Execution execution, Pause.Returned returned) {
+    if (returned.deltas().isEmpty()) {
+      check(execution, position -> end(execution, at(position, returned.ending())));
+      return;
+    }
+    var parts = contest.parts(execution.claims(), returned.deltas());
+    var conflict = contest.takeConflict();
+    var verdict = conflict == null ? Verdict.GRANTED : conflict.getVerdict();
+    var contested =
+        parts.stream()
+            .filter(part -> conflict != null && part.getShard() == conflict.getShard())
+            .findFirst();
+    if (verdict == Verdict.OVERFLOW) {
+      end(execution, failure("overflow", "A tuple would be counted more than 2^53 times."));
+    } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
+      Consumer<Boolean> granted = then(_ -> check(execution, _ -> {}));
+      contest.queue(contested.get(), () -> granted.accept(true));
+    } else {
+      next.setContender(contest.attempt(parts, worker.loop.wallMillis())).addAllParts(parts);
+      end(execution, returned.ending());
+    }
+  }
+
+  private void abort(Execution execution, Ending ending) {
+    if (execution.claims().isEmpty()) {
+      end(execution, ending);
+    } else {
+      check(execution, position -> end(execution, at(position, ending)));
+    }
+  }
+
+  private void end(Execution execution, Ending ending) {
+    contest.leave();
+    append(next.setProgress(execution.drain()).setEnding(ending));
+  }
+
+  private void checkAndAppend(Execution execution, boolean always, Consumer<Append.Builder> how) {
+    Runnable append =
+        () -> {
+          how.accept(next.setProgress(execution.drain()));
+          append(next);
+        };
+    if (always || execution.needsCheck()) {
+      check(execution, _ -> append.run());
+    } else {
+      append.run();
+    }
+  }
+
+  /** Checks every claim against one snapshot, and rewinds if any is false. */
+  private void check(Execution execution, Consumer<Position> ifTrue) {
+    record Result(Position position, List<Claim> stale) {}
+    Consumer<Result> checked =
+        then(
+            result -> {
+              doubtful = false;
+              if (result.stale.isEmpty()) {
+                execution.checked();
+                ifTrue.accept(result.position);
+              } else {
+                rewind(execution, execution.firstEventBehind(result.stale));
+              }
+            });
+    worker.snapshots.check(
+        execution.claims(), (position, stale) -> checked.accept(new Result(position, stale)));
+  }
+
+  private void rewind(Execution from, long event) {
+    next.setRewinds(next.getRewinds() + 1);
+    contest.takeConflict();
+    execution = from.rewind(event);
+    if (execution == null) {
+      load(Load.newBuilder().setUntil(event));
+    }
+  }
+
+  private void append(Append.Builder builder) {
+    builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
+    builder.setNonce(worker.loop.random().nextLong() | 1).addAllSeen(seen.values());
+    var append = builder.build();
+    next = Append.newBuilder();
+    if (append.getSerializedSize() > MOST_APPEND_BYTES) {
+      giveUp(failure("too-large", "What it staged or asked in one step is over 12 MiB."));
+      return;
+    }
+    seen.clear();
+    parkNow = false;
+    worker.appending(this);
+    Consumer<Appended> appended = then(result -> onAppended(append, result));
+    worker.router.askHome(
+        id,
+        HomeRequest.newBuilder().setAppend(append),
+        response -> {
+          // Whatever has become of this run, nobody else will send these.
+          sendCalls(append, response.getAppended());
+          appended.accept(response.getAppended());
+        });
+  }
+
+  private void sendCalls(Append append, Appended appended) {
+    var calls = new HashSet<>(appended.getCallsList());
+    for (var intent : append.getProgress().getIntentsList()) {
+      if (calls.remove(intent.getCall())) {
+        worker.caller.send(id, trace, intent);
+      }
+    }
+  }
+
+  private void onAppended(Append append, Appended appended) {
+    if (!appended.getAccepted()) {
+      execution = null;
+    } else if (append.hasEnding() && append.getPartsCount() == 0) {
+      worker.forget(this);
+    } else {
+      revision++;
+      parked = append.getParked();
+      committing = append.getPartsCount() > 0;
+    }
+  }
+
+  private void load(Load.Builder load) {
+    execution = null;
+    // The history has every answer that stood before this point.
+    inbox.takeAnswers();
+    inbox.takeWoken();
+    load.setWorkflow(id).setWorker(worker.router.self().getNode());
+    worker.router.askHome(
+        id,
+        HomeRequest.newBuilder().setLoad(load),
+        then(response -> onLoaded(load, response.getLoaded())));
+  }
+
+  private void onLoaded(Load.Builder load, Loaded loaded) {
+    if (!loaded.hasHistory()) {
+      if (!inbox.takeWoken()) {
+        worker.forget(this);
+      }
+      return;
+    }
+    if (load.hasUntil() && loaded.getRevision() != revision) {
+      return;
+    }
+    revision = loaded.getRevision();
+    committing = false;
+    seen.clear();
+    loaded.getUnseenList().forEach(answer -> seen.put(answer.getCall(), answer));
+    contest.restore(loaded.getContender());
+    if (loaded.hasConflict() && !load.hasUntil()) {
+      contest.met(loaded.getConflict());
+    }
+    open(loaded.getHistory(), load);
+  }
+
+  /** Builds the execution. {@code load} is what fetched the history, if anything did. */
+  private void open(History history, Load.@Nullable Builder load) {
+    trace = history.getStart().getTrace();
+    parked = false;
+    worker.library.accept(
+        history.getStart().getProgram(),
+        then(
+            program -> {
+              try {
+                execution = Execution.resume(program, history);
+                if (load != null) {
+                  next.setResumes(next.getResumes() + 1);
+                  next.setMostReplayed(Math.max(next.getMostReplayed(), execution.replayed()));
+                }
+              } catch (Execution.DamagedCheckpoint e) {
+                long at = history.getCheckpoint().getAt();
+                LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, e);
+                load((load == null ? Load.newBuilder() : load).setCheckpointBefore(at));
+              }
+            }));
+  }
+
+  /** Makes the run busy until the returned callback is called, and has it go on after that. */
+  private <T> Consumer<T> then(Consumer<T> action) {
+    busy = true;
+    return value -> {
+      busy = false;
+      if (!stopped) {
+        guarded(() -> action.accept(value));
+      }
+      if (!stopped && !busy) {
+        worker.schedule(this);
+      }
+    };
+  }
+
+  /** A workflow that trips over a bug in the interpreter must not take every worker with it. */
+  private void guarded(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      LOG.error("{}: the interpreter failed", id, e);
+      giveUp(failure("internal-error", "A bug in Fermata stopped this workflow: " + e));
+    }
+  }
+
+  private void giveUp(Ending ending) {
+    contest.leave();
+    append(Append.newBuilder().setEnding(ending));
+  }
+
+  private static Ending at(Position position, Ending ending) {
+    return ending.toBuilder().setPosition(position).build();
+  }
+
+  private static Ending failure(String reason, String detail) {
+    return Ending.newBuilder()
+        .setReason(reason)
+        .setDetail(detail + " Nothing was committed.")
+        .build();
+  }
+}

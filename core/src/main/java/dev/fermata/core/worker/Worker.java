@@ -1,0 +1,150 @@
+package dev.fermata.core.worker;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.calls.Caller;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Wake;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.workflow.Program;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One lane's runs: which are ready, which are due to be parked, and which can be forgotten. */
+public final class Worker {
+  private static final long TICK_MILLIS = 250;
+
+  /** Answers that follow each other within this time cost no append of their own. */
+  private static final long PARK_AFTER_MILLIS = 2_000;
+
+  private static final long FORGET_AFTER_MILLIS = 30_000;
+  private static final int MOST_RESTING = 10_000;
+
+  /** Programs share the lane with everything else, so they get it in short turns. */
+  private static final long TURN_MILLIS = 2;
+
+  final Router router;
+  final Loop loop;
+  final Caller caller;
+  final BiConsumer<ByteString, Consumer<Program>> library;
+  final Snapshots snapshots;
+
+  private final Map<String, Run> runs = new HashMap<>();
+  private final Queue<Run> ready = new ArrayDeque<>();
+
+  /** Runs that wait and have progress to append, with the time since when. Oldest first. */
+  private final SequencedMap<Run, Long> unparked = new LinkedHashMap<>();
+
+  /** Runs that have nothing that their home lacks. */
+  private final SequencedMap<Run, Long> resting = new LinkedHashMap<>();
+
+  private boolean turnComing;
+
+  public Worker(
+      Router router,
+      Loop loop,
+      Outside outside,
+      BiConsumer<ByteString, Consumer<Program>> library,
+      Snapshots snapshots) {
+    this.router = router;
+    this.loop = loop;
+    this.caller = new Caller(router, loop, outside);
+    this.library = library;
+    this.snapshots = snapshots;
+    loop.every(TICK_MILLIS, this::tick);
+  }
+
+  public void wake(Wake wake) {
+    if (router.view().getGroupsCount() == 0) {
+      return;
+    }
+    var id = wake.getWorkflow();
+    if (wake.hasLost()) {
+      caller.inherit(id, wake.getLost());
+    } else if (wake.getEnded()) {
+      var run = runs.get(id);
+      if (run != null) {
+        forget(run);
+      }
+    } else {
+      var run = runs.computeIfAbsent(id, _ -> new Run(id, this));
+      run.inbox.add(wake);
+      schedule(run);
+    }
+  }
+
+  /** The workflows whose continuations are in memory here. */
+  public int size() {
+    return runs.size();
+  }
+
+  void schedule(Run run) {
+    resting.remove(run);
+    if (!run.scheduled) {
+      run.scheduled = true;
+      ready.add(run);
+    }
+    takeTurnSoon();
+  }
+
+  void parkLater(Run run) {
+    unparked.putIfAbsent(run, loop.millis());
+  }
+
+  void appending(Run run) {
+    unparked.remove(run);
+  }
+
+  void rest(Run run) {
+    resting.put(run, loop.millis());
+  }
+
+  void forget(Run run) {
+    runs.remove(run.id, run);
+    unparked.remove(run);
+    resting.remove(run);
+    run.stop();
+  }
+
+  private void takeTurnSoon() {
+    if (!turnComing) {
+      turnComing = true;
+      loop.soon(this::takeTurn);
+    }
+  }
+
+  private void takeTurn() {
+    long until = loop.millis() + TURN_MILLIS;
+    for (int left = ready.size(); left > 0 && loop.millis() <= until; left--) {
+      var run = ready.remove();
+      run.scheduled = false;
+      run.advance();
+    }
+    turnComing = false;
+    if (!ready.isEmpty()) {
+      takeTurnSoon();
+    }
+  }
+
+  private void tick() {
+    while (isOlder(unparked, PARK_AFTER_MILLIS)) {
+      var run = unparked.pollFirstEntry().getKey();
+      run.parkNow = true;
+      schedule(run);
+    }
+    while (resting.size() > MOST_RESTING || isOlder(resting, FORGET_AFTER_MILLIS)) {
+      forget(resting.firstEntry().getKey());
+    }
+  }
+
+  private boolean isOlder(SequencedMap<Run, Long> runsSince, long millis) {
+    return !runsSince.isEmpty() && runsSince.firstEntry().getValue() <= loop.millis() - millis;
+  }
+}
