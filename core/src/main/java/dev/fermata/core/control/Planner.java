@@ -27,12 +27,14 @@ final class Planner {
   private final Draft draft;
   private final Health health;
   private final Layout layout;
+  private final List<GroupInfo> beforePlanning;
   private final int mostMoves;
 
   Planner(Draft draft, Health health) {
     this.draft = draft;
     this.health = health;
     this.layout = new Layout(draft);
+    this.beforePlanning = List.copyOf(draft.groups());
     this.mostMoves = MOVES_AT_ONCE + draft.nodesThatTakeReplicas() / NODES_FOR_EACH_FURTHER_MOVE;
   }
 
@@ -143,7 +145,7 @@ final class Planner {
    * made a voter again, and then be deleted by the late news.
    */
   private boolean mayJoin(int group, String node) {
-    var info = draft.group(group);
+    var info = beforePlanning.get(group);
     return info.getReplicasList().contains(node) || health.hasSaved(node, info.getSince());
   }
 
