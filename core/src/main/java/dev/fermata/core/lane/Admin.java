@@ -1,0 +1,162 @@
+package dev.fermata.core.lane;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.Probe;
+import dev.fermata.core.schema.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What an operator can ask of a node. Everything here is safe to repeat, and ends in time. */
+public final class Admin {
+  /** A program that every node can now run. */
+  public record Deployed(String hash, List<String> types) {}
+
+  private static final int MOST_SHARDS = 1_024;
+  private static final int MOST_JAR_BYTES = 32 << 20;
+  private static final long DRAIN_DEADLINE_MILLIS = 10_000;
+  private static final long HAND_OVER_DEADLINE_MILLIS = 3_000;
+  private static final long HAND_OVER_ROUND_MILLIS = 50;
+  private static final String NOT_JOINED =
+      "this node is in no cluster yet. Found one, or check that its seeds are up.";
+
+  private final Errands errands;
+
+  Admin(Errands errands) {
+    this.errands = errands;
+  }
+
+  /**
+   * Founds a cluster of the running nodes at these peer addresses, unless any of them is in one
+   * already, and gives its id.
+   */
+  public void found(List<String> peers, int shards, int replicas, Consumer<Outcome<String>> then) {
+    if (shards < 1 || shards > MOST_SHARDS) {
+      then.accept(invalid("a cluster has 1 to " + MOST_SHARDS + " shards"));
+    } else if (replicas != 1 && replicas != 3 && replicas != 5) {
+      then.accept(invalid("a shard has 1, 3 or 5 replicas"));
+    } else if (peers.isEmpty() || !peers.stream().allMatch(peer -> peer.contains(":"))) {
+      then.accept(invalid("list the nodes by their peer addresses, as host:port"));
+    } else {
+      new Founding(errands, peers, shards, replicas, then).start();
+    }
+  }
+
+  /** Makes a JAR the program for its workflow types, and says where its services are. */
+  public void deploy(
+      ByteString jar, Map<String, String> services, Consumer<Outcome<Deployed>> then) {
+    if (jar.size() > MOST_JAR_BYTES) {
+      then.accept(invalid("a JAR may have up to " + MOST_JAR_BYTES + " bytes"));
+    } else if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+    } else {
+      new Deployment(errands, jar, services, then).start();
+    }
+  }
+
+  /** Answers within a second, whichever groups have no leader. */
+  public void cluster(Consumer<Overview> then) {
+    Survey.ofCluster(errands, then);
+  }
+
+  /** Begins or calls off the draining of a node, and says how many replicas it still has. */
+  public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
+    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
+    var errand = errands.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var drain = Drain.newBuilder().setNode(node).setDraining(draining);
+    var request = ControlRequest.newBuilder().setDrain(drain);
+    errand.atEnd(
+        Asks.control(errands.router, request, response -> errand.end(drained(node, response)))
+            ::cancel);
+  }
+
+  private static Outcome<Integer> drained(String node, ControlResponse response) {
+    return response.hasRefusal()
+        ? new Outcome.Refused<>(Why.CONFLICT, response.getRefusal())
+        : new Outcome.Done<>(Views.groupsOn(response.getView(), node).size());
+  }
+
+  /**
+   * Takes an operator's word that this node's disk has all that it ever acknowledged, and lists the
+   * groups concerned. If that is not so, acknowledged commits can be lost.
+   */
+  public void vouch(Consumer<Outcome<List<Integer>>> then) {
+    var probe = Probe.newBuilder().setVouchForStart(errands.commons.self().getStart()).build();
+    Survey.ofThisNode(
+        errands,
+        probe,
+        reports ->
+            then.accept(
+                new Outcome.Done<>(reports.stream().map(ReplicaReport::getGroup).toList())));
+  }
+
+  /** Lists what keeps this node from doing its full share; nothing if it is ready. */
+  public void whyNotReady(Consumer<List<String>> then) {
+    var reasons = new ArrayList<String>();
+    if (!hasJoined()) {
+      reasons.add(NOT_JOINED);
+    } else if (!errands.commons.isInTouch()) {
+      reasons.add("the control group does not answer");
+    }
+    if (errands.commons.isStopping()) {
+      reasons.add("this node is stopping");
+    }
+    Survey.ofThisNode(
+        errands,
+        Probe.getDefaultInstance(),
+        reports -> {
+          reports.stream().filter(this::isMissed).map(Admin::describe).forEach(reasons::add);
+          then.accept(reasons);
+        });
+  }
+
+  /** A replica that is being moved here or away is no reason to keep clients from the node. */
+  private boolean isMissed(ReplicaReport report) {
+    return !report.getWaitingFor().isEmpty()
+        && !errands.router.view().getGroups(report.getGroup()).getMoving();
+  }
+
+  private static String describe(ReplicaReport report) {
+    int group = report.getGroup();
+    var name = group == Groups.CONTROL ? "control group" : "shard " + Groups.shardOfGroup(group);
+    return name + ": " + report.getWaitingFor();
+  }
+
+  /** Passes on every lead that another node can take, so that stopping this one stalls nobody. */
+  public void handOverLeads(Runnable then) {
+    errands.commons.beginStopping();
+    Errands.Errand<Boolean> errand =
+        errands.begin(HAND_OVER_DEADLINE_MILLIS, () -> false, _ -> then.run());
+    Consumer<List<ReplicaReport>> check =
+        reports -> {
+          if (reports.stream().noneMatch(this::canBePassedOn)) {
+            errand.end(true);
+          }
+        };
+    errand.repeat(
+        HAND_OVER_ROUND_MILLIS,
+        () -> Survey.ofThisNode(errands, Probe.getDefaultInstance(), check));
+  }
+
+  private boolean canBePassedOn(ReplicaReport report) {
+    return report.getLeading()
+        && errands.router.view().getGroups(report.getGroup()).getReplicasCount() > 1;
+  }
+
+  private boolean hasJoined() {
+    return Views.isFounded(errands.router.view());
+  }
+
+  private static <T> Outcome<T> invalid(String detail) {
+    return new Outcome.Refused<>(Why.INVALID, detail);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.fermata.core.lane;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Records;
+import dev.fermata.core.program.ProgramCache;
+import dev.fermata.core.schema.NodeRecord;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.View;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The little that one process's lanes share. Any thread may use it. */
+public final class Commons {
+  /** The process around the lanes. */
+  public interface Listener {
+    /** Tells the addresses of a new view's nodes, before this node acts on it. */
+    void viewChanged(View view);
+
+    /** This node must not go on, for a reason that is worded for an operator. */
+    void refused(String why);
+  }
+
+  /** The data folder is another node's. */
+  public static final class ForeignData extends IllegalStateException {
+    ForeignData(String message) {
+      super(message);
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Commons.class);
+  private static final String RECORD = "node";
+
+  private final Settings settings;
+  private final Owner self;
+  private final Records records;
+  private final Listener listener;
+  private final ProgramCache programs = new ProgramCache();
+  private volatile View view;
+  private volatile boolean inTouch;
+  private volatile boolean stopping;
+
+  /**
+   * Reads what the node knew when it last ran.
+   *
+   * @param start a random number that names this start of the process
+   */
+  public Commons(Settings settings, long start, Records records, Listener listener) {
+    this.settings = settings;
+    this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
+    this.records = records;
+    this.listener = listener;
+    this.view = recall(records, self.getNode());
+    if (Views.isFounded(view)) {
+      listener.viewChanged(view);
+    }
+  }
+
+  private static View recall(Records records, String node) {
+    var stored = records.read(RECORD);
+    if (stored == null) {
+      return View.getDefaultInstance();
+    }
+    try {
+      var record = NodeRecord.parseFrom(stored);
+      if (!record.getNode().equals(node)) {
+        throw new ForeignData(
+            ("This data folder belongs to node %s of cluster %s, not to node %s. Nothing was"
+                    + " changed. Start the node under that id, or give it an empty folder.")
+                .formatted(record.getNode(), record.getView().getCluster(), node));
+      }
+      return record.getView();
+    } catch (InvalidProtocolBufferException e) {
+      LOG.warn("The saved view is damaged, so this node will ask its seeds for one.", e);
+      return View.getDefaultInstance();
+    }
+  }
+
+  /** The newest view that the node has saved; one with no groups until it has joined. */
+  public View view() {
+    return view;
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  Owner self() {
+    return self;
+  }
+
+  ProgramCache programs() {
+    return programs;
+  }
+
+  /** Blocks until the view is durable. */
+  View save(View newer) {
+    var record = NodeRecord.newBuilder().setNode(self.getNode()).setView(newer).build();
+    records.write(RECORD, record.toByteArray());
+    return newer;
+  }
+
+  void adopt(View saved) {
+    listener.viewChanged(saved);
+    view = saved;
+  }
+
+  void refuse(String why) {
+    listener.refused(why);
+  }
+
+  /** Whether the control group's leader has lately answered a heartbeat. */
+  boolean isInTouch() {
+    return inTouch;
+  }
+
+  void setInTouch(boolean inTouch) {
+    this.inTouch = inTouch;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  void beginStopping() {
+    stopping = true;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.fermata.core.lane;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Asks;
+import dev.fermata.core.program.Jars;
+import dev.fermata.core.program.Loading;
+import dev.fermata.core.program.Upload;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Deploy;
+import dev.fermata.core.workflow.Program;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Checks a JAR, stores it, and only then lets the view name it. */
+final class Deployment {
+  private static final long DEADLINE_MILLIS = 60_000;
+
+  private final Errands errands;
+  private final ByteString jar;
+  private final Map<String, String> services;
+  private final Errands.Errand<Outcome<Admin.Deployed>> errand;
+
+  Deployment(
+      Errands errands,
+      ByteString jar,
+      Map<String, String> services,
+      Consumer<Outcome<Admin.Deployed>> then) {
+    this.errands = errands;
+    this.jar = jar;
+    this.services = services;
+    this.errand = errands.begin(DEADLINE_MILLIS, Deployment::late, then);
+  }
+
+  private static Outcome<Admin.Deployed> late() {
+    return new Outcome.Unknown<>(
+        "the control group or the shards that keep this program did not answer. Deploy again.");
+  }
+
+  void start() {
+    errands.loop.offload(() -> Loading.of(jar), this::onLoaded);
+  }
+
+  private void onLoaded(Loading loading) {
+    if (errand.hasEnded()) {
+      return;
+    }
+    switch (loading) {
+      case Loading.Accepted(var program) -> store(errands.commons.programs().keep(program));
+      case Loading.Refused(var errors) ->
+          errand.end(new Outcome.Refused<>(Why.INVALID, String.join("\n", errors)));
+    }
+  }
+
+  private void store(Program program) {
+    var router = errands.router;
+    Runnable stored = () -> errand.atEnd(Asks.refresh(router, () -> announce(program))::cancel);
+    errand.atEnd(new Upload(router, errands.loop, program.hash(), jar, stored)::cancel);
+  }
+
+  private void announce(Program program) {
+    var types = program.types().stream().sorted().toList();
+    var deploy =
+        Deploy.newBuilder()
+            .setProgram(program.hash())
+            .addAllTypes(types)
+            .putAllServices(services)
+            .setAfter(errands.router.view().getVersion());
+    var request = ControlRequest.newBuilder().setDeploy(deploy);
+    errand.atEnd(
+        Asks.control(errands.router, request, response -> end(response, program, types))::cancel);
+  }
+
+  private void end(ControlResponse response, Program program, List<String> types) {
+    // A repeat can be refused after the first sending took effect, so a refusal proves nothing.
+    errand.end(
+        response.hasRefusal()
+            ? new Outcome.Unknown<>(response.getRefusal())
+            : new Outcome.Done<>(new Admin.Deployed(Jars.name(program.hash()), types)));
+  }
+}

@@ -1,0 +1,153 @@
+package dev.fermata.core.lane;
+
+import static java.util.Comparator.comparing;
+
+import dev.fermata.core.control.Charter;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.schema.Gossip;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Founds a cluster, or finds that it has been founded.
+ *
+ * <ol>
+ *   <li>Every listed node must say that it is blank. If any has a view, that is the cluster.
+ *   <li>The charter names the start of each process that said so, and no other may found a group.
+ *   <li>The charter goes to the node with the lowest id alone, which keeps the first that it gets.
+ *       That settles a race between two foundings.
+ *   <li>Whatever that node has kept goes to all the others.
+ * </ol>
+ */
+final class Founding {
+  private static final long DEADLINE_MILLIS = 20_000;
+  private static final long ROUND_MILLIS = 100;
+  private static final int ROUNDS_OF_SPREADING = 30;
+
+  private final Errands errands;
+  private final List<String> addresses;
+  private final int shards;
+  private final int replicas;
+  private final Errands.Errand<Outcome<String>> errand;
+  private final Map<String, Gossip> answers = new HashMap<>();
+  private View charter = View.getDefaultInstance();
+  private String arbiter = "";
+  private View founded;
+  private int roundsSpread;
+
+  Founding(
+      Errands errands,
+      List<String> addresses,
+      int shards,
+      int replicas,
+      Consumer<Outcome<String>> then) {
+    this.errands = errands;
+    this.addresses = addresses.stream().distinct().toList();
+    this.shards = shards;
+    this.replicas = replicas;
+    this.founded = errands.commons.view();
+    this.errand = errands.begin(DEADLINE_MILLIS, this::late, then);
+  }
+
+  void start() {
+    errand.listen((_, packet) -> onAnswer(packet.getGossip()));
+    errand.repeat(ROUND_MILLIS, this::round);
+  }
+
+  private Outcome<String> late() {
+    var silent = addresses.stream().filter(address -> !answers.containsKey(address)).toList();
+    return new Outcome.Unknown<>(
+        "founding needs every listed node, and %s did not answer. Start them and ask again."
+            .formatted(silent.isEmpty() ? List.of(arbiter) : silent));
+  }
+
+  private void onAnswer(Gossip answer) {
+    answers.put(answer.getAskedAs(), answer);
+    if (!Views.isFounded(founded)) {
+      // A node in a cluster leaves out its view only if this one had a view when it asked.
+      founded = answer.hasView() ? answer.getView() : errands.commons.view();
+    }
+  }
+
+  private void round() {
+    if (Views.isFounded(founded)) {
+      spread();
+    } else if (Views.isFounded(charter)) {
+      send(arbiter, charter);
+    } else if (answers.size() == addresses.size()) {
+      draft();
+    } else {
+      addresses.stream()
+          .filter(address -> !answers.containsKey(address))
+          .forEach(address -> send(address, View.getDefaultInstance()));
+    }
+  }
+
+  private void draft() {
+    var founders =
+        addresses.stream()
+            .map(answers::get)
+            .sorted(comparing(answer -> answer.getSender().getId()))
+            .toList();
+    var nodes = founders.stream().map(Founding::founder).toList();
+    long stores = nodes.stream().filter(NodeInfo::getStorage).count();
+    if (nodes.stream().map(NodeInfo::getId).distinct().count() < nodes.size()) {
+      refuse(Why.INVALID, "two of the listed addresses answer with the same node id");
+    } else if (stores < replicas) {
+      refuse(
+          Why.INVALID,
+          "%d replicas need as many nodes with storage, not %d".formatted(replicas, stores));
+    } else {
+      var cluster = HexFormat.of().toHexDigits(errands.loop.random().nextLong());
+      charter = Charter.of(cluster, nodes, shards, replicas);
+      arbiter = founders.getFirst().getAskedAs();
+      send(arbiter, charter);
+    }
+  }
+
+  private static NodeInfo founder(Gossip answer) {
+    return answer.getSender().toBuilder().setFoundingStart(answer.getStart()).build();
+  }
+
+  private void spread() {
+    if (Groups.shardCount(founded) != shards || founded.getReplicasPerShard() != replicas) {
+      refuse(
+          Why.CONFLICT,
+          "cluster %s is already founded, with %d shards of %d replicas"
+              .formatted(
+                  founded.getCluster(), Groups.shardCount(founded), founded.getReplicasPerShard()));
+      return;
+    }
+    var lacking = addresses.stream().filter(address -> !hasJoined(address)).toList();
+    // Those that stay silent will have it from their seeds.
+    if (lacking.isEmpty() || ++roundsSpread > ROUNDS_OF_SPREADING) {
+      errand.end(new Outcome.Done<>(founded.getCluster()));
+    } else {
+      lacking.forEach(address -> send(address, founded));
+    }
+  }
+
+  private boolean hasJoined(String address) {
+    var answer = answers.get(address);
+    return answer != null && answer.getCluster().equals(founded.getCluster());
+  }
+
+  private void send(String address, View gift) {
+    var commons = errands.commons;
+    var self = commons.settings().self();
+    var packet = Gossips.ask(commons, address, errands.lane, errand.id, gift);
+    errands.router.send(address.equals(self.getPeer()) ? self.getId() : address, packet);
+  }
+
+  private void refuse(Why why, String detail) {
+    errand.end(new Outcome.Refused<>(why, detail));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.fermata.core.lane;
+
+import dev.fermata.core.control.Positions;
+import dev.fermata.core.control.Refresher;
+import dev.fermata.core.control.Steward;
+import dev.fermata.core.desk.Desk;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Network;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.program.Library;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.worker.Worker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that runs on one loop: replicas, a worker and a desk around one router. Build and use it on
+ * that loop.
+ */
+public final class Lane implements Network.Receiver {
+  private final Commons commons;
+  private final Logs logs;
+  private final Router router;
+  private final Library library;
+  private final Residents residents;
+  private final Worker worker;
+  private final Desk desk;
+  private final Errands errands;
+  private final Admin admin;
+
+  /** Lane 0 alone has it. */
+  private final @Nullable Membership membership;
+
+  private long followedVersion;
+
+  public Lane(Commons commons, int index, Loop loop, Network network, Logs logs, Outside outside) {
+    this.commons = commons;
+    this.logs = logs;
+    this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, network);
+    this.library = new Library(router, loop, commons.programs());
+    var positions = new Positions(router, loop);
+    var snapshots = new Snapshots(router, loop, positions::next);
+    this.residents = new Residents(commons, index, loop, router, logs, positions);
+    this.worker = new Worker(router, loop, outside, library::load, snapshots);
+    this.desk = new Desk(router, loop, library::load, snapshots, new Refresher(router)::refresh);
+    this.errands = new Errands(commons, index, router, loop);
+    this.admin = new Admin(errands);
+    this.membership = index == 0 ? new Membership(commons, router, loop) : null;
+
+    router.deliverOthersTo(packet -> dispatch(commons.self().getNode(), packet));
+    logs.connect(wireOver(network));
+    followView();
+    loop.every(Steward.TICK_MILLIS, this::tick);
+  }
+
+  private static Logs.Wire wireOver(Network network) {
+    return (node, group, message, bulk) -> {
+      var packet = Packet.newBuilder().setGroup(group).setReplication(message).build();
+      if (bulk) {
+        network.sendBulk(node, packet);
+      } else {
+        network.send(node, packet);
+      }
+    };
+  }
+
+  public Router router() {
+    return router;
+  }
+
+  public Desk desk() {
+    return desk;
+  }
+
+  public Admin admin() {
+    return admin;
+  }
+
+  @Override
+  public void receive(String node, Packet packet) {
+    // Gossip may come from another cluster's node of the same id, which is no sign of life in ours.
+    if (packet.hasGossip()) {
+      dispatch(node, packet);
+      return;
+    }
+    followView();
+    if (!router.receive(node, packet)) {
+      dispatch(node, packet);
+    }
+  }
+
+  @Override
+  public void linkLost(String node) {
+    router.linkLost(node);
+  }
+
+  private void dispatch(String node, Packet packet) {
+    switch (packet.getBodyCase()) {
+      case REPLICATION -> logs.receive(node, packet.getGroup(), packet.getReplication());
+      case WAKE -> worker.wake(packet.getWake());
+      case VIEW_SAVED -> followView();
+      case PROBE -> residents.onProbe(node, packet);
+      case REPORT -> errands.onAnswer(node, packet);
+      case GOSSIP -> onGossip(node, packet);
+      default -> {} // A newer version's, which this one can do without.
+    }
+  }
+
+  private void onGossip(String node, Packet packet) {
+    if (packet.getGossip().getAnswer()) {
+      errands.onAnswer(node, packet);
+    }
+    if (membership != null) {
+      membership.onGossip(node, packet);
+    }
+  }
+
+  private void tick() {
+    followView();
+    residents.tick();
+  }
+
+  private void followView() {
+    var view = commons.view();
+    if (view.getVersion() == followedVersion) {
+      return;
+    }
+    followedVersion = view.getVersion();
+    if (view.getVersion() > router.view().getVersion()) {
+      router.see(view);
+    }
+    residents.follow(view);
+    if (membership != null) {
+      library.prefetch(view);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.fermata.core.lane;
+
+import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Gossip;
+import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.View;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the node's view current; it runs on lane 0. Views come in answer to heartbeats. While those
+ * go unanswered it asks seeds and peers in their place, since the control group may have moved, or
+ * may be waiting for this very node.
+ */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long TICK_MILLIS = 250;
+  private static final int TICKS_UNTIL_GOSSIP = 4;
+  private static final int TICKS_UNTIL_OUT_OF_TOUCH = 12;
+  private static final long REFUSED_PAUSE_MILLIS = 1_000;
+
+  private final Commons commons;
+  private final Router router;
+  private final Loop loop;
+  private final Seeds seeds;
+
+  /** The newest view that has arrived, which is ahead of the commons' while it is being saved. */
+  private View newest;
+
+  private boolean saving;
+  private boolean beating;
+  private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
+
+  Membership(Commons commons, Router router, Loop loop) {
+    this.commons = commons;
+    this.router = router;
+    this.loop = loop;
+    this.seeds = new Seeds(commons, loop.random());
+    this.newest = commons.view();
+    loop.every(TICK_MILLIS, this::tick);
+    loop.soon(this::tick);
+  }
+
+  private void tick() {
+    commons.setInTouch(++silentTicks < TICKS_UNTIL_OUT_OF_TOUCH);
+    seeds.due().forEach(this::ask);
+    if (silentTicks >= TICKS_UNTIL_GOSSIP) {
+      askAnyPeer();
+    }
+    beat();
+  }
+
+  private void askAnyPeer() {
+    var peers = commons.view().getNodesList().stream().map(NodeInfo::getId).toList();
+    var names = loop.random().nextBoolean() ? peers : commons.settings().seeds();
+    if (!names.isEmpty()) {
+      ask(names.get(loop.random().nextInt(names.size())));
+    }
+  }
+
+  private void ask(String name) {
+    router.send(name, Gossips.ask(commons, name, 0, 0, View.getDefaultInstance()));
+  }
+
+  private void beat() {
+    if (beating || saving || !Views.isFounded(router.view())) {
+      return;
+    }
+    beating = true;
+    var heartbeat =
+        Heartbeat.newBuilder()
+            .setNode(commons.settings().self())
+            .setVersion(commons.view().getVersion());
+    Asks.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);
+  }
+
+  private void onBeaten(ControlResponse response) {
+    if (response.hasRefusal()) {
+      LOG.warn("The cluster does not admit this node yet: {}", response.getRefusal());
+      loop.after(REFUSED_PAUSE_MILLIS, () -> beating = false);
+      return;
+    }
+    beating = false;
+    silentTicks = 0;
+    commons.setInTouch(true);
+    offer(response.getView());
+    beat();
+  }
+
+  void onGossip(String node, Packet packet) {
+    var gossip = packet.getGossip();
+    offer(gossip.getView());
+    if (gossip.getAnswer()) {
+      seeds.onAnswer(gossip);
+    } else {
+      router.send(node, Gossips.answer(commons, packet, lacksMyView(gossip)));
+    }
+  }
+
+  private boolean lacksMyView(Gossip asker) {
+    var view = commons.view();
+    return asker.getVersion() < view.getVersion() && isCompatible(asker.getCluster(), view);
+  }
+
+  private static boolean isCompatible(String cluster, View view) {
+    return cluster.isEmpty() || cluster.equals(view.getCluster());
+  }
+
+  /** The first view settles which cluster this node is in, for good. */
+  private void offer(View view) {
+    if (view.getVersion() > newest.getVersion() && isCompatible(newest.getCluster(), view)) {
+      newest = view;
+      save();
+    }
+  }
+
+  /** Replicas follow the saved view, so that a restart opens every one that may have a vote. */
+  private void save() {
+    if (saving || newest.getVersion() == commons.view().getVersion()) {
+      return;
+    }
+    saving = true;
+    var view = newest;
+    loop.offload(() -> commons.save(view), this::adopt);
+  }
+
+  private void adopt(View view) {
+    if (!Views.isFounded(commons.view())) {
+      LOG.info("Joined cluster {}", view.getCluster());
+    }
+    saving = false;
+    commons.adopt(view);
+    for (int lane = 0; lane < commons.settings().lanes().count(); lane++) {
+      var news = Packet.newBuilder().setLane(lane).setViewSaved(true).build();
+      router.send(commons.self().getNode(), news);
+    }
+    save();
+    loop.soon(this::beat);
+  }
+}

@@ -1,0 +1,139 @@
+package dev.fermata.core.lane;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.control.Control;
+import dev.fermata.core.control.Positions;
+import dev.fermata.core.control.Steward;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.ControlCommand;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.ReplicaReport;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.shard.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas that live on one lane. They come and go as the saved view says. */
+final class Residents {
+  private static final Logger LOG = LoggerFactory.getLogger(Residents.class);
+
+  private record Resident(Log<?, ?> log, Steward steward) {}
+
+  private final Commons commons;
+  private final int lane;
+  private final Loop loop;
+  private final Router router;
+  private final Logs logs;
+  private final Positions positions;
+  private final Map<Integer, Resident> residents = new TreeMap<>();
+  private boolean hasSeenAView;
+
+  Residents(Commons commons, int lane, Loop loop, Router router, Logs logs, Positions positions) {
+    this.commons = commons;
+    this.lane = lane;
+    this.loop = loop;
+    this.router = router;
+    this.logs = logs;
+    this.positions = positions;
+  }
+
+  void follow(View view) {
+    var self = commons.self().getNode();
+    var mine = Views.groupsOn(view, self);
+    List.copyOf(residents.keySet()).stream().filter(g -> !mine.contains(g)).forEach(this::retire);
+    boolean founding = !hasSeenAView && isFounder(view);
+    hasSeenAView = true;
+    for (int group : mine) {
+      if (commons.settings().lanes().ofGroup(group) == lane && !residents.containsKey(group)) {
+        var founders = view.getGroups(group).getFoundersList();
+        open(group, founders, founding && founders.contains(self));
+      }
+    }
+  }
+
+  /**
+   * Only the very process that the founding found blank may found. Any later start of this node has
+   * another number, whatever its disk holds and whichever view it is sent.
+   */
+  private boolean isFounder(View view) {
+    var self = commons.self();
+    return Views.node(view, self.getNode())
+        .filter(node -> node.hasFoundingStart() && node.getFoundingStart() == self.getStart())
+        .isPresent();
+  }
+
+  private void open(int group, List<String> founders, boolean founding) {
+    if (group == Groups.CONTROL) {
+      open(group, founders, founding, ControlCommand.parser(), this::control);
+    } else {
+      int shard = Groups.shardOfGroup(group);
+      this.<Command, Object>open(
+          group, founders, founding, Command.parser(), (log, store) -> shard(shard, log, store));
+    }
+  }
+
+  private Control control(Log<ControlCommand, View> log, Store store) {
+    return new Control(log, store, router, loop, commons.settings().rebuildAfterMillis());
+  }
+
+  private Shard shard(int shard, Log<Command, Object> log, Store store) {
+    return new Shard(shard, log, store, router, loop, positions::next, commons.settings().shard());
+  }
+
+  private <C extends MessageLite, R> void open(
+      int group,
+      List<String> founders,
+      boolean founding,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+    var steward = new Steward(group, router, founding);
+    var log = logs.open(group, founders, founding, commands, machines.andThen(steward::watching));
+    residents.put(group, new Resident(log, steward));
+    router.replicaOpened(group, log);
+  }
+
+  private void retire(int group) {
+    var resident = residents.remove(group);
+    if (resident != null) {
+      LOG.info("Group {} has moved away, so its replica here is deleted", group);
+      router.replicaClosed(group);
+      resident.log().retire();
+    }
+  }
+
+  void tick() {
+    boolean stopping = commons.isStopping();
+    residents.values().forEach(resident -> resident.steward().tick(resident.log(), stopping));
+  }
+
+  void onProbe(String node, Packet packet) {
+    var report = ReplicaReport.newBuilder().setGroup(packet.getGroup());
+    var resident = residents.get(packet.getGroup());
+    if (resident == null) {
+      report.setWaitingFor("this node has not opened its replica yet");
+    } else {
+      var probe = packet.getProbe();
+      if (probe.hasVouchForStart() && probe.getVouchForStart() == commons.self().getStart()) {
+        resident.log().vouch();
+      }
+      var state = resident.log().report();
+      report.setTerm(state.term()).setWaitingFor(state.waitingFor());
+      report.setLeading(resident.steward().isLeading());
+    }
+    var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
+    router.send(node, reply.setReport(report).build());
+  }
+}

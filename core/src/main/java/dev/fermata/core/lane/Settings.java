@@ -1,0 +1,37 @@
+package dev.fermata.core.lane;
+
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.shard.Shard;
+import java.util.List;
+
+/**
+ * What a node is told when it starts.
+ *
+ * @param self its id, addresses, zone and roles
+ * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
+ * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
+ */
+public record Settings(
+    NodeInfo self, List<String> seeds, Lanes lanes, long rebuildAfterMillis, Shard.Settings shard) {
+  public static final long REBUILD_AFTER_MILLIS = 20_000;
+
+  public Settings {
+    if (self.getId().isEmpty() || self.getId().contains(":")) {
+      throw new IllegalArgumentException("a node needs an id, without a colon: " + self.getId());
+    }
+    seeds = seeds.stream().filter(seed -> !seed.equals(self.getPeer())).distinct().toList();
+  }
+
+  public static Settings of(NodeInfo self, List<String> seeds, Lanes lanes) {
+    return new Settings(self, seeds, lanes, REBUILD_AFTER_MILLIS, Shard.Settings.DEFAULT);
+  }
+
+  public Settings withRebuildAfterMillis(long millis) {
+    return new Settings(self, seeds, lanes, millis, shard);
+  }
+
+  public Settings withShard(Shard.Settings other) {
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, other);
+  }
+}

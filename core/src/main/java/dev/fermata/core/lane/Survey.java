@@ -1,0 +1,148 @@
+package dev.fermata.core.lane;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Probe;
+import dev.fermata.core.schema.ReplicaReport;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.View;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Asks replicas how they are. It needs no leader anywhere, and does not wait long for anyone. */
+final class Survey {
+  private static final long DEADLINE_MILLIS = 600;
+  private static final long ROUND_MILLIS = 250;
+
+  private record Replica(int group, String node) {}
+
+  private final Errands errands;
+  private final View view;
+  private final Errands.Errand<Survey> errand;
+  private final Set<Replica> awaited = new LinkedHashSet<>();
+  private final Map<Replica, ReplicaReport> reports = new HashMap<>();
+  private final Map<Integer, Census> censuses = new HashMap<>();
+  private final boolean withCensus;
+  private int awaitedCensuses;
+
+  private Survey(Errands errands, boolean withCensus, Consumer<Survey> then) {
+    this.errands = errands;
+    this.view = errands.router.view();
+    this.withCensus = withCensus;
+    this.errand = errands.begin(DEADLINE_MILLIS, () -> this, then);
+  }
+
+  static void ofCluster(Errands errands, Consumer<Overview> then) {
+    var survey = new Survey(errands, true, done -> then.accept(done.overview()));
+    for (int group = 0; group < survey.view.getGroupsCount(); group++) {
+      for (var node : survey.view.getGroups(group).getReplicasList()) {
+        survey.awaited.add(new Replica(group, node));
+      }
+    }
+    survey.start(Probe.getDefaultInstance());
+  }
+
+  /** Gives a report for each of this node's replicas. */
+  static void ofThisNode(Errands errands, Probe probe, Consumer<List<ReplicaReport>> then) {
+    var self = errands.commons.self().getNode();
+    var mine =
+        Views.groupsOn(errands.router.view(), self).stream()
+            .map(group -> new Replica(group, self))
+            .toList();
+    var survey =
+        new Survey(errands, false, done -> then.accept(mine.stream().map(done::report).toList()));
+    survey.awaited.addAll(mine);
+    survey.start(probe);
+  }
+
+  private void start(Probe probe) {
+    errand.listen((node, packet) -> onReport(node, packet.getReport()));
+    errand.repeat(ROUND_MILLIS, () -> awaited.forEach(replica -> send(replica, probe)));
+    errands.loop.soon(this::endIfComplete);
+  }
+
+  private void send(Replica replica, Probe probe) {
+    var packet = Packet.newBuilder().setGroup(replica.group()).setProbe(probe);
+    errands.router.send(replica.node(), packet.setId(errand.id).setReplyLane(errands.lane).build());
+  }
+
+  private void onReport(String node, ReplicaReport report) {
+    var replica = new Replica(report.getGroup(), node);
+    if (awaited.remove(replica)) {
+      reports.put(replica, report);
+      if (withCensus && report.getLeading() && report.getGroup() != Groups.CONTROL) {
+        askCensus(report.getGroup());
+      }
+      endIfComplete();
+    }
+  }
+
+  private void askCensus(int group) {
+    awaitedCensuses++;
+    var request = Request.newBuilder().setCensus(Census.getDefaultInstance()).build();
+    var asking =
+        errands.router.ask(
+            group,
+            request,
+            response -> {
+              censuses.put(group, response.getCensus());
+              awaitedCensuses--;
+              endIfComplete();
+            });
+    errand.atEnd(asking::cancel);
+  }
+
+  private void endIfComplete() {
+    if (awaitedCensuses == 0 && awaited.stream().noneMatch(this::isWorthWaitingFor)) {
+      errand.end(this);
+    }
+  }
+
+  /** The view may be wrong about who is down, so those count too while they might be leading. */
+  private boolean isWorthWaitingFor(Replica replica) {
+    return !withCensus || Views.isUp(view, replica.node()) || leader(replica.group()) == null;
+  }
+
+  private ReplicaReport report(Replica replica) {
+    var report = reports.get(replica);
+    return report != null
+        ? report
+        : ReplicaReport.newBuilder().setGroup(replica.group()).setWaitingFor("no answer").build();
+  }
+
+  private @Nullable String leader(int group) {
+    return view.getGroups(group).getReplicasList().stream()
+        .filter(node -> report(new Replica(group, node)).getLeading())
+        .max(comparingLong(node -> report(new Replica(group, node)).getTerm()))
+        .orElse(null);
+  }
+
+  private Overview overview() {
+    if (!Views.isFounded(view)) {
+      var nobody = new Overview.Group(-1, null, List.of(), Census.getDefaultInstance(), Map.of());
+      return new Overview(view, nobody, List.of());
+    }
+    var shards = IntStream.range(0, Groups.shardCount(view)).map(Groups::ofShard);
+    return new Overview(view, group(Groups.CONTROL), shards.mapToObj(this::group).toList());
+  }
+
+  private Overview.Group group(int group) {
+    var replicas = view.getGroups(group).getReplicasList();
+    var waiting = new LinkedHashMap<String, String>();
+    replicas.forEach(node -> waiting.put(node, report(new Replica(group, node)).getWaitingFor()));
+    waiting.values().removeIf(String::isEmpty);
+    var census = censuses.getOrDefault(group, Census.getDefaultInstance());
+    return new Overview.Group(Groups.shardOfGroup(group), leader(group), replicas, census, waiting);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.fermata.testkit.memory;
+
+import dev.fermata.core.lane.Commons;
+import dev.fermata.core.lane.Lane;
+import dev.fermata.core.lane.Settings;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.port.Records;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One start of one node's process, on the in-memory loops and network. */
+public final class MemoryNode {
+  private final Commons commons;
+  private final MemoryNetwork.Socket socket;
+  private final List<MemoryLoop> loops = new ArrayList<>();
+  private final List<Lane> lanes = new ArrayList<>();
+  private @Nullable String refusal;
+
+  /** Starts it. The functions are asked once for each lane. */
+  public MemoryNode(
+      Scheduler scheduler,
+      MemoryNetwork network,
+      Settings settings,
+      Records records,
+      Function<Loop, Logs> logs,
+      Function<Loop, Outside> outside) {
+    var self = settings.self();
+    commons = new Commons(settings, scheduler.newRandom().nextLong(), records, new Listener());
+    socket =
+        network.plugIn(self.getId(), self.getPeer(), settings.lanes(), () -> view().getCluster());
+    for (int index = 0; index < settings.lanes().count(); index++) {
+      var loop = scheduler.newLoop();
+      var lane = new Lane(commons, index, loop, socket, logs.apply(loop), outside.apply(loop));
+      socket.listen(index, loop, lane);
+      loops.add(loop);
+      lanes.add(lane);
+    }
+  }
+
+  private final class Listener implements Commons.Listener {
+    @Override
+    public void viewChanged(View view) {}
+
+    @Override
+    public void refused(String why) {
+      refusal = why;
+      kill();
+    }
+  }
+
+  /** A node that plays every role, with addresses made from its id. */
+  public static NodeInfo info(String id) {
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setHttp("http://" + id + ":7100")
+        .setPeer(id + ":7101")
+        .setWorker(true)
+        .setStorage(true)
+        .build();
+  }
+
+  public Lane lane(int index) {
+    return lanes.get(index);
+  }
+
+  public List<MemoryLoop> loops() {
+    return List.copyOf(loops);
+  }
+
+  public View view() {
+    return commons.view();
+  }
+
+  /** Why it stopped of its own accord, if it did. */
+  public @Nullable String refusal() {
+    return refusal;
+  }
+
+  /** The process ends, and its peers see their connections break. */
+  public void kill() {
+    loops.forEach(MemoryLoop::stop);
+    socket.close();
+  }
+
+  /** The machine falls silent. */
+  public void vanish() {
+    loops.forEach(MemoryLoop::stop);
+    socket.unplug();
+  }
+}

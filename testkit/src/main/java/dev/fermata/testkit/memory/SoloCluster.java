@@ -1,0 +1,68 @@
+package dev.fermata.testkit.memory;
+
+import dev.fermata.core.lane.Lane;
+import dev.fermata.core.lane.Settings;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A founded cluster of one node and any number of shards: the real core, in virtual time. */
+public final class SoloCluster {
+  private static final String NODE = "n1";
+  private static final long PATIENCE_MILLIS = 120_000;
+
+  private final Scheduler scheduler;
+  private final List<SoloLogs> logs = new ArrayList<>();
+  private final MemoryNode node;
+
+  public SoloCluster(long seed, int shards, Function<Loop, Outside> outside) {
+    this(seed, shards, Shard.Settings.DEFAULT, outside);
+  }
+
+  public SoloCluster(long seed, int shards, Shard.Settings shard, Function<Loop, Outside> outside) {
+    var self = MemoryNode.info(NODE);
+    var settings = Settings.of(self, List.of(), Lanes.ONE).withShard(shard);
+    scheduler = new Scheduler(seed);
+    var network = new MemoryNetwork(scheduler);
+    node = new MemoryNode(scheduler, network, settings, new MemoryRecords(), this::logs, outside);
+    this.<String>done(then -> lane().admin().found(List.of(self.getPeer()), shards, 1, then));
+  }
+
+  private SoloLogs logs(Loop loop) {
+    logs.add(new SoloLogs(NODE, loop));
+    return logs.getLast();
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public Lane lane() {
+    return node.lane(0);
+  }
+
+  /** Every shard gets a new leader, which knows only what was committed. */
+  public void failOver() {
+    logs.forEach(SoloLogs::failOver);
+  }
+
+  /** Starts something that calls back, and lets time pass until it has. */
+  public <T> T await(Consumer<Consumer<T>> start) {
+    return scheduler.await(PATIENCE_MILLIS, start);
+  }
+
+  /** Like {@link #await}, for a request that must succeed. */
+  public <T> T done(Consumer<Consumer<Outcome<T>>> start) {
+    var outcome = await(start);
+    if (outcome instanceof Outcome.Done<T>(var value)) {
+      return value;
+    }
+    throw new AssertionError("expected success, but got " + outcome);
+  }
+}
