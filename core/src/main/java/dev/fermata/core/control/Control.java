@@ -2,12 +2,11 @@ package dev.fermata.core.control;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.ControlCommand;
@@ -45,11 +44,7 @@ public final class Control implements Machine<ControlCommand, View> {
 
   private static View read(Store store) {
     var stored = store.get(VIEW);
-    try {
-      return stored == null ? View.getDefaultInstance() : View.parseFrom(stored);
-    } catch (InvalidProtocolBufferException e) {
-      throw new Invariants.Broken("the stored view is damaged: " + e.getMessage());
-    }
+    return stored == null ? View.getDefaultInstance() : Stored.parse(View.parser(), stored);
   }
 
   @Override

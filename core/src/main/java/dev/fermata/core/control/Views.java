@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.util.List;
@@ -14,6 +15,11 @@ public final class Views {
 
   public static boolean isFounded(View view) {
     return view.getVersion() >= FOUNDING_VERSION;
+  }
+
+  /** Its members are still its founders, and have never been any others. */
+  public static boolean isAsFounded(GroupInfo group) {
+    return group.getSince() == FOUNDING_VERSION;
   }
 
   public static Optional<NodeInfo> node(View view, String id) {

@@ -58,8 +58,8 @@ final class Residents {
     hasSeenAView = true;
     for (int group : mine) {
       if (commons.settings().lanes().ofGroup(group) == lane && !residents.containsKey(group)) {
-        var founders = view.getGroups(group).getFoundersList();
-        open(group, founders, founding && founders.contains(self));
+        var info = view.getGroups(group);
+        open(group, info.getFoundersList(), founding && Views.isAsFounded(info));
       }
     }
   }

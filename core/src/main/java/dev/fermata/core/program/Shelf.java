@@ -1,9 +1,8 @@
 package dev.fermata.core.program;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Chunk;
 import dev.fermata.core.schema.ProgramCommand;
 import java.nio.ByteBuffer;
@@ -26,11 +25,7 @@ public final class Shelf {
 
   @Nullable Chunk find(ByteString program, int index) {
     var stored = store.get(key(program, index));
-    try {
-      return stored == null ? null : Chunk.parseFrom(stored);
-    } catch (InvalidProtocolBufferException e) {
-      throw new Invariants.Broken("a stored chunk of a program is damaged: " + e.getMessage());
-    }
+    return stored == null ? null : Stored.parse(Chunk.parser(), stored);
   }
 
   private static byte[] key(ByteString program, int index) {
