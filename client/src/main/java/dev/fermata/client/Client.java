@@ -1,0 +1,202 @@
+package dev.fermata.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.client.Nodes.Request;
+import dev.fermata.client.Snapshot.Row;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster, reached through any of its nodes. It is safe for many threads, and its calls block.
+ *
+ * <p>A call whose outcome is unknown is repeated on another node, which is safe because the caller
+ * chooses the ids. It ends in an answer, a {@link RefusedException} or, once its patience has run
+ * out, an {@link UnknownOutcomeException}.
+ *
+ * {@snippet :
+ * try (var client = Client.of(List.of("http://127.0.0.1:7100", "http://127.0.0.1:7102"))) {
+ *   client.start("po-17", "purchase", order);
+ *   if (client.await("po-17").committed()) { ship(order); }
+ * }
+ * }
+ */
+public final class Client implements AutoCloseable {
+  /** A program that the cluster has stored, and the workflow types that it now runs. */
+  public record Deployed(String hash, List<String> types) {}
+
+  private record Start(String type, @Nullable Object input) {}
+
+  private record Read(List<Query> queries, int limit, @Nullable String after) {}
+
+  private record Page(String position, List<List<Row>> results, @Nullable String next) {}
+
+  private static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TO_ANSWER = Duration.ofSeconds(15);
+  private static final Duration TO_ADMINISTER = Duration.ofSeconds(90);
+  private static final Duration LONG_POLL = Duration.ofSeconds(20);
+  private static final int PAGE_ROWS = 10_000;
+  private static final ObjectMapper JSON =
+      new ObjectMapper()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private final Nodes nodes;
+
+  private Client(Nodes nodes) {
+    this.nodes = nodes;
+  }
+
+  public static Client of(List<String> urls) {
+    return of(urls, USUAL_PATIENCE);
+  }
+
+  /** A client that stops repeating a request once it has tried for this long. */
+  public static Client of(List<String> urls, Duration patience) {
+    return new Client(new Nodes(urls, patience, JSON));
+  }
+
+  /** Returns once the workflow is durable. The same id and input again are the same workflow. */
+  public Status start(String id, String type, @Nullable Object input) {
+    return ask("PUT", workflow(id), new Start(type, input), TO_ANSWER, Status.class);
+  }
+
+  public Status status(String id) {
+    return await(id, Duration.ZERO);
+  }
+
+  /** Waits for the workflow to end, but no longer than given, which is at most a minute. */
+  public Status await(String id, Duration wait) {
+    var path = workflow(id) + "?wait=" + wait.toMillis() + "ms";
+    return ask("GET", path, null, TO_ANSWER.plus(wait), Status.class);
+  }
+
+  /** Waits for the workflow to end, however long that takes. */
+  public Status await(String id) {
+    Status status;
+    do {
+      status = await(id, LONG_POLL);
+    } while (status.running());
+    return status;
+  }
+
+  /** Aborts the workflow unless it has ended, and says how it did end. */
+  public Status cancel(String id) {
+    return ask("DELETE", workflow(id), null, TO_ANSWER, Status.class);
+  }
+
+  public Status transact(String id, Transaction transaction) {
+    return ask(
+        "PUT", "/v1/transactions/" + encode(id), transaction.body(), TO_ANSWER, Status.class);
+  }
+
+  /** Reads all that the queries match, page after page, from one snapshot. */
+  public Snapshot read(Query... queries) {
+    var results = new ArrayList<List<Row>>();
+    while (results.size() < queries.length) {
+      results.add(new ArrayList<>());
+    }
+    String after = null;
+    while (true) {
+      var read = new Read(List.of(queries), PAGE_ROWS, after);
+      var page = ask("POST", "/v1/reads", read, TO_ANSWER, Page.class);
+      for (int query = 0; query < queries.length; query++) {
+        results.get(query).addAll(page.results().get(query));
+      }
+      after = page.next();
+      if (after == null) {
+        return new Snapshot(page.position(), results);
+      }
+    }
+  }
+
+  /** Answers a call that a service had accepted with 202. Refused with 410 if it comes too late. */
+  public void reply(String token, Object answer) {
+    ask("POST", "/v1/replies/" + encode(token), answer, TO_ANSWER, JsonNode.class);
+  }
+
+  /** Answers such a call with a failure. */
+  public void replyFailure(String token, int status, Object answer) {
+    var path = "/v1/replies/" + encode(token) + "?status=" + status;
+    ask("POST", path, answer, TO_ANSWER, JsonNode.class);
+  }
+
+  /** Nodes, shards and leaders, as {@code GET /v1/cluster} gives them. */
+  public JsonNode cluster() {
+    return ask("GET", "/v1/cluster", null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** The shard of a channel's key, or the home of a workflow's id. */
+  public int shardOf(String keyOrId) {
+    var path = "/v1/placement?key=" + encode(keyOrId);
+    return ask("GET", path, null, TO_ANSWER, JsonNode.class).path("shard").asInt();
+  }
+
+  /** Stores a program, and the base URLs of its services. Returns once any node can run it. */
+  public Deployed deploy(byte[] jar, Map<String, String> services) {
+    var path =
+        services.entrySet().stream()
+            .map(service -> "service=" + encode(service.getKey() + "=" + service.getValue()))
+            .collect(joining("&", "/v1/admin/programs?", ""));
+    var request = new Request("POST", path, "application/java-archive", jar, TO_ADMINISTER);
+    return parse(nodes.ask(request), Deployed.class);
+  }
+
+  /** Founds a cluster of blank nodes, given by their peer addresses, and returns its id. */
+  public String found(List<String> peers, int shards, int replicas) {
+    var order = Map.of("peers", peers, "shards", shards, "replicas", replicas);
+    return ask("POST", "/v1/admin/founding", order, TO_ADMINISTER, JsonNode.class)
+        .path("id")
+        .asText();
+  }
+
+  /** Begins or ends the moving of replicas off a node, and says how many it still has. */
+  public int drain(String node, boolean draining) {
+    var path = "/v1/admin/drains/" + encode(node);
+    var answer = ask(draining ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
+    return answer.path("replicas").asInt();
+  }
+
+  private <T> T ask(
+      String method, String path, @Nullable Object body, Duration timeout, Class<T> answer) {
+    try {
+      var bytes = body == null ? new byte[0] : JSON.writeValueAsBytes(body);
+      return parse(
+          nodes.ask(new Request(method, path, "application/json", bytes, timeout)), answer);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("Cannot write this as JSON: " + e.getMessage(), e);
+    }
+  }
+
+  private static <T> T parse(byte[] body, Class<T> type) {
+    try {
+      return JSON.readValue(body, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
+    }
+  }
+
+  private static String workflow(String id) {
+    return "/v1/workflows/" + encode(id);
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  @Override
+  public void close() {
+    nodes.close();
+  }
+}

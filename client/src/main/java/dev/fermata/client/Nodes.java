@@ -1,0 +1,128 @@
+package dev.fermata.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Sends a request until some node answers it. Every request of the API is safe to repeat, so an
+ * unknown outcome just moves on to the next node, with the same bytes.
+ */
+final class Nodes implements AutoCloseable {
+  private static final Duration TO_CONNECT = Duration.ofSeconds(1);
+  private static final long FIRST_PAUSE_MILLIS = 20;
+  private static final int MOST_DOUBLINGS = 6;
+
+  /**
+   * One request.
+   *
+   * @param timeout how long one node may take over it
+   */
+  record Request(String method, String path, String type, byte[] body, Duration timeout) {}
+
+  private final List<String> urls;
+  private final Duration patience;
+  private final ObjectMapper json;
+  private final HttpClient http = HttpClient.newBuilder().connectTimeout(TO_CONNECT).build();
+
+  /** The node that answered last. */
+  private final AtomicInteger current = new AtomicInteger();
+
+  Nodes(List<String> urls, Duration patience, ObjectMapper json) {
+    if (urls.isEmpty() || !urls.stream().allMatch(url -> url.matches("https?://[^/]+/?"))) {
+      throw new IllegalArgumentException(
+          "Give the URL of at least one node, such as http://127.0.0.1:7100, not " + urls + ".");
+    }
+    this.urls = urls.stream().map(url -> url.replaceAll("/$", "")).toList();
+    this.patience = patience;
+    this.json = json;
+  }
+
+  byte[] ask(Request request) {
+    try {
+      return persist(request);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnknownOutcomeException("this thread was interrupted");
+    }
+  }
+
+  private byte[] persist(Request request) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    for (int tries = 1; ; tries++) {
+      int node = current.get();
+      long pauseMillis = pauseAfter(tries);
+      String trouble;
+      try {
+        var response = send(urls.get(node), request);
+        int status = response.statusCode();
+        if (status / 100 == 2) {
+          return response.body();
+        }
+        if (status / 100 == 4 && status != 429) {
+          throw new RefusedException(status, detail(response));
+        }
+        trouble = detail(response);
+        if (status == 429) {
+          pauseMillis += retryAfterMillis(response);
+        }
+      } catch (IOException e) {
+        trouble = e.toString();
+      }
+      current.compareAndSet(node, (node + 1) % urls.size());
+      if (tries >= urls.size() && System.nanoTime() + pauseMillis * 1_000_000 - deadline > 0) {
+        throw new UnknownOutcomeException(urls.get(node) + ": " + trouble);
+      }
+      Thread.sleep(pauseMillis);
+    }
+  }
+
+  /** Each node is tried at once. Only when all have failed does it pause, and longer each time. */
+  private long pauseAfter(int tries) {
+    if (tries % urls.size() != 0) {
+      return 0;
+    }
+    long most = FIRST_PAUSE_MILLIS << Math.min(tries / urls.size(), MOST_DOUBLINGS);
+    return ThreadLocalRandom.current().nextLong(most / 2, most);
+  }
+
+  private static long retryAfterMillis(HttpResponse<?> response) {
+    var seconds = response.headers().firstValue("Retry-After").filter(s -> s.matches("[0-9]{1,4}"));
+    return 1000 * Long.parseLong(seconds.orElse("1"));
+  }
+
+  private HttpResponse<byte[]> send(String url, Request request)
+      throws IOException, InterruptedException {
+    var built =
+        HttpRequest.newBuilder(URI.create(url + request.path()))
+            .method(request.method(), BodyPublishers.ofByteArray(request.body()))
+            .header("Content-Type", request.type())
+            .timeout(request.timeout())
+            .build();
+    return http.send(built, BodyHandlers.ofByteArray());
+  }
+
+  private String detail(HttpResponse<byte[]> response) {
+    try {
+      return json.readTree(response.body()).path("detail").asText("HTTP " + response.statusCode());
+    } catch (IOException _) {
+      return "HTTP %d: %.200s".formatted(response.statusCode(), new String(response.body(), UTF_8));
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

@@ -1,0 +1,18 @@
+package dev.fermata.client;
+
+/** The cluster said no, and the request changed nothing. */
+public final class RefusedException extends IllegalArgumentException {
+  private final int status;
+
+  RefusedException(int status, String detail) {
+    super(detail);
+    this.status = status;
+  }
+
+  /**
+   * The HTTP status: 404 for no such workflow, 409 for a reused id, 410 for too late, and so on.
+   */
+  public int status() {
+    return status;
+  }
+}

@@ -1,0 +1,10 @@
+package dev.fermata.client;
+
+/** No node gave an answer in time. The request may have taken effect, and is safe to repeat. */
+public final class UnknownOutcomeException extends IllegalStateException {
+  UnknownOutcomeException(String last) {
+    super(
+        "No node gave an answer (%s). The outcome is unknown: ask again, with the same id if any."
+            .formatted(last));
+  }
+}
