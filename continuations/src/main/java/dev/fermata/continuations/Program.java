@@ -1,17 +1,23 @@
 package dev.fermata.continuations;
 
+import dev.fermata.continuations.codec.Codec;
 import dev.fermata.continuations.codec.DamagedCheckpointException;
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
+import dev.fermata.continuations.loader.Loader;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.continuations.runtime.Location;
 import java.lang.reflect.Method;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +33,19 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Program {
-  private Program() {}
+  private final String hash;
+  private final List<Class<?>> classes;
+  private final List<Location> waitLocations;
+  private final Map<Method, Entry> entries = new ConcurrentHashMap<>();
+  private final Codec codec;
+
+  private Program(byte[] hash, Loader loader) {
+    this.hash = HexFormat.of().formatHex(hash);
+    classes = loader.classes().stream().filter(type -> !type.isSynthetic()).toList();
+    waitLocations = loader.waitLocations();
+    codec = new Codec(hash, loader.classLoader(), classes, this::entry);
+    loader.declareConstants(codec);
+  }
 
   /**
    * Loads a program and runs its static initializers.
@@ -35,17 +53,17 @@ public final class Program {
    * @throws ProgramRefusedException with every problem that was found
    */
   public static Program load(ClassFiles files, Host host) {
-    throw new UnsupportedOperationException();
+    return new Program(files.hash(), new Loader(files, host));
   }
 
   /** The SHA-256 of the program's classes, in hex. */
   public String hash() {
-    throw new UnsupportedOperationException();
+    return hash;
   }
 
   /** The classes that the author wrote, in order of name, with their annotations. */
   public List<Class<?>> classes() {
-    throw new UnsupportedOperationException();
+    return classes;
   }
 
   /**
@@ -53,7 +71,7 @@ public final class Program {
    * of an interface that the program's lambdas implement.
    */
   public Entry entry(Method method) {
-    throw new UnsupportedOperationException();
+    return entries.computeIfAbsent(method, _ -> new Entry(method, waitLocations));
   }
 
   /**
@@ -63,7 +81,7 @@ public final class Program {
    * @throws UnsavableException if it leads to a value outside the closed set of savable types
    */
   public byte[] save(@Nullable Object root, HostObjects hostObjects) {
-    throw new UnsupportedOperationException();
+    return codec.save(root, hostObjects);
   }
 
   /**
@@ -72,7 +90,7 @@ public final class Program {
    * @throws DamagedCheckpointException if the bytes have changed, or belong to another program
    */
   public @Nullable Object restore(byte[] checkpoint, HostObjects hostObjects) {
-    throw new UnsupportedOperationException();
+    return codec.restore(checkpoint, hostObjects);
   }
 
   /**
@@ -80,8 +98,9 @@ public final class Program {
    *
    * @throws UnsavableException if it leads to a value outside the closed set of savable types
    */
+  @SuppressWarnings({"unchecked", "NullAway"}) // A copy is null only if the value is.
   public <T extends @Nullable Object> T copy(T value, HostObjects hostObjects) {
-    throw new UnsupportedOperationException();
+    return (T) codec.copy(value, hostObjects);
   }
 
   /**

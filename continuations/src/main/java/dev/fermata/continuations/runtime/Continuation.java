@@ -26,7 +26,7 @@ public final class Continuation {
   private static final Step SUSPENDED = new Step.Suspended();
 
   private final Entry entry;
-  private final @Nullable Object receiver;
+  private @Nullable Object receiver;
 
   /** The frames' primitives, innermost frame first; null unless suspended. */
   private long @Nullable [] primitives;
@@ -34,16 +34,10 @@ public final class Continuation {
   /** The frames' references, or the arguments before the first run; null if running or ended. */
   private @Nullable Object @Nullable [] references;
 
-  /** Rebuilds a continuation from its parts. Hosts use {@link Entry#start}. */
-  public Continuation(
-      Entry entry,
-      @Nullable Object receiver,
-      long @Nullable [] primitives,
-      @Nullable Object @Nullable [] references) {
+  Continuation(Entry entry, @Nullable Object receiver, @Nullable Object[] arguments) {
     this.entry = entry;
     this.receiver = receiver;
-    this.primitives = primitives;
-    this.references = references;
+    references = arguments;
   }
 
   /**
@@ -85,9 +79,20 @@ public final class Continuation {
     return primitives == null ? Location.UNKNOWN : entry.site((int) primitives[0]);
   }
 
-  /** The arguments of the constructor that rebuilds this continuation. */
-  public @Nullable Object[] parts() {
-    return new @Nullable Object[] {entry, receiver, primitives, references};
+  public Entry entry() {
+    return entry;
+  }
+
+  /** All else that a checkpoint must hold. */
+  public @Nullable Object[] state() {
+    return new @Nullable Object[] {receiver, primitives, references};
+  }
+
+  /** Takes on the {@link #state} of a continuation with the same entry. */
+  public void restoreState(@Nullable Object[] state) {
+    receiver = state[0];
+    primitives = (long[]) state[1];
+    references = (Object[]) state[2];
   }
 
   private Step rewind(@Nullable Object result, @Nullable Throwable exception) {

@@ -42,12 +42,12 @@ public final class Entry {
 
   /** A continuation that will call this static method when it first runs. */
   public Continuation start(@Nullable Object... arguments) {
-    return new Continuation(this, null, null, arguments);
+    return new Continuation(this, null, arguments);
   }
 
   /** A continuation that will call this method of {@code receiver}, such as a lambda's. */
   public Continuation startOn(Object receiver, @Nullable Object... arguments) {
-    return new Continuation(this, receiver, null, arguments);
+    return new Continuation(this, receiver, arguments);
   }
 
   Location site(int number) {

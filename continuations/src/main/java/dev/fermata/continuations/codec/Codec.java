@@ -1,0 +1,127 @@
+package dev.fermata.continuations.codec;
+
+import dev.fermata.continuations.codec.Shape.Kind;
+import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.runtime.Entry;
+import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Halt;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves, restores and copies the objects of one program. Once its constants have been added, any
+ * number of threads may use it.
+ *
+ * <p>A checkpoint is: the version, the first 16 bytes of the program's hash, the number of its
+ * constants, the steps, and a CRC-32C of all that.
+ */
+public final class Codec {
+  /** Raise this with any change to the format, the shapes, or the frames that the loader makes. */
+  private static final byte VERSION = 1;
+
+  private static final int HASH_BYTES = 16;
+  private static final int HEADER_BYTES = 1 + HASH_BYTES + Integer.BYTES;
+
+  private final byte[] programHash;
+  private final Shapes shapes;
+  private final Constants constants;
+
+  public Codec(
+      byte[] programHash,
+      ClassLoader loader,
+      List<Class<?>> classes,
+      Function<Method, Entry> entries) {
+    this.programHash = programHash;
+    shapes = new Shapes(loader, classes, entries);
+    constants = new Constants(shapes);
+  }
+
+  /**
+   * Makes known an object that every JVM has after loading the program. Each must add the same ones
+   * in the same order.
+   *
+   * @return the type of something in it that could change, which makes it no constant
+   */
+  public Optional<Class<?>> addConstant(Object constant) {
+    return constants.add(constant);
+  }
+
+  public byte[] save(@Nullable Object root, HostObjects host) {
+    var writer = new StepWriter(header());
+    try {
+      // On a budget, because looking up a key runs the program's hashCode or compareTo.
+      Frames.metered(() -> new Walk(constants, value -> shapeOf(value, host), writer).from(root));
+    } catch (Halt e) {
+      throw new UnsavableException("Cannot save: " + e.getMessage());
+    }
+    byte[] bytes = writer.toBytes(Integer.BYTES);
+    ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
+    return bytes;
+  }
+
+  public @Nullable Object restore(byte[] bytes, HostObjects host) {
+    int end = bytes.length - Integer.BYTES;
+    if (end < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes)) {
+      throw new DamagedCheckpointException("its checksum is wrong", null);
+    }
+    if (bytes[0] != VERSION) {
+      throw new DamagedCheckpointException("it has version " + bytes[0] + ", not " + VERSION, null);
+    }
+    if (!Arrays.equals(bytes, 0, HEADER_BYTES, header(), 0, HEADER_BYTES)) {
+      throw new DamagedCheckpointException("it belongs to another program", null);
+    }
+    var builder = new Builder(constants);
+    var reader =
+        new StepReader(
+            ByteBuffer.wrap(bytes, HEADER_BYTES, end - HEADER_BYTES),
+            name -> name.equals(Shapes.HOSTED) ? hosted(List.of(), host) : shapes.named(name),
+            builder);
+    try {
+      return Frames.metered(
+          () -> {
+            reader.readAll();
+            return builder.finish();
+          });
+    } catch (RuntimeException | Halt e) {
+      throw new DamagedCheckpointException("its contents do not fit together (" + e + ")", e);
+    }
+  }
+
+  public @Nullable Object copy(@Nullable Object value, HostObjects host) {
+    return Frames.metered(() -> new Copy(shapes, constants, host).of(value));
+  }
+
+  private Shape shapeOf(Object value, HostObjects host) {
+    List<?> parts = shapes.isHosts(value.getClass()) ? host.takeApart(value) : null;
+    return parts == null ? shapes.of(value.getClass()) : hosted(parts, host);
+  }
+
+  private static Shape hosted(List<?> parts, HostObjects host) {
+    return Shape.built(
+            Object.class,
+            Kind.MUTABLE,
+            _ -> new Parts(parts.toArray()),
+            saved -> host.rebuild(Arrays.asList(saved.values())))
+        .named(Shapes.HOSTED);
+  }
+
+  private byte[] header() {
+    return ByteBuffer.allocate(HEADER_BYTES)
+        .put(VERSION)
+        .put(programHash, 0, HASH_BYTES)
+        .putInt(constants.size())
+        .array();
+  }
+
+  private static int checksum(byte[] checkpoint) {
+    var crc = new CRC32C();
+    crc.update(checkpoint, 0, checkpoint.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}

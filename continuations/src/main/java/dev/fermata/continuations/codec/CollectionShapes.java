@@ -1,0 +1,252 @@
+package dev.fermata.continuations.codec;
+
+import static dev.fermata.continuations.codec.Shape.Kind.HOLDER;
+import static dev.fermata.continuations.codec.Shape.Kind.MUTABLE;
+import static dev.fermata.continuations.codec.Shape.built;
+import static dev.fermata.continuations.codec.Shape.filled;
+
+import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Derived;
+import dev.fermata.continuations.library.FrozenMap;
+import dev.fermata.continuations.library.FrozenSet;
+import dev.fermata.continuations.library.Recipe;
+import java.util.AbstractMap.SimpleEntry;
+import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.Stack;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * The shapes of collections. {@code HashMap} and {@code HashSet} have none: their order could not
+ * be restored, and programs only ever make the linked kinds.
+ */
+@SuppressWarnings({"unchecked", "rawtypes", "JdkObsolete"}) // Elements are of any type here.
+final class CollectionShapes {
+  static final Map<Class<?>, Shape> BY_TYPE = new HashMap<>();
+
+  static final Shape DERIVED =
+      built(
+              Object.class,
+              HOLDER,
+              value -> new Parts(Derived.partsOf(value)),
+              p -> Recipe.named(p.get(0)).make(Arrays.copyOfRange(p.values(), 1, p.size())))
+          .named("Derived");
+
+  static {
+    collection(ArrayList.class, _ -> Parts.NONE, _ -> new ArrayList<>());
+    collection(LinkedList.class, _ -> Parts.NONE, _ -> new LinkedList<>());
+    collection(Stack.class, _ -> Parts.NONE, _ -> new Stack<>());
+    collection(ArrayDeque.class, _ -> Parts.NONE, _ -> new ArrayDeque<>());
+    collection(LinkedHashSet.class, _ -> Parts.NONE, _ -> new LinkedHashSet<>());
+    collection(
+        TreeSet.class, s -> Parts.of(s.comparator()), p -> new TreeSet<>(p.<Comparator>get(0)));
+    // Adding a heap's elements in their own order moves none of them, so ties stay as they were.
+    collection(
+        PriorityQueue.class,
+        queue -> Parts.of(queue.comparator()),
+        p -> new PriorityQueue<>(p.<Comparator>get(0)));
+    map(LinkedHashMap.class, _ -> Parts.NONE, _ -> new LinkedHashMap<>());
+    map(TreeMap.class, map -> Parts.of(map.comparator()), p -> new TreeMap<>(p.<Comparator>get(0)));
+
+    alias(
+        built(List.class, HOLDER, CollectionShapes::listParts, CollectionShapes::immutableList),
+        List.of(),
+        List.of(0),
+        List.of(0).subList(0, 0),
+        Collections.singletonList(0),
+        Collections.nCopies(1, 0),
+        Collections.unmodifiableList(new ArrayList<>()),
+        Collections.unmodifiableList(new LinkedList<>()));
+    alias(
+        filled(
+            Set.class,
+            HOLDER,
+            _ -> Parts.NONE,
+            _ -> new FrozenSet<>(List.of()),
+            CollectionShapes::elements,
+            (set, parts) -> refill(((FrozenSet) set).backing(), parts)),
+        new FrozenSet<>(List.of()),
+        Set.of(),
+        Set.of(0),
+        Collections.singleton(0),
+        Collections.unmodifiableSet(new LinkedHashSet<>()));
+    alias(
+        filled(
+            Map.class,
+            HOLDER,
+            _ -> Parts.NONE,
+            _ -> new FrozenMap<>(Map.of()),
+            CollectionShapes::mappings,
+            (map, parts) -> refill(((FrozenMap) map).backing(), parts)),
+        new FrozenMap<>(Map.of()),
+        Map.of(),
+        Map.of(0, 0),
+        Collections.singletonMap(0, 0),
+        Collections.unmodifiableMap(new LinkedHashMap<>()));
+    alias(
+        built(
+                Map.Entry.class,
+                HOLDER,
+                entry -> Parts.of(entry.getKey(), entry.getValue()),
+                p -> new SimpleImmutableEntry<>(p.get(0), p.get(1)))
+            .named("MapEntry"),
+        Map.entry(0, 0),
+        new SimpleImmutableEntry<>(0, 0),
+        new LinkedHashMap<>(Map.of(0, 0)).firstEntry());
+    alias(
+        filled(
+            SimpleEntry.class,
+            MUTABLE,
+            entry -> Parts.of(entry.getKey()),
+            p -> new SimpleEntry<>(p.get(0), null),
+            entry -> Parts.of(entry.getValue()),
+            (entry, p) -> entry.setValue(p.get(0))),
+        new SimpleEntry<>(0, 0));
+  }
+
+  private CollectionShapes() {}
+
+  static Shape enumSet() {
+    return filled(
+        EnumSet.class,
+        MUTABLE,
+        set -> Parts.of(typeOfAny(set.isEmpty() ? EnumSet.complementOf(set) : set)),
+        p -> EnumSet.noneOf(p.<Class>get(0)),
+        CollectionShapes::elements,
+        CollectionShapes::refill);
+  }
+
+  /**
+   * @param candidates the types to try on an empty map, which has no other way to tell its own
+   */
+  static Shape enumMap(List<Class<?>> candidates) {
+    return filled(
+        EnumMap.class,
+        MUTABLE,
+        map -> Parts.of(typeOfAny(map.isEmpty() ? keysThatFit(map, candidates) : map.keySet())),
+        p -> new EnumMap<>(p.<Class>get(0)),
+        CollectionShapes::mappings,
+        CollectionShapes::refill);
+  }
+
+  private static Set<?> keysThatFit(EnumMap empty, List<Class<?>> candidates) {
+    EnumMap trial = empty.clone();
+    for (Class<?> candidate : candidates) {
+      for (Object key : candidate.isEnum() ? candidate.getEnumConstants() : new Object[0]) {
+        try {
+          trial.put((Enum) key, key);
+        } catch (ClassCastException _) {
+          break;
+        }
+      }
+    }
+    return trial.keySet();
+  }
+
+  private static Class<?> typeOfAny(Set<?> constants) {
+    if (constants.isEmpty()) {
+      throw new Shape.Unfit("It is empty, which hides its type: use a HashMap or a HashSet");
+    }
+    return ((Enum<?>) constants.iterator().next()).getDeclaringClass();
+  }
+
+  /** The elements, and last whether the list allows a search for null, as only some do. */
+  private static Parts listParts(List<?> list) {
+    Object[] parts = list.toArray(new Object[list.size() + 1]);
+    parts[list.size()] = toleratesNull(list);
+    return new Parts(parts);
+  }
+
+  private static List<?> immutableList(Parts parts) {
+    int size = parts.size() - 1;
+    return parts.<Boolean>get(size)
+        ? Arrays.stream(parts.values(), 0, size).toList()
+        : List.of(Arrays.copyOf(parts.values(), size));
+  }
+
+  /** Asks without provoking an exception: {@code copyOf} returns only a null-free kind as it is. */
+  private static boolean toleratesNull(List<?> list) {
+    return list.stream().anyMatch(element -> element == null) || List.copyOf(list) != list;
+  }
+
+  private static <C extends Collection> void collection(
+      Class<C> type, Function<C, Parts> head, Function<Parts, C> create) {
+    BY_TYPE.put(
+        type,
+        filled(type, MUTABLE, head, create, CollectionShapes::elements, CollectionShapes::refill));
+  }
+
+  private static <M extends Map> void map(
+      Class<M> type, Function<M, Parts> head, Function<Parts, M> create) {
+    BY_TYPE.put(
+        type,
+        filled(type, MUTABLE, head, create, CollectionShapes::mappings, CollectionShapes::refill));
+  }
+
+  /** Gives a shape to the classes of these samples, most of which the JDK does not name. */
+  private static void alias(Shape shape, Object... samples) {
+    for (Object sample : samples) {
+      BY_TYPE.put(sample.getClass(), shape);
+    }
+  }
+
+  private static Parts elements(Collection<?> collection) {
+    Object[] elements = collection.toArray();
+    if (collection instanceof Set<?> set) {
+      Arrays.stream(elements).forEach(element -> requireFound(set.contains(element)));
+    }
+    if (collection instanceof PriorityQueue queue) {
+      var again = new PriorityQueue<>(queue.comparator());
+      Collections.addAll(again, elements);
+      requireFound(Arrays.equals(again.toArray(), elements, (a, b) -> a == b ? 0 : 1));
+    }
+    return new Parts(elements);
+  }
+
+  private static Parts mappings(Map<?, ?> map) {
+    Object[] parts = new Object[map.size() * 2];
+    int next = 0;
+    for (var entry : map.entrySet()) {
+      requireFound(map.containsKey(entry.getKey()));
+      parts[next++] = entry.getKey();
+      parts[next++] = entry.getValue();
+    }
+    return new Parts(parts);
+  }
+
+  /** A key that its collection has lost track of would be found again after a restore. */
+  private static void requireFound(boolean found) {
+    if (!found) {
+      throw new Shape.Unfit("A key has changed since it was added: remove it before changing it");
+    }
+  }
+
+  private static void refill(Collection collection, Parts parts) {
+    collection.clear();
+    Collections.addAll(collection, parts.values());
+  }
+
+  private static void refill(Map map, Parts parts) {
+    map.clear();
+    for (int i = 0; i < parts.size(); i += 2) {
+      map.put(parts.get(i), parts.get(i + 1));
+    }
+  }
+}

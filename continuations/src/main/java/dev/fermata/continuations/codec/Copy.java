@@ -1,0 +1,81 @@
+package dev.fermata.continuations.codec;
+
+import dev.fermata.continuations.codec.Shape.Kind;
+import dev.fermata.continuations.codec.Shape.Parts;
+import java.util.ConcurrentModificationException;
+import org.jspecify.annotations.Nullable;
+
+/** One deep copy. Whatever can be shown never to change is shared, which is usually all of it. */
+final class Copy {
+  /** Bounds on the search for immutability. Past them, an object is simply copied. */
+  private static final int MAX_DEPTH = 24;
+
+  private static final int MAX_LOOKS = 100_000;
+
+  private final Shapes shapes;
+  private final Constants constants;
+  private final HostObjects host;
+  private int looks;
+
+  Copy(Shapes shapes, Constants constants, HostObjects host) {
+    this.shapes = shapes;
+    this.constants = constants;
+    this.host = host;
+  }
+
+  @Nullable Object of(@Nullable Object value) {
+    if (isFrozen(value, 0)) {
+      return value;
+    }
+    var builder = new Builder(constants);
+    new Walk(constants, this::shapeOf, builder).from(value);
+    return builder.finish();
+  }
+
+  private Shape shapeOf(Object value) {
+    Object replacement = shapes.isHosts(value.getClass()) ? host.copy(value) : value;
+    return replacement != value || isFrozen(value, 0)
+        ? Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> replacement)
+        : shapes.of(value.getClass());
+  }
+
+  private boolean isFrozen(@Nullable Object value, int depth) {
+    if (value == null || Leaves.isScalar(value)) {
+      return true;
+    }
+    Class<?> type = value.getClass();
+    if (shapes.isHosts(type)) {
+      if (host.copy(value) != value) {
+        return false;
+      }
+      if (!type.isRecord() || constants.numberOf(value) != null) {
+        return true;
+      }
+    }
+    Shape shape = shapes.of(type);
+    return switch (shape.kind()) {
+      case VALUE -> true;
+      case MUTABLE -> false;
+      case HOLDER -> depth < MAX_DEPTH && looks < MAX_LOOKS && holdsOnlyFrozen(shape, value, depth);
+    };
+  }
+
+  private boolean holdsOnlyFrozen(Shape shape, Object value, int depth) {
+    try {
+      return allFrozen(shape.head().apply(value), depth + 1)
+          && allFrozen(shape.body().apply(value), depth + 1);
+    } catch (Shape.Unfit | ConcurrentModificationException e) {
+      return false; // The walk will meet the same trouble, and can say where.
+    }
+  }
+
+  private boolean allFrozen(Parts parts, int depth) {
+    looks += parts.size();
+    for (Object part : parts.values()) {
+      if (!isFrozen(part, depth)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,224 @@
+package dev.fermata.continuations.codec;
+
+import static dev.fermata.continuations.codec.Shape.Kind.HOLDER;
+import static dev.fermata.continuations.codec.Shape.Kind.MUTABLE;
+import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
+import static java.lang.invoke.MethodType.methodType;
+
+import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.runtime.Location;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shapes that reflection finds: those of arrays, enums, exceptions and classes outside the JDK. */
+final class ObjectShapes {
+  private ObjectShapes() {}
+
+  static Shape ofArray(Class<?> type) {
+    return Shape.filled(
+            Object.class,
+            MUTABLE,
+            array -> Parts.of(Array.getLength(array)),
+            parts -> Array.newInstance(type.componentType(), parts.<Integer>get(0)),
+            array -> {
+              Object[] elements = new Object[Array.getLength(array)];
+              Arrays.setAll(elements, i -> Array.get(array, i));
+              return new Parts(elements);
+            },
+            (array, parts) -> {
+              for (int i = 0; i < parts.size(); i++) {
+                Array.set(array, i, parts.get(i));
+              }
+            })
+        .named(type.getName());
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  static Shape ofEnum(Class type) {
+    return Shape.built(
+            Enum.class, VALUE, e -> Parts.of(e.name()), p -> Enum.valueOf(type, p.<String>get(0)))
+        .named(type.getName());
+  }
+
+  /**
+   * A class that is restored field by field. No constructor runs, since one that computes would
+   * compute twice; the loader makes the fields of a program's records writable for this.
+   */
+  static <T> Shape ofFields(Class<T> type, boolean withTransient) {
+    Field[] fields = fieldsOf(type, withTransient);
+    boolean immutable =
+        type.isRecord() || Arrays.stream(fields).allMatch(f -> Modifier.isFinal(f.getModifiers()));
+    var blank = bypassing(type, Object.class);
+    return Shape.filled(
+        type,
+        immutable ? HOLDER : MUTABLE,
+        _ -> Parts.NONE,
+        _ -> type.cast(reflect(blank::newInstance)),
+        object -> read(fields, object),
+        (object, parts) -> write(fields, object, parts));
+  }
+
+  /** A host's record, whose fields only its constructor can set. */
+  static <T> Shape ofRecord(Class<T> type) {
+    RecordComponent[] components = type.getRecordComponents();
+    Field[] fields =
+        Arrays.stream(components)
+            .map(component -> reflect(() -> type.getDeclaredField(component.getName())))
+            .toArray(Field[]::new);
+    Class<?>[] types = Arrays.stream(fields).map(Field::getType).toArray(Class<?>[]::new);
+    Constructor<T> canonical = reflect(() -> type.getDeclaredConstructor(types));
+    Field.setAccessible(fields, true);
+    canonical.setAccessible(true);
+    return Shape.built(
+        type,
+        HOLDER,
+        record -> read(fields, record),
+        parts -> reflect(() -> canonical.newInstance(parts.values())));
+  }
+
+  /** An exception keeps its message, causes and fields, and of its stack the program's top line. */
+  static Shape ofException(Class<? extends Throwable> type) {
+    Class<?> jdkBase = type;
+    while (!Shapes.isJdk(jdkBase)) {
+      jdkBase = jdkBase.getSuperclass();
+    }
+    if (!keepsOnlyItsMessage(jdkBase)) {
+      return Shape.unsavable(type, MUTABLE);
+    }
+    Field[] fields = fieldsOf(type, true);
+    var withMessage = bypassing(type, Throwable.class, String.class);
+    return Shape.filled(
+            Throwable.class,
+            MUTABLE,
+            thrown -> {
+              Location origin = Location.of(thrown);
+              return Parts.of(
+                  asTheJdkSees(thrown, "getMessage", String.class), origin.file(), origin.line());
+            },
+            head -> {
+              var thrown = (Throwable) reflect(() -> withMessage.newInstance(head.<Object>get(0)));
+              thrown.setStackTrace(
+                  new StackTraceElement[] {frameAt(head.get(1), head.<Integer>get(2))});
+              return thrown;
+            },
+            thrown -> {
+              Object[] own = read(fields, thrown).values();
+              Object[] parts = Arrays.copyOf(own, own.length + 2);
+              parts[own.length] = asTheJdkSees(thrown, "getCause", Throwable.class);
+              parts[own.length + 1] = thrown.getSuppressed();
+              return new Parts(parts);
+            },
+            (thrown, parts) -> {
+              write(fields, thrown, parts);
+              if (parts.values()[fields.length] instanceof Throwable cause) {
+                thrown.initCause(cause);
+              }
+              Arrays.stream(parts.<Throwable[]>get(fields.length + 1))
+                  .forEach(thrown::addSuppressed);
+            })
+        .named(type.getName());
+  }
+
+  private static boolean keepsOnlyItsMessage(Class<?> jdkException) {
+    Class<?> author = reflect(() -> jdkException.getMethod("getMessage")).getDeclaringClass();
+    return author == Throwable.class || author == NullPointerException.class;
+  }
+
+  private static StackTraceElement frameAt(String file, int line) {
+    return new StackTraceElement(Location.LOADER_NAME, null, null, "restored", "at", file, line);
+  }
+
+  /** Calls a getter of {@code Throwable} without going through an override that would add to it. */
+  private static @Nullable Object asTheJdkSees(Throwable thrown, String getter, Class<?> result) {
+    Class<?> first = thrown.getClass();
+    if (Shapes.isJdk(first)) {
+      return result == String.class ? thrown.getMessage() : thrown.getCause();
+    }
+    while (!Shapes.isJdk(first.getSuperclass())) {
+      first = first.getSuperclass();
+    }
+    try {
+      return MethodHandles.privateLookupIn(first, MethodHandles.lookup())
+          .findSpecial(first.getSuperclass(), getter, methodType(result), first)
+          .invoke(thrown);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot read " + thrown.getClass(), e);
+    }
+  }
+
+  /** The fields that a class has outside the JDK, in an order that every JVM agrees on. */
+  private static Field[] fieldsOf(Class<?> type, boolean withTransient) {
+    int skipped = Modifier.STATIC | (withTransient ? 0 : Modifier.TRANSIENT);
+    List<Field> fields = new ArrayList<>();
+    for (Class<?> level = type; !Shapes.isJdk(level); level = level.getSuperclass()) {
+      Arrays.stream(level.getDeclaredFields())
+          .filter(field -> (field.getModifiers() & skipped) == 0)
+          .sorted(Comparator.comparing(Field::getName))
+          .forEach(fields::add);
+    }
+    fields.forEach(field -> field.setAccessible(true));
+    return fields.toArray(Field[]::new);
+  }
+
+  private static Parts read(Field[] fields, Object object) {
+    Object[] values = new Object[fields.length];
+    try {
+      for (int i = 0; i < values.length; i++) {
+        values[i] = fields[i].get(object);
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+    return new Parts(values);
+  }
+
+  private static void write(Field[] fields, Object object, Parts parts) {
+    try {
+      for (int i = 0; i < fields.length; i++) {
+        fields[i].set(object, parts.get(i));
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /**
+   * A constructor of {@code type} that runs only the given one of {@code base}. The JDK exports
+   * this for serializers; it is looked up by name only because javac's warning cannot be
+   * suppressed.
+   */
+  private static Constructor<?> bypassing(Class<?> type, Class<?> base, Class<?>... parameters) {
+    return reflect(
+        () -> {
+          Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
+          return (Constructor<?>)
+              factory
+                  .getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+                  .invoke(
+                      factory.getMethod("getReflectionFactory").invoke(null),
+                      type,
+                      base.getConstructor(parameters));
+        });
+  }
+
+  interface Reflective<T> {
+    T call() throws ReflectiveOperationException;
+  }
+
+  static <T> T reflect(Reflective<T> action) {
+    try {
+      return action.call();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

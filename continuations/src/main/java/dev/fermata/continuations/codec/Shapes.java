@@ -1,0 +1,136 @@
+package dev.fermata.continuations.codec;
+
+import static dev.fermata.continuations.codec.ObjectShapes.reflect;
+import static dev.fermata.continuations.codec.Shape.Kind.MUTABLE;
+import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
+
+import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Cursor;
+import dev.fermata.continuations.library.Derived;
+import dev.fermata.continuations.library.Entries;
+import dev.fermata.continuations.library.ListCursor;
+import dev.fermata.continuations.runtime.Continuation;
+import dev.fermata.continuations.runtime.Entry;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The closed set of savable types for one program, by class and by name. */
+final class Shapes {
+  /** The name of an object that the host took apart. */
+  static final String HOSTED = "Hosted";
+
+  private static final List<Class<?>> STAND_INS =
+      List.of(Cursor.class, ListCursor.class, Entries.class, Entries.Live.class);
+
+  private final ClassLoader program;
+  private final Map<Class<?>, Shape> byType = new ConcurrentHashMap<>();
+  private final Map<String, Shape> byName = new ConcurrentHashMap<>();
+
+  Shapes(ClassLoader program, List<Class<?>> classes, Function<Method, Entry> entries) {
+    this.program = program;
+    ValueShapes.BY_TYPE.forEach(this::add);
+    CollectionShapes.BY_TYPE.forEach(this::add);
+    add(Derived.class, CollectionShapes.DERIVED);
+    add(EnumSet.class, CollectionShapes.enumSet());
+    add(EnumMap.class, CollectionShapes.enumMap(classes));
+    STAND_INS.forEach(
+        type -> add(type, ObjectShapes.ofFields(type, false).named(type.getSimpleName())));
+    add(
+        Class.class,
+        Shape.built(Class.class, VALUE, type -> Parts.of(type.getName()), p -> load(p.get(0))));
+    add(
+        Entry.class,
+        Shape.built(
+                Entry.class,
+                VALUE,
+                e -> Parts.of(e.method().getDeclaringClass(), Entry.signatureOf(e.method())),
+                p -> entries.apply(methodOf(p.get(0), p.get(1))))
+            .named("Entry"));
+    add(
+        Continuation.class,
+        Shape.filled(
+                Continuation.class,
+                MUTABLE,
+                continuation -> Parts.of(continuation.entry()),
+                p -> p.<Entry>get(0).start(),
+                continuation -> new Parts(continuation.state()),
+                (continuation, p) -> continuation.restoreState(p.values()))
+            .named("Continuation"));
+  }
+
+  static boolean isJdk(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return loader == null || loader == ClassLoader.getPlatformClassLoader();
+  }
+
+  /** Whether the host has a say in how objects of this class are saved and copied. */
+  boolean isHosts(Class<?> type) {
+    return type.getClassLoader() != program
+        && !isJdk(type)
+        && !type.isArray()
+        && !Derived.isDerived(type)
+        && !Throwable.class.isAssignableFrom(type)
+        && !type.getPackageName().equals(Cursor.class.getPackageName())
+        && !type.getPackageName().equals(Entry.class.getPackageName());
+  }
+
+  Shape of(Class<?> type) {
+    Shape known = byType.get(type);
+    if (known == null) {
+      known = discover(type);
+      byType.put(type, known);
+    }
+    return known;
+  }
+
+  Shape named(String name) {
+    return byName.computeIfAbsent(name, _ -> of(load(name)));
+  }
+
+  private Shape discover(Class<?> type) {
+    if (type.isArray()) {
+      return ObjectShapes.ofArray(type);
+    }
+    if (Throwable.class.isAssignableFrom(type)) {
+      return ObjectShapes.ofException(type.asSubclass(Throwable.class));
+    }
+    if (type.getClassLoader() == program) {
+      return ObjectShapes.ofFields(type, true); // Its enums too: constants are never restored.
+    }
+    if (Enum.class.isAssignableFrom(type)) {
+      return ObjectShapes.ofEnum(type.isEnum() ? type : type.getSuperclass());
+    }
+    if (Derived.isDerived(type)) {
+      return CollectionShapes.DERIVED;
+    }
+    if (EnumSet.class.isAssignableFrom(type)) {
+      return of(EnumSet.class);
+    }
+    return type.isRecord() && !isJdk(type)
+        ? ObjectShapes.ofRecord(type)
+        : Shape.unsavable(type, MUTABLE);
+  }
+
+  private void add(Class<?> type, Shape shape) {
+    byType.put(type, shape);
+    byName.put(shape.name(), shape);
+  }
+
+  private Class<?> load(String name) {
+    Class<?> primitive = Class.forPrimitiveName(name);
+    return primitive != null ? primitive : reflect(() -> Class.forName(name, false, program));
+  }
+
+  private static Method methodOf(Class<?> type, String signature) {
+    return Arrays.stream(type.getDeclaredMethods())
+        .filter(method -> Entry.signatureOf(method).equals(signature))
+        .findFirst()
+        .orElseThrow();
+  }
+}

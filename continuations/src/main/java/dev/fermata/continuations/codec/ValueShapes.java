@@ -1,0 +1,123 @@
+package dev.fermata.continuations.codec;
+
+import static dev.fermata.continuations.codec.Shape.Kind.HOLDER;
+import static dev.fermata.continuations.codec.Shape.Kind.MUTABLE;
+import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
+import static dev.fermata.continuations.codec.Shape.built;
+
+import dev.fermata.continuations.codec.Shape.Parts;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** The shapes of the JDK's savable types, other than collections and exceptions. */
+final class ValueShapes {
+  static final Map<Class<?>, Shape> BY_TYPE = new HashMap<>();
+
+  static {
+    value(Object.class, _ -> Parts.NONE, _ -> new Object());
+    value(BigInteger.class, n -> Parts.of(n.toByteArray()), p -> new BigInteger(p.<byte[]>get(0)));
+    value(
+        BigDecimal.class,
+        n -> Parts.of(n.unscaledValue().toByteArray(), n.scale()),
+        p -> new BigDecimal(new BigInteger(p.<byte[]>get(0)), p.<Integer>get(1)));
+    value(
+        Instant.class,
+        t -> Parts.of(t.getEpochSecond(), t.getNano()),
+        p -> Instant.ofEpochSecond(p.<Long>get(0), p.<Integer>get(1)));
+    value(
+        Duration.class,
+        d -> Parts.of(d.toSeconds(), d.getNano()),
+        p -> Duration.ofSeconds(p.<Long>get(0), p.<Integer>get(1)));
+    value(Year.class, y -> Parts.of(y.getValue()), p -> Year.of(p.<Integer>get(0)));
+    value(
+        YearMonth.class,
+        m -> Parts.of(m.getYear(), m.getMonthValue()),
+        p -> YearMonth.of(p.<Integer>get(0), p.<Integer>get(1)));
+    value(Locale.class, l -> Parts.of(l.toLanguageTag()), p -> Locale.forLanguageTag(p.get(0)));
+    value(
+        Pattern.class,
+        regex -> Parts.of(regex.pattern(), regex.flags()),
+        p -> Pattern.compile(p.get(0), p.<Integer>get(1)));
+    // The empty ones are constants.
+    value(OptionalInt.class, o -> Parts.of(o.getAsInt()), p -> OptionalInt.of(p.<Integer>get(0)));
+    value(OptionalLong.class, o -> Parts.of(o.getAsLong()), p -> OptionalLong.of(p.<Long>get(0)));
+    value(
+        OptionalDouble.class,
+        o -> Parts.of(o.getAsDouble()),
+        p -> OptionalDouble.of(p.<Double>get(0)));
+
+    text(UUID.class, UUID::fromString);
+    text(MathContext.class, MathContext::new);
+    text(Period.class, Period::parse);
+    text(LocalDate.class, LocalDate::parse);
+    text(LocalTime.class, LocalTime::parse);
+    text(LocalDateTime.class, LocalDateTime::parse);
+    text(OffsetTime.class, OffsetTime::parse);
+    text(OffsetDateTime.class, OffsetDateTime::parse);
+    text(ZonedDateTime.class, ZonedDateTime::parse);
+    text(MonthDay.class, MonthDay::parse);
+    text(ZoneOffset.class, ZoneOffset::of);
+    BY_TYPE.put(
+        ZoneId.of("UTC").getClass(),
+        built(ZoneId.class, VALUE, zone -> Parts.of(zone.getId()), p -> ZoneId.of(p.get(0))));
+    BY_TYPE.put(DateTimeFormatter.class, Shape.unsavable(DateTimeFormatter.class, VALUE));
+
+    add(
+        Optional.class,
+        HOLDER,
+        o -> Parts.of(((Optional<?>) o).orElse(null)),
+        p -> Optional.ofNullable(p.get(0)));
+    add(
+        StringBuilder.class,
+        MUTABLE,
+        text -> Parts.of(text.toString()),
+        p -> new StringBuilder(p.<String>get(0)));
+    add(
+        BitSet.class,
+        MUTABLE,
+        b -> Parts.of(b.toLongArray()),
+        p -> BitSet.valueOf(p.<long[]>get(0)));
+  }
+
+  private ValueShapes() {}
+
+  private static <T> void text(Class<T> type, Function<String, T> parse) {
+    value(type, value -> Parts.of(value.toString()), parts -> parse.apply(parts.get(0)));
+  }
+
+  private static <T> void value(Class<T> type, Function<T, Parts> head, Function<Parts, T> create) {
+    add(type, VALUE, head, create);
+  }
+
+  private static <T> void add(
+      Class<T> type, Shape.Kind kind, Function<T, Parts> head, Function<Parts, T> create) {
+    BY_TYPE.put(type, built(type, kind, head, create));
+  }
+}

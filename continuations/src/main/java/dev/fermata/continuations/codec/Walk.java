@@ -1,0 +1,119 @@
+package dev.fermata.continuations.codec;
+
+import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.runtime.Continuation;
+import dev.fermata.continuations.runtime.Location;
+import java.util.ArrayDeque;
+import java.util.ConcurrentModificationException;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Goes through a graph depth first, on a stack of its own, and tells the steps that rebuild it. */
+final class Walk {
+  /** Only a head that leads back to its own object, which the host's might, nests this far. */
+  private static final int MAX_DEPTH = 4_000_000;
+
+  private final Constants constants;
+  private final Function<Object, Shape> shapeOf;
+  private final Steps steps;
+  private final Map<Object, Integer> numbers = new IdentityHashMap<>();
+  private final Deque<Visit> path = new ArrayDeque<>();
+
+  /** An object whose head or body is being gone through. */
+  private static final class Visit {
+    final Object object;
+    final Shape shape;
+    Parts parts = Parts.NONE;
+    int next;
+    boolean created;
+
+    Visit(Object object, Shape shape) {
+      this.object = object;
+      this.shape = shape;
+    }
+  }
+
+  Walk(Constants constants, Function<Object, Shape> shapeOf, Steps steps) {
+    this.constants = constants;
+    this.shapeOf = shapeOf;
+    this.steps = steps;
+  }
+
+  /** Returns how many objects there were. */
+  int from(@Nullable Object root) {
+    try {
+      reach(root);
+      for (Visit visit; (visit = path.peek()) != null; ) {
+        advance(visit);
+      }
+      return numbers.size();
+    } catch (Shape.Unfit e) {
+      throw refusal(e.getMessage());
+    } catch (ConcurrentModificationException e) {
+      throw refusal("The collection behind this view has changed: take the view again");
+    }
+  }
+
+  private void reach(@Nullable Object value) {
+    if (value == null || Leaves.isCached(value)) {
+      steps.cached(value);
+    } else if (constants.numberOf(value) instanceof Integer constant) {
+      steps.constant(constant);
+    } else if (numbers.get(value) instanceof Integer number) {
+      steps.again(number);
+    } else if (Leaves.isLeaf(value)) {
+      numbers.put(value, numbers.size());
+      steps.leaf(value);
+    } else if (path.size() == MAX_DEPTH) {
+      throw new Shape.Unfit("It is nested too deeply: use a list instead of a chain");
+    } else {
+      var visit = new Visit(value, shapeOf.apply(value));
+      path.push(visit);
+      visit.parts = visit.shape.head().apply(value);
+    }
+  }
+
+  private void advance(Visit visit) {
+    int size = visit.parts.size();
+    if (visit.next < size) {
+      reach(visit.parts.values()[visit.next++]);
+    } else if (visit.created) {
+      if (size > 0) {
+        steps.fill(visit.shape, size);
+      }
+      path.pop();
+    } else if (numbers.putIfAbsent(visit.object, numbers.size()) instanceof Integer number) {
+      // A cycle led back here through some part's body, and that inner visit created the object.
+      steps.discard(size);
+      steps.again(number);
+      path.pop();
+    } else {
+      steps.create(visit.shape, size);
+      visit.created = true;
+      visit.next = 0;
+      visit.parts = visit.shape.body().apply(visit.object);
+    }
+  }
+
+  private UnsavableException refusal(@Nullable String advice) {
+    String type = path.pop().object.getClass().getTypeName();
+    String holder =
+        path.stream()
+            .map(visit -> visit.object.getClass())
+            .filter(owner -> !Shapes.isJdk(owner) && owner != Continuation.class)
+            .findFirst()
+            .map(owner -> ", held by " + owner.getTypeName())
+            .orElse("");
+    Location location =
+        path.stream()
+            .filter(visit -> visit.object instanceof Continuation)
+            .map(visit -> ((Continuation) visit.object).location())
+            .findFirst()
+            .orElseGet(Location::here);
+    return new UnsavableException(
+        "%s: cannot save or copy a %s%s. %s.".formatted(location, type, holder, advice));
+  }
+}

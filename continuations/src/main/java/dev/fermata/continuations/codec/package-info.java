@@ -1,0 +1,9 @@
+/**
+ * Checkpoints and copies of a program's objects. Start at {@link
+ * dev.fermata.continuations.codec.Codec}.
+ *
+ * <p>Each savable type has a {@code Shape}. A {@code Walk} turns a graph into steps for a stack
+ * machine, the {@code Builder}: straight to it for a copy, or by way of bytes for a checkpoint.
+ * Nothing recurses on the graph, and nothing looks inside the JDK's objects.
+ */
+package dev.fermata.continuations.codec;

@@ -1,0 +1,80 @@
+package dev.fermata.continuations.library;
+
+import dev.fermata.continuations.runtime.Halt;
+import java.util.Collection;
+import java.util.ConcurrentModificationException;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An iterator that is a position in its collection. The JDK's iterator is only a cache, which a
+ * checkpoint leaves behind; for the same reason a change is noticed by the size alone.
+ */
+public final class Cursor<E> implements Iterator<E> {
+  private final Collection<E> source;
+  private int size;
+  private int position;
+  private boolean removable;
+  private transient @Nullable Iterator<E> cached;
+
+  Cursor(Collection<E> source) {
+    this.source = source;
+    size = source.size();
+  }
+
+  @Override
+  public boolean hasNext() {
+    return position < size;
+  }
+
+  @Override
+  public E next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    E element;
+    try {
+      element = atPosition().next();
+    } catch (ConcurrentModificationException e) {
+      cached = null; // Go on just as a restored cursor would.
+      element = atPosition().next();
+    }
+    position++;
+    removable = true;
+    return element;
+  }
+
+  @Override
+  public void remove() {
+    if (!removable) {
+      throw new IllegalStateException();
+    }
+    try {
+      atPosition().remove();
+    } catch (ConcurrentModificationException e) {
+      cached = null;
+      atPosition().remove();
+    }
+    if (source instanceof PriorityQueue) {
+      throw Halt.here("removing through a PriorityQueue's iterator reorders it. Use removeIf.");
+    }
+    removable = false;
+    position--;
+    size--;
+  }
+
+  private Iterator<E> atPosition() {
+    if (source.size() != size) {
+      throw new ConcurrentModificationException();
+    }
+    if (cached == null) {
+      cached = source.iterator();
+      for (int i = 0; i < position; i++) {
+        cached.next();
+      }
+    }
+    return cached;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.fermata.continuations.library;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hash codes that are the same in every JVM. Where the JDK would use an object's identity, a
+ * program sees the hash of its class's name (or an enum constant's), which the contract allows. The
+ * JDK's maps still use the identity, but keep insertion order, so nothing shows it.
+ */
+public final class Hashes {
+  private static final ClassValue<Boolean> BY_IDENTITY =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          try {
+            return type.getMethod("hashCode").getDeclaringClass() == Object.class;
+          } catch (NoSuchMethodException e) {
+            throw new LinkageError("every class has hashCode", e);
+          }
+        }
+      };
+
+  private Hashes() {}
+
+  /** For {@code value.hashCode()}. */
+  public static int of(Object value) {
+    return hashCode(Objects.requireNonNull(value));
+  }
+
+  /** For a {@code super.hashCode()} that reaches {@code Object}. */
+  public static int ofIdentity(Object value) {
+    Class<?> type = value.getClass();
+    return type.isHidden() || Derived.isDerived(type) ? 0 : type.getName().hashCode();
+  }
+
+  @StandsIn(Objects.class)
+  public static int hashCode(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case String text -> text.hashCode();
+      case Enum<?> constant -> constant.name().hashCode();
+      case Object _ when BY_IDENTITY.get(value.getClass()) -> ofIdentity(value);
+      case Object _ when Ordered.isProgramMade(value) -> value.hashCode();
+      case List<?> list -> hash(list.toArray());
+      case Set<?> set -> set.stream().mapToInt(Hashes::hashCode).sum();
+      case Map<?, ?> map -> hashCode(map.entrySet());
+      case Map.Entry<?, ?> entry -> hashCode(entry.getKey()) ^ hashCode(entry.getValue());
+      case Optional<?> optional -> hashCode(optional.orElse(null));
+      case Object _ when Derived.isDerived(value.getClass()) -> 0;
+      default -> value.hashCode();
+    };
+  }
+
+  @StandsIn(Arrays.class)
+  public static int hashCode(@Nullable Object @Nullable [] values) {
+    return hash(values);
+  }
+
+  @StandsIn(Objects.class)
+  public static int hash(@Nullable Object @Nullable [] values) {
+    if (values == null) {
+      return 0;
+    }
+    int hash = 1;
+    for (Object value : values) {
+      hash = 31 * hash + hashCode(value);
+    }
+    return hash;
+  }
+}

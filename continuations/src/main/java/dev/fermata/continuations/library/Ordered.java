@@ -1,0 +1,154 @@
+package dev.fermata.continuations.library;
+
+import static java.util.stream.Collectors.collectingAndThen;
+
+import dev.fermata.continuations.runtime.Location;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.Map;
+import java.util.RandomAccess;
+import java.util.SequencedCollection;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Collections that keep insertion order, where the JDK's would go by hash, and their iterators. */
+public final class Ordered {
+  private Ordered() {}
+
+  @StandsIn(Iterable.class)
+  public static <E> Iterator<E> iterator(Iterable<E> source) {
+    if (!(source instanceof Collection<E> collection) || isProgramMade(source)) {
+      return source.iterator();
+    }
+    return collection instanceof List<E> list && list instanceof RandomAccess
+        ? new ListCursor<>(list, 0)
+        : new Cursor<>(collection);
+  }
+
+  @StandsIn(SequencedCollection.class)
+  @SuppressWarnings("unchecked")
+  public static <E> Iterator<E> descendingIterator(SequencedCollection<E> source) {
+    return iterator((Iterable<E>) Recipe.REVERSED.make(source));
+  }
+
+  @StandsIn(List.class)
+  public static <E> ListIterator<E> listIterator(List<E> list) {
+    return listIterator(list, 0);
+  }
+
+  @StandsIn(List.class)
+  public static <E> ListIterator<E> listIterator(List<E> list, int start) {
+    return isProgramMade(list) ? list.listIterator(start) : new ListCursor<>(list, start);
+  }
+
+  @StandsIn(Map.class)
+  public static <K, V> Set<Map.Entry<K, V>> entrySet(Map<K, V> map) {
+    return isProgramMade(map) ? map.entrySet() : new Entries<>(map);
+  }
+
+  @StandsIn(HashMap.class)
+  public static <K, V> HashMap<K, V> newHashMap(int size) {
+    return LinkedHashMap.newLinkedHashMap(size);
+  }
+
+  @StandsIn(HashSet.class)
+  public static <E> HashSet<E> newHashSet(int size) {
+    return LinkedHashSet.newLinkedHashSet(size);
+  }
+
+  @StandsIn(Set.class)
+  public static <E> Set<E> copyOf(Collection<E> elements) {
+    return new FrozenSet<>(elements);
+  }
+
+  @StandsIn(Map.class)
+  public static <K, V> Map<K, V> copyOf(Map<K, V> map) {
+    return new FrozenMap<>(map);
+  }
+
+  @StandsIn(Map.class)
+  public static Map<Object, Object> ofEntries(Map.Entry<?, ?>[] entries) {
+    return FrozenMap.of(
+        Stream.of(entries).flatMap(entry -> Stream.of(entry.getKey(), entry.getValue())).toArray());
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T> Collector<T, ?, Set<T>> toSet() {
+    return Collectors.toCollection(LinkedHashSet::new);
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
+    return collectingAndThen(Ordered.<T>toSet(), FrozenSet::new);
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
+      Function<T, K> key, Function<T, V> value) {
+    return toMap(
+        key,
+        value,
+        (first, second) -> {
+          throw new IllegalStateException(
+              Text.scrub(
+                  "Duplicate key (attempted merging values " + first + " and " + second + ")"));
+        });
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
+      Function<T, K> key, Function<T, V> value, BinaryOperator<V> merge) {
+    return Collectors.toMap(key, value, merge, LinkedHashMap::new);
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
+      Function<T, K> key, Function<T, V> value) {
+    return collectingAndThen(toMap(key, value), FrozenMap::new);
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
+      Function<T, K> key, Function<T, V> value, BinaryOperator<V> merge) {
+    return collectingAndThen(toMap(key, value, merge), FrozenMap::new);
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T, K> Collector<T, ?, Map<K, List<T>>> groupingBy(Function<T, K> key) {
+    return groupingBy(key, Collectors.toList());
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T, K, V> Collector<T, ?, Map<K, V>> groupingBy(
+      Function<T, K> key, Collector<T, ?, V> group) {
+    return Collectors.groupingBy(key, LinkedHashMap::new, group);
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T> Collector<T, ?, Map<Boolean, List<T>>> partitioningBy(Predicate<T> test) {
+    return partitioningBy(test, Collectors.toList());
+  }
+
+  @StandsIn(Collectors.class)
+  public static <T, V> Collector<T, ?, Map<Boolean, V>> partitioningBy(
+      Predicate<T> test, Collector<T, ?, V> group) {
+    return collectingAndThen(Collectors.partitioningBy(test, group), LinkedHashMap::new);
+  }
+
+  /** A program's own object needs no stand-in, since its fields can be saved. */
+  static boolean isProgramMade(Object object) {
+    ClassLoader loader = object.getClass().getClassLoader();
+    return loader != null && Location.LOADER_NAME.equals(loader.getName());
+  }
+}

@@ -1,0 +1,62 @@
+package dev.fermata.continuations.library;
+
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Text that does not depend on the machine's locale or on where an object lies in memory. */
+public final class Text {
+  /** What {@code Object.toString} prints for an array or an object that is not the program's. */
+  private static final Pattern IDENTITY =
+      Pattern.compile(
+          "(\\[[ZBCSIJFD]|\\[L[\\w.$]+;|\\b(?:java|dev\\.fermata)\\.[\\w.$]*\\.[A-Z][\\w$]*)"
+              + "(?:/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
+
+  private Text() {}
+
+  /** Drops identity hashes from the result of a {@code toString}, however deep they were. */
+  public static String scrub(String text) {
+    return text == null || text.indexOf('@') < 0 ? text : IDENTITY.matcher(text).replaceAll("$1");
+  }
+
+  /** The {@code toString} of a program's class that has none. */
+  public static String nameOf(Object value) {
+    return value.getClass().getName();
+  }
+
+  @StandsIn(String.class)
+  public static String valueOf(@Nullable Object value) {
+    return value instanceof String text ? text : scrub(String.valueOf(value));
+  }
+
+  @StandsIn(StringBuilder.class)
+  public static StringBuilder append(StringBuilder builder, @Nullable Object value) {
+    return builder.append(valueOf(value));
+  }
+
+  @StandsIn(String.class)
+  public static String format(String format, Object[] arguments) {
+    return String.format(Locale.ROOT, format, arguments);
+  }
+
+  @StandsIn(String.class)
+  public static String formatted(String format, Object[] arguments) {
+    return format(format, arguments);
+  }
+
+  @StandsIn(String.class)
+  public static String toUpperCase(String text) {
+    return text.toUpperCase(Locale.ROOT);
+  }
+
+  @StandsIn(String.class)
+  public static String toLowerCase(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+
+  @StandsIn(DateTimeFormatter.class)
+  public static DateTimeFormatter ofPattern(String pattern) {
+    return DateTimeFormatter.ofPattern(pattern, Locale.ROOT);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.fermata.continuations.loader;
+
+import static dev.fermata.continuations.loader.Code.call;
+import static dev.fermata.continuations.loader.Code.list;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.NEWARRAY;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.SWAP;
+
+import dev.fermata.continuations.loader.Code.Slot;
+import dev.fermata.continuations.runtime.Frames;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+
+/**
+ * Puts one method on the budget. It pays for all its code on entry and for a loop's code at each
+ * turn, counts its depth, and shows every exception to {@link Frames#caught} before handling it.
+ */
+final class Meter {
+  private static final int ALLOCATION = 40;
+  private static final int OUTSIDE_CALL = 25;
+  private static final int SLOW_CALL = 500;
+
+  /** The local that holds the thread's {@link Frames}. */
+  final Slot frames;
+
+  private final World world;
+  private final MethodNode method;
+  private final Slot depth;
+  private final Map<AbstractInsnNode, Long> loopCosts = new LinkedHashMap<>();
+  private int totalCost;
+  private boolean callsOut;
+
+  /** Prices the method as it is now, before the code for saving frames is added. */
+  Meter(World world, MethodNode method) {
+    this.world = world;
+    this.method = method;
+    frames = new Slot(method.maxLocals++, Type.getType(Frames.class));
+    depth = new Slot(method.maxLocals++, Type.INT_TYPE);
+    Map<LabelNode, Integer> costBefore = new HashMap<>();
+    for (var instruction : method.instructions) {
+      totalCost += costOf(instruction);
+      if (instruction instanceof LabelNode label) {
+        costBefore.put(label, totalCost);
+      }
+      targetsOf(instruction)
+          .filter(costBefore::containsKey)
+          .map(target -> totalCost - costBefore.get(target) + 4L)
+          .forEach(cost -> loopCosts.merge(instruction, cost, Math::max));
+      callsOut |= mayRunLong(instruction);
+    }
+  }
+
+  /**
+   * Whether the method ends at once whatever happens, as an accessor does, and can go unmetered.
+   */
+  boolean isTrivial() {
+    return !callsOut && loopCosts.isEmpty() && method.tryCatchBlocks.isEmpty();
+  }
+
+  void apply() {
+    InsnList code = method.instructions;
+    loopCosts.forEach(
+        (jump, cost) ->
+            code.insertBefore(
+                jump,
+                list(
+                    frames.load(), new LdcInsnNode(cost), call(Frames.class, "burn", long.class))));
+    for (var instruction : code.toArray()) {
+      if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
+        code.insertBefore(
+            instruction, list(frames.load(), depth.load(), call(Frames.class, "leave", int.class)));
+      }
+    }
+    Map<LabelNode, LabelNode> gates = new HashMap<>();
+    method.tryCatchBlocks.forEach(
+        block -> block.handler = gates.computeIfAbsent(block.handler, this::gate));
+    code.insert(
+        list(
+            call(Frames.class, "current"),
+            frames.store(),
+            frames.load(),
+            new LdcInsnNode(totalCost + OUTSIDE_CALL),
+            call(Frames.class, "enter", int.class),
+            depth.store()));
+  }
+
+  /** A gate lies outside every try block, so what it throws again leaves the method. */
+  private LabelNode gate(LabelNode handler) {
+    var gate = new LabelNode();
+    method.instructions.add(
+        list(
+            gate,
+            new InsnNode(DUP),
+            frames.load(),
+            new InsnNode(SWAP),
+            depth.load(),
+            call(Frames.class, "caught", Throwable.class, int.class),
+            new JumpInsnNode(GOTO, handler)));
+    return gate;
+  }
+
+  private int costOf(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case MethodInsnNode call when world.own.containsKey(call.owner) -> 1;
+      case MethodInsnNode call when isSlow(call) -> SLOW_CALL;
+      case MethodInsnNode _, InvokeDynamicInsnNode _ -> OUTSIDE_CALL;
+      default ->
+          switch (instruction.getOpcode()) {
+            case NEW, NEWARRAY, ANEWARRAY -> ALLOCATION;
+            default -> instruction.getOpcode() < 0 ? 0 : 1;
+          };
+    };
+  }
+
+  private boolean isSlow(MethodInsnNode call) {
+    return world.isHosts(call.owner)
+        || call.owner.matches("java/(util/(stream|regex)|time/format)/.*|.*(Exception|Error)")
+        || call.name.matches("format(ted)?|parse|split|matches|replaceAll");
+  }
+
+  private static boolean mayRunLong(AbstractInsnNode instruction) {
+    return instruction instanceof InvokeDynamicInsnNode
+        || (instruction instanceof MethodInsnNode call
+            && !(call.name.equals("<init>") && call.owner.matches("java/lang/(Object|Record)")));
+  }
+
+  private static Stream<LabelNode> targetsOf(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case JumpInsnNode jump -> Stream.of(jump.label);
+      case TableSwitchInsnNode table -> Stream.concat(table.labels.stream(), Stream.of(table.dflt));
+      case LookupSwitchInsnNode table ->
+          Stream.concat(table.labels.stream(), Stream.of(table.dflt));
+      default -> Stream.empty();
+    };
+  }
+}

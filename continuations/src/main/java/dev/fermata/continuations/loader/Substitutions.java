@@ -1,0 +1,264 @@
+package dev.fermata.continuations.loader;
+
+import static dev.fermata.continuations.loader.Code.call;
+import static dev.fermata.continuations.loader.Code.list;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.IADD;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.IMUL;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.POP;
+
+import dev.fermata.continuations.library.FrozenMap;
+import dev.fermata.continuations.library.FrozenSet;
+import dev.fermata.continuations.library.Hashes;
+import dev.fermata.continuations.library.Linker;
+import dev.fermata.continuations.library.Ordered;
+import dev.fermata.continuations.library.Recipe;
+import dev.fermata.continuations.library.StandsIn;
+import dev.fermata.continuations.library.Text;
+import dev.fermata.continuations.library.Weights;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Points a class's calls at the {@code library}'s stand-ins. It adds no jumps, so javac's stack
+ * maps stay true for the passes that follow.
+ */
+final class Substitutions {
+  private static final List<Method> STAND_INS =
+      Stream.of(Ordered.class, Hashes.class, Text.class, Weights.class)
+          .flatMap(type -> Arrays.stream(type.getMethods()))
+          .filter(method -> method.isAnnotationPresent(StandsIn.class))
+          .toList();
+
+  private static final Map<String, String> LINKED =
+      Map.of(
+          "java/util/HashMap", "java/util/LinkedHashMap",
+          "java/util/HashSet", "java/util/LinkedHashSet");
+
+  private static final Map<String, Class<?>> FROZEN =
+      Map.of("java/util/Set", FrozenSet.class, "java/util/Map", FrozenMap.class);
+
+  /** The functions whose last bit {@code Math} leaves to the processor and the compiler. */
+  private static final Set<String> INEXACT =
+      Set.of(
+          "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "exp",
+          "expm1", "log", "log10", "log1p", "pow", "cbrt", "hypot");
+
+  private static final Set<String> PRINTING =
+      Set.of("toString", "deepToString", "format", "formatted");
+
+  private final World world;
+
+  Substitutions(World world) {
+    this.world = world;
+  }
+
+  void apply(ClassNode owner) {
+    for (MethodNode method : owner.methods) {
+      method.maxStack += 4;
+      for (var instruction : method.instructions.toArray()) {
+        substitute(method.instructions, instruction);
+      }
+    }
+    if (owner.superName.equals("java/lang/Record")) {
+      // The codec sets them, and reflection cannot if they are final.
+      owner.fields.stream()
+          .filter(field -> (field.access & ACC_STATIC) == 0)
+          .forEach(field -> field.access &= ~ACC_FINAL);
+    }
+    addToString(owner);
+  }
+
+  private void substitute(InsnList code, AbstractInsnNode instruction) {
+    switch (instruction) {
+      case TypeInsnNode type when type.getOpcode() == NEW ->
+          type.desc = LINKED.getOrDefault(type.desc, type.desc);
+      case MethodInsnNode call when call.name.equals("<init>") ->
+          call.owner = LINKED.getOrDefault(call.owner, call.owner);
+      case MethodInsnNode call when call.owner.equals("java/lang/Math") ->
+          call.owner = INEXACT.contains(call.name) ? "java/lang/StrictMath" : call.owner;
+      case MethodInsnNode call -> {
+        if (mayPrintIdentity(call)) {
+          code.insert(call, call(Text.class, "scrub", String.class));
+        }
+        replacement(call).ifPresent(replacement -> code.set(call, replacement));
+      }
+      case InvokeDynamicInsnNode call when call.name.equals("hashCode") -> {
+        code.insert(call, recordHash(call));
+        code.set(call, new InsnNode(POP));
+      }
+      case InvokeDynamicInsnNode call when call.name.equals("toString") || joinsObjects(call) ->
+          code.insert(call, call(Text.class, "scrub", String.class));
+      default -> {}
+    }
+  }
+
+  private Optional<AbstractInsnNode> replacement(MethodInsnNode call) {
+    List<Class<?>> targets = world.jdkTargets(call);
+    if (call.name.equals("hashCode")
+        && call.desc.equals("()I")
+        && call.getOpcode() != INVOKESTATIC) {
+      return call.getOpcode() != INVOKESPECIAL
+          ? Optional.of(call(Hashes.class, "of", Object.class))
+          : targets.stream().findFirst().map(_ -> call(Hashes.class, "ofIdentity", Object.class));
+    }
+    if (call.getOpcode() == INVOKESPECIAL) {
+      return Optional.empty(); // A stand-in would dispatch to the override again.
+    }
+    if (call.name.equals("of") && FROZEN.get(call.owner) instanceof Class<?> frozen) {
+      MethodInsnNode of = call(frozen, "of", Object[].class);
+      return Optional.of(
+          call.desc.equals(of.desc) ? of : link(call, "gather", MethodHandle.class, handle(of)));
+    }
+    return standIn(call, targets).or(() -> recipe(call, targets));
+  }
+
+  private static Optional<AbstractInsnNode> standIn(MethodInsnNode call, List<Class<?>> targets) {
+    int receivers = call.getOpcode() == INVOKESTATIC ? 0 : 1;
+    return STAND_INS.stream()
+        .filter(method -> takesTheSame(method, receivers, call))
+        .filter(method -> inherits(targets, method.getAnnotation(StandsIn.class).value()))
+        .findFirst()
+        .map(m -> call(m.getDeclaringClass(), m.getName(), m.getParameterTypes()));
+  }
+
+  private Optional<AbstractInsnNode> recipe(MethodInsnNode call, List<Class<?>> targets) {
+    Type result = Type.getReturnType(call.desc);
+    if (result.getSort() != Type.OBJECT
+        || world.jdk(result.getInternalName()).filter(Class::isInterface).isEmpty()) {
+      return Optional.empty();
+    }
+    return Recipe.all().stream()
+        .filter(recipe -> takesTheSame(recipe.method(), 0, call))
+        .filter(recipe -> inherits(targets, recipe.method().getDeclaringClass()))
+        .filter(recipe -> call.getOpcode() != INVOKESTATIC || declares(recipe, call))
+        .findFirst()
+        .map(recipe -> link(call, "derive", String.class, recipe.name()));
+  }
+
+  private static boolean declares(Recipe recipe, MethodInsnNode call) {
+    return Type.getInternalName(recipe.method().getDeclaringClass()).equals(call.owner);
+  }
+
+  private static boolean takesTheSame(Method method, int skipped, MethodInsnNode call) {
+    if (!method.getName().equals(call.name) || method.getParameterCount() < skipped) {
+      return false;
+    }
+    Type[] parameters = Type.getArgumentTypes(method);
+    return Arrays.equals(
+        Arrays.copyOfRange(parameters, skipped, parameters.length),
+        Type.getArgumentTypes(call.desc));
+  }
+
+  private static boolean inherits(List<Class<?>> targets, Class<?> base) {
+    return targets.stream().anyMatch(base::isAssignableFrom);
+  }
+
+  /** A call of the {@link Linker} with the operands and the result of {@code call}. */
+  private static AbstractInsnNode link(
+      MethodInsnNode call, String bootstrap, Class<?> argumentType, Object argument) {
+    List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
+    if (call.getOpcode() != INVOKESTATIC) {
+      operands.addFirst(Type.getObjectType(call.owner));
+    }
+    MethodInsnNode linker =
+        call(
+            Linker.class,
+            bootstrap,
+            MethodHandles.Lookup.class,
+            String.class,
+            MethodType.class,
+            argumentType);
+    return new InvokeDynamicInsnNode(
+        call.name,
+        Type.getMethodDescriptor(Type.getReturnType(call.desc), operands.toArray(Type[]::new)),
+        handle(linker),
+        argument);
+  }
+
+  private static Handle handle(MethodInsnNode call) {
+    return new Handle(H_INVOKESTATIC, call.owner, call.name, call.desc, false);
+  }
+
+  private static boolean mayPrintIdentity(MethodInsnNode call) {
+    return PRINTING.contains(call.name)
+        && call.desc.endsWith(")Ljava/lang/String;")
+        && !call.owner.equals("java/lang/StringBuilder");
+  }
+
+  private static boolean joinsObjects(InvokeDynamicInsnNode call) {
+    return call.name.startsWith("makeConcat")
+        && Arrays.stream(Type.getArgumentTypes(call.desc))
+            .anyMatch(type -> Code.isReference(type) && !type.equals(Type.getType(String.class)));
+  }
+
+  /** A record's implicit hash, spelled out so that its components go through {@link Hashes}. */
+  private static InsnList recordHash(InvokeDynamicInsnNode call) {
+    InsnList code = list(new InsnNode(ICONST_0));
+    for (Object argument : call.bsmArgs) {
+      if (argument instanceof Handle field) {
+        code.add(
+            list(
+                new LdcInsnNode(31),
+                new InsnNode(IMUL),
+                new VarInsnNode(ALOAD, 0),
+                new FieldInsnNode(GETFIELD, field.getOwner(), field.getName(), field.getDesc())));
+        code.add(Code.generate(box -> box.valueOf(Type.getType(field.getDesc()))));
+        code.add(list(call(Hashes.class, "hashCode", Object.class), new InsnNode(IADD)));
+      }
+    }
+    return code;
+  }
+
+  /** The one that {@code Object} has would print the identity hash. */
+  private static void addToString(ClassNode owner) {
+    String descriptor = "()Ljava/lang/String;";
+    if ((owner.access & ACC_INTERFACE) == 0
+        && owner.superName.equals(Code.OBJECT.getInternalName())
+        && owner.methods.stream()
+            .noneMatch(m -> m.name.equals("toString") && m.desc.equals(descriptor))) {
+      var method = new MethodNode(ACC_PUBLIC | ACC_SYNTHETIC, "toString", descriptor, null, null);
+      method.instructions =
+          list(
+              new VarInsnNode(ALOAD, 0),
+              call(Text.class, "nameOf", Object.class),
+              new InsnNode(ARETURN));
+      method.visitMaxs(1, 1);
+      owner.methods.add(method);
+    }
+  }
+}

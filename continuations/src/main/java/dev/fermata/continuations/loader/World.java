@@ -1,0 +1,129 @@
+package dev.fermata.continuations.loader;
+
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * The classes that a program can name: its own as trees, and the JDK's and the host's as loaded.
+ */
+final class World {
+  private static final String OBJECT = Code.OBJECT.getInternalName();
+
+  final SortedMap<String, ClassNode> own = new TreeMap<>();
+
+  private final Host host;
+  private final Map<String, Optional<Class<?>>> outside = new HashMap<>();
+
+  World(Host host) {
+    this.host = host;
+  }
+
+  /** The JDK's or the host's class of this name. */
+  Optional<Class<?>> outside(String name) {
+    return outside.computeIfAbsent(name, this::find);
+  }
+
+  Optional<Class<?>> jdk(String name) {
+    return host.offers(name) ? Optional.empty() : outside(name);
+  }
+
+  boolean isHosts(String name) {
+    return host.offers(name);
+  }
+
+  /** Whether this calls a host method that may suspend. */
+  boolean isWait(MethodInsnNode call) {
+    return host.offers(call.owner)
+        && outside(call.owner).stream()
+            .flatMap(type -> Arrays.stream(type.getMethods()))
+            .filter(method -> method.getName().equals(call.name))
+            .filter(method -> Type.getMethodDescriptor(method).equals(call.desc))
+            .anyMatch(host.waits());
+  }
+
+  boolean hasWaits(String name) {
+    return host.offers(name)
+        && outside(name).stream()
+            .flatMap(t -> Arrays.stream(t.getMethods()))
+            .anyMatch(host.waits());
+  }
+
+  /** The program's method that a call names, declared by its owner or inherited. */
+  Optional<MethodNode> resolve(String owner, String name, String descriptor) {
+    return lineage(owner).stream()
+        .filter(own::containsKey)
+        .flatMap(type -> own.get(type).methods.stream())
+        .filter(method -> method.name.equals(name) && method.desc.equals(descriptor))
+        .findFirst();
+  }
+
+  /** A type, its superclasses and then its interfaces, as far as the first outside the program. */
+  List<String> lineage(String name) {
+    Set<String> found = new LinkedHashSet<>();
+    String level = name;
+    while (found.add(level) && own.get(level) instanceof ClassNode type) {
+      level = type.superName;
+    }
+    var lineage = new ArrayList<>(found);
+    for (int i = 0; i < lineage.size(); i++) {
+      if (own.get(lineage.get(i)) instanceof ClassNode type) {
+        type.interfaces.stream().filter(found::add).forEach(lineage::add);
+      }
+    }
+    return lineage;
+  }
+
+  /** The JDK types that a call on {@code owner} can end in, if the program has no such method. */
+  List<Class<?>> jdkTargets(MethodInsnNode call) {
+    if (resolve(call.owner, call.name, call.desc).isPresent()) {
+      return List.of();
+    }
+    return lineage(call.owner).stream().flatMap(type -> jdk(type).stream()).toList();
+  }
+
+  /** For the verifier, to which an interface is as good as {@code Object}. */
+  String commonSuperclass(String first, String second) {
+    List<String> ofSecond = superclasses(second);
+    return superclasses(first).stream().filter(ofSecond::contains).findFirst().orElse(OBJECT);
+  }
+
+  private List<String> superclasses(String name) {
+    var chain = new ArrayList<String>();
+    for (String at = name; at != null && !chain.contains(at); at = superclass(at)) {
+      chain.add(at);
+    }
+    return chain;
+  }
+
+  private @Nullable String superclass(String name) {
+    if (own.get(name) instanceof ClassNode type) {
+      return (type.access & ACC_INTERFACE) != 0 ? null : type.superName;
+    }
+    return outside(name).map(Class::getSuperclass).map(Type::getInternalName).orElse(null);
+  }
+
+  private Optional<Class<?>> find(String name) {
+    try {
+      ClassLoader loader =
+          host.offers(name) ? host.classLoader() : ClassLoader.getPlatformClassLoader();
+      return Optional.of(Class.forName(Code.readable(name), false, loader));
+    } catch (ClassNotFoundException | LinkageError e) {
+      return Optional.empty();
+    }
+  }
+}
