@@ -12,20 +12,56 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Looks at the whole space as it is at one position. */
+/** Looks at the whole space as it is at one position: after the commits below it, and no others. */
 public final class Snapshots {
-  /** Hands out positions. */
+  /** Hands out a position that is above all those given before the call. It may take for ever. */
   public interface Sequencer {
     void next(Consumer<Position> then);
   }
 
-  /** One page. */
+  /**
+   * One page of a read.
+   *
+   * @param results a list of rows for each query
+   * @param next asks for more of the same snapshot; null after the last page
+   */
   public record Reading(Position position, List<List<Row>> results, @Nullable String next) {}
 
-  public Snapshots(Router router, Loop loop, Sequencer sequencer) {}
+  public static final int MOST_ROWS = 10_000;
 
-  public void check(List<Claim> claims, BiConsumer<Position, List<Claim>> stale) {}
+  private final Router router;
+  private final Loop loop;
+  private final Sequencer sequencer;
 
+  public Snapshots(Router router, Loop loop, Sequencer sequencer) {
+    this.router = router;
+    this.loop = loop;
+    this.sequencer = sequencer;
+  }
+
+  /** Finds which of the claims are false at a new position. Waits for as long as that takes. */
+  public void check(List<Claim> claims, BiConsumer<Position, List<Claim>> stale) {
+    sequencer.next(
+        position ->
+            new Checking(
+                    new Shards(router, loop), position, claims, stale, () -> check(claims, stale))
+                .start());
+  }
+
+  /** Reads at most {@code limit} rows: of a new snapshot, or of the one that gave {@code after}. */
   public void read(
-      List<Query> queries, int limit, @Nullable String after, Consumer<Outcome<Reading>> then) {}
+      List<Query> queries, int limit, @Nullable String after, Consumer<Outcome<Reading>> then) {
+    var cursor = after == null ? null : Cursors.parse(after, queries);
+    if (limit < 1 || limit > MOST_ROWS) {
+      refuse("The limit must be from 1 to " + MOST_ROWS + ", but is " + limit + ".", then);
+    } else if (after != null && cursor == null) {
+      refuse(Cursors.NOT_OURS, then);
+    } else {
+      new Paging(new Shards(router, loop), loop, sequencer, queries, limit, then).start(cursor);
+    }
+  }
+
+  private void refuse(String why, Consumer<Outcome<Reading>> then) {
+    loop.soon(() -> then.accept(new Outcome.Refused<>(Outcome.Why.INVALID, why)));
+  }
 }

@@ -1,20 +1,114 @@
 package dev.fermata.core.space;
 
+import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.channel.Channels;
+import org.jspecify.annotations.Nullable;
 
-/** One shard's replicated part of the space. */
+/**
+ * The replicated half of a shard's space: its tuples, its holds, and what it must remember of
+ * settled attempts. The same commands give the same verdicts on every replica, whenever each was
+ * saved or rebuilt.
+ */
 public final class Space {
-  public Space(Store store) {}
+  /** Hears of holds from inside {@link #apply}, and so should only take notes. */
+  interface Observer {
+    default void granted() {}
 
-  public Verdict apply(SpaceCommand command, long shardTime) {
-    return Verdict.BUSY;
+    default void released(Hold hold, boolean committed) {}
   }
 
-  public void save() {}
+  static final Observer NOBODY = new Observer() {};
 
+  final Channels channels;
+  final Holds holds;
+  final RecentDeltas recent;
+  private final Settled settled;
+  private Observer observer = NOBODY;
+
+  /** Picks up from what the store held at the end of a {@link #save}. */
+  public Space(Store store) {
+    this(store, Channels.USUAL_CAPACITY);
+  }
+
+  Space(Store store, int cachedChannels) {
+    this.channels = new Channels(store, cachedChannels);
+    this.holds = new Holds(store, channels);
+    this.recent = new RecentDeltas(store);
+    this.settled = new Settled(store);
+  }
+
+  /** Applies a command of the log. Only a prepare's verdict means anything. */
+  public Verdict apply(SpaceCommand command, long shardTime) {
+    recent.trim(shardTime);
+    return switch (command.getKindCase()) {
+      case PREPARE -> prepare(command.getPrepare());
+      case SETTLE -> settle(command.getSettle(), shardTime);
+      case KIND_NOT_SET -> throw new Invariants.Broken("the log has a command of a newer version");
+    };
+  }
+
+  public void save() {
+    channels.save();
+    holds.save();
+    recent.save();
+    settled.save();
+  }
+
+  /** How many holds wait for their decision. */
   public int holds() {
-    return 0;
+    return holds.size();
+  }
+
+  void observe(Observer observer) {
+    this.observer = observer;
+  }
+
+  /** What a repeat of this attempt's prepare is told, if the attempt is held or over. */
+  @Nullable Verdict standing(AttemptId attempt) {
+    if (holds.get(attempt) != null) {
+      return Verdict.GRANTED;
+    }
+    return settled.contains(attempt) ? Verdict.SETTLED : null;
+  }
+
+  private Verdict prepare(Prepare prepare) {
+    if (standing(prepare.getAttempt()) instanceof Verdict standing) {
+      return standing;
+    }
+    var stakes = Stake.of(prepare.getPart());
+    var verdict = holds.judge(stakes);
+    if (verdict == Verdict.GRANTED) {
+      holds.add(prepare, stakes);
+      observer.granted();
+    }
+    return verdict;
+  }
+
+  private Verdict settle(Settle settle, long shardTime) {
+    for (var decision : settle.getDecisionsList()) {
+      settled.add(decision.getAttempt());
+      if (holds.get(decision.getAttempt()) instanceof Hold hold) {
+        if (decision.hasPosition()) {
+          recent.add(decision.getPosition(), hold.prepare().getPart().getDeltasList(), shardTime);
+        }
+        release(hold, decision.hasPosition());
+      }
+    }
+    if (settle.hasLowWater()) {
+      settled.raise(settle.getLowWater());
+      holds.before(settle.getLowWater()).forEach(abandoned -> release(abandoned, false));
+    }
+    return Verdict.SETTLED;
+  }
+
+  private void release(Hold hold, boolean committed) {
+    holds.release(hold, committed);
+    observer.released(hold, committed);
   }
 }

@@ -2,24 +2,143 @@ package dev.fermata.core.space;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Verdict;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 
-/** Answers for a shard's space while its replica leads. */
+/** Answers for a shard's space while its replica leads. Every request may be a repeat. */
 public final class SpaceLeader {
-  /** The shard's log. */
+  /** The shard's log, as a leader uses it. */
   public interface Host {
     void propose(SpaceCommand command, Consumer<Verdict> applied);
 
     void confirm(Runnable confirmed);
   }
 
-  public SpaceLeader(Space space, Loop loop, Router router, Host host) {}
+  private record Release(Hold hold, boolean committed) {}
 
-  public void serve(SpaceRequest request, Consumer<SpaceResponse> reply) {}
+  private final Space space;
+  private final Loop loop;
+  private final Host host;
+  private final Agenda agenda;
+  private final Finder finder;
+  private final Readers readers;
+  private final Watchers watchers;
+  private final Inquiries inquiries;
+  private final Turns turns;
+  private final Deque<Release> releases = new ArrayDeque<>();
+  private boolean closed;
 
-  public void close() {}
+  public SpaceLeader(Space space, Loop loop, Router router, Host host) {
+    var events = new Events();
+    this.space = space;
+    this.loop = loop;
+    this.host = host;
+    this.agenda = new Agenda(loop);
+    this.finder = new Finder(space, agenda);
+    this.readers = new Readers(space, agenda);
+    this.watchers = new Watchers(space, agenda);
+    this.inquiries = new Inquiries(space.holds, agenda, router, events);
+    this.turns = new Turns(space, agenda, inquiries::isStuck);
+    space.observe(events);
+  }
+
+  public void serve(SpaceRequest request, Consumer<SpaceResponse> reply) {
+    var response = SpaceResponse.newBuilder();
+    switch (request.getKindCase()) {
+      case FIND -> reply.accept(response.setFound(finder.find(request.getFind())).build());
+      case CHECK ->
+          host.confirm(
+              () ->
+                  readers.check(
+                      request.getCheck(), it -> reply.accept(response.setChecked(it).build())));
+      case READ ->
+          host.confirm(
+              () ->
+                  readers.read(
+                      request.getRead(), it -> reply.accept(response.setPage(it).build())));
+      case WATCH ->
+          watchers.watch(request.getWatch(), it -> reply.accept(response.setWatched(it).build()));
+      case TURN ->
+          turns.request(request.getTurn(), it -> reply.accept(response.setTurn(it).build()));
+      case PREPARE ->
+          prepare(request.getPrepare(), it -> reply.accept(response.setVerdict(it).build()));
+      case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
+      case KIND_NOT_SET -> reply.accept(response.build());
+    }
+  }
+
+  /** Drops every open request; their askers go on to the next leader. */
+  public void close() {
+    closed = true;
+    space.observe(Space.NOBODY);
+    agenda.close();
+    inquiries.close();
+  }
+
+  private void prepare(Prepare prepare, Consumer<Verdict> reply) {
+    Consumer<Verdict> judged =
+        verdict -> {
+          turns.judged(prepare, verdict);
+          reply.accept(verdict);
+        };
+    // What has been applied is durable, so a repeat needs no entry of its own.
+    if (space.standing(prepare.getAttempt()) instanceof Verdict standing) {
+      reply.accept(standing);
+    } else if (turns.admits(prepare)) {
+      host.propose(SpaceCommand.newBuilder().setPrepare(prepare).build(), judged);
+    } else {
+      judged.accept(Verdict.BUSY);
+    }
+  }
+
+  private void settle(Settle settle, Runnable applied) {
+    host.propose(SpaceCommand.newBuilder().setSettle(settle).build(), _ -> applied.run());
+  }
+
+  /** Runs once for a whole batch of settles, and outside the applying of the log. */
+  private void announceReleases() {
+    if (closed) {
+      return;
+    }
+    for (var release = releases.poll(); release != null; release = releases.poll()) {
+      readers.released(release.hold());
+      turns.released(release.hold(), release.committed());
+      if (release.committed()) {
+        watchers.committed(release.hold());
+      }
+    }
+    turns.advance();
+  }
+
+  private final class Events implements Space.Observer, Inquiries.Listener {
+    @Override
+    public void granted() {
+      inquiries.keepWatch();
+    }
+
+    @Override
+    public void released(Hold hold, boolean committed) {
+      if (releases.isEmpty()) {
+        loop.soon(SpaceLeader.this::announceReleases);
+      }
+      releases.add(new Release(hold, committed));
+    }
+
+    @Override
+    public void settle(Settle settle, Runnable applied) {
+      SpaceLeader.this.settle(settle, applied);
+    }
+
+    @Override
+    public void stuck(Hold hold) {
+      turns.reconsider(hold);
+    }
+  }
 }

@@ -1,10 +1,13 @@
 package dev.fermata.core.tuple;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +57,20 @@ public final class Patterns {
     if (isWildcard(pattern)) {
       return _ -> true;
     }
+    var conditions = conditions(pattern);
+    return tuple -> conditions.test(Json.parse(tuple));
+  }
+
+  /** Whether a tuple that is parsed already meets all of a pattern's conditions. */
+  public static Predicate<Json> conditions(Pattern pattern) {
     var tests = pattern.getConditionsList().stream().map(Patterns::test).toList();
     return tuple -> {
-      var parsed = Json.parse(tuple);
-      return tests.stream().allMatch(test -> test.test(parsed));
+      for (var test : tests) {
+        if (!test.test(tuple)) {
+          return false;
+        }
+      }
+      return true;
     };
   }
 
@@ -92,8 +105,13 @@ public final class Patterns {
       case Json.Decimal(var limit) ->
           value -> value instanceof Json.Decimal(var n) && n.compareTo(limit) * direction >= least;
       case Json.Text(var limit) ->
-          value -> value instanceof Json.Text(var s) && s.compareTo(limit) * direction >= least;
+          value -> value instanceof Json.Text(var s) && compare(s, limit) * direction >= least;
       default -> _ -> false;
     };
+  }
+
+  /** By code point, as their UTF-8 sorts in an index. */
+  private static int compare(String a, String b) {
+    return Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8));
   }
 }

@@ -1,0 +1,47 @@
+package dev.fermata.core.snapshot;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.ReadCursor;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read's cursor as text. Its checksum covers the queries too, which catches a cursor that was
+ * garbled or is sent with other queries. It is no secret, so what a cursor says is never trusted.
+ */
+final class Cursors {
+  static final String NOT_OURS =
+      "\"after\" is not a cursor for these queries. Send back the \"next\" of the page before,"
+          + " unchanged and with the same queries, or leave it out to start a new snapshot.";
+
+  private Cursors() {}
+
+  static String text(ReadCursor cursor, List<Query> queries) {
+    var body = cursor.toByteArray();
+    var sealed = ByteBuffer.allocate(Integer.BYTES + body.length).putInt(checksum(body, queries));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(sealed.put(body).array());
+  }
+
+  static @Nullable ReadCursor parse(String text, List<Query> queries) {
+    try {
+      var sealed = Base64.getUrlDecoder().decode(text);
+      var cursor = ReadCursor.parseFrom(Arrays.copyOfRange(sealed, Integer.BYTES, sealed.length));
+      boolean inRange = cursor.getQuery() >= 0 && cursor.getQuery() < queries.size();
+      return inRange && text(cursor, queries).equals(text) ? cursor : null;
+    } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
+
+  private static int checksum(byte[] body, List<Query> queries) {
+    var checksum = new CRC32C();
+    checksum.update(body);
+    queries.forEach(query -> checksum.update(query.toByteArray()));
+    return (int) checksum.getValue();
+  }
+}

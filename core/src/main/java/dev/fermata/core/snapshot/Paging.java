@@ -1,0 +1,225 @@
+package dev.fermata.core.snapshot;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.ReadCursor;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a read. The rows come leg by leg, where a leg is one query on one shard. Several legs
+ * are asked at once, each for its share of the limit, so a read of a few channels takes one round
+ * and a read of many does not fetch a full page from each.
+ */
+final class Paging {
+  private static final long PATIENCE_MILLIS = 10_000;
+  private static final int LEGS_AT_ONCE = 64;
+  private static final int MOST_BYTES = 8 << 20;
+
+  private static final class Leg {
+    final int query;
+    final int shard;
+    ByteString after;
+    @Nullable Page answer;
+
+    Leg(int query, int shard, ByteString after) {
+      this.query = query;
+      this.shard = shard;
+      this.after = after;
+    }
+  }
+
+  private final Shards shards;
+  private final Snapshots.Sequencer sequencer;
+  private final List<Query> queries;
+  private final int limit;
+  private final Consumer<Outcome<Snapshots.Reading>> then;
+  private final Loop.Timer deadline;
+  private final Deque<Leg> asked = new ArrayDeque<>();
+  private final List<List<Row>> results = new ArrayList<>();
+  private Position position = Position.getDefaultInstance();
+  private @Nullable Leg unasked;
+  private boolean isContinued;
+  private boolean isFinished;
+  private int room;
+  private int bytes;
+
+  Paging(
+      Shards shards,
+      Loop loop,
+      Snapshots.Sequencer sequencer,
+      List<Query> queries,
+      int limit,
+      Consumer<Outcome<Snapshots.Reading>> then) {
+    this.shards = shards;
+    this.sequencer = sequencer;
+    this.queries = queries;
+    this.limit = limit;
+    this.then = then;
+    this.deadline = loop.after(PATIENCE_MILLIS, this::giveUp);
+  }
+
+  /** Takes a position even for a later page, to be sure that the cursor's is not a future one. */
+  void start(@Nullable ReadCursor cursor) {
+    sequencer.next(
+        now -> {
+          if (isFinished) {
+            return;
+          }
+          if (shards.count() < 1) {
+            giveUp();
+          } else if (cursor == null) {
+            begin(now, firstLegOf(0));
+          } else if (isPossible(cursor, now)) {
+            isContinued = true;
+            begin(
+                cursor.getPosition(),
+                new Leg(cursor.getQuery(), cursor.getShard(), cursor.getAfter()));
+          } else {
+            finish(new Outcome.Refused<>(Outcome.Why.INVALID, Cursors.NOT_OURS));
+          }
+        });
+  }
+
+  private boolean isPossible(ReadCursor cursor, Position now) {
+    return SerialOrder.isBefore(cursor.getPosition(), now)
+        && cursor.getShard() >= 0
+        && cursor.getShard() < shards.count();
+  }
+
+  private void begin(Position at, @Nullable Leg first) {
+    position = at;
+    unasked = first;
+    room = limit;
+    bytes = 0;
+    asked.clear();
+    results.clear();
+    queries.forEach(_ -> results.add(new ArrayList<>()));
+    askMoreLegs();
+  }
+
+  private void askMoreLegs() {
+    while (unasked != null && asked.size() < LEGS_AT_ONCE) {
+      asked.add(unasked);
+      unasked = following(unasked);
+    }
+    if (asked.isEmpty()) {
+      succeed(null);
+    }
+    asked.forEach(leg -> ask(leg, room / asked.size()));
+  }
+
+  /** With no room left it still asks for one row, to learn whether there is a next page. */
+  private void ask(Leg leg, int rows) {
+    leg.answer = null;
+    var read =
+        Read.newBuilder()
+            .setPosition(position)
+            .setQuery(queries.get(leg.query))
+            .setLimit(Math.max(rows, 1))
+            .setAfter(leg.after);
+    var request = SpaceRequest.newBuilder().setRead(read).build();
+    shards.ask(leg.shard, request, response -> onPage(leg, response.getPage()));
+  }
+
+  private void onPage(Leg leg, Page page) {
+    if (!page.getExpired()) {
+      leg.answer = page;
+      collect();
+    } else if (isContinued) {
+      var why = "That snapshot is no longer kept. Leave out \"after\" to start a new one.";
+      finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
+    } else {
+      shards.cancelAll();
+      start(null);
+    }
+  }
+
+  /** Uses the answers that have come, in the order of their legs. */
+  private void collect() {
+    for (var leg = asked.peek(); leg != null; leg = asked.peek()) {
+      var page = leg.answer;
+      if (page == null) {
+        return;
+      }
+      if (page.getRowsCount() > room) {
+        askAgainOrEnd(leg);
+        return;
+      }
+      keep(leg, page);
+      if (!page.getNext().isEmpty()) {
+        leg.after = page.getNext();
+        askAgainOrEnd(leg);
+        return;
+      }
+      asked.remove();
+    }
+    askMoreLegs();
+  }
+
+  private void keep(Leg leg, Page page) {
+    results.get(leg.query).addAll(page.getRowsList());
+    bytes += page.getSerializedSize();
+    room = bytes < MOST_BYTES ? room - page.getRowsCount() : 0;
+  }
+
+  private void askAgainOrEnd(Leg leg) {
+    if (room > 0) {
+      ask(leg, room);
+      return;
+    }
+    var cursor =
+        ReadCursor.newBuilder()
+            .setPosition(position)
+            .setQuery(leg.query)
+            .setShard(leg.shard)
+            .setAfter(leg.after);
+    succeed(Cursors.text(cursor.build(), queries));
+  }
+
+  private @Nullable Leg following(Leg leg) {
+    boolean hasMore = queries.get(leg.query).getEveryKey() && leg.shard + 1 < shards.count();
+    return hasMore
+        ? new Leg(leg.query, leg.shard + 1, ByteString.EMPTY)
+        : firstLegOf(leg.query + 1);
+  }
+
+  private @Nullable Leg firstLegOf(int index) {
+    if (index == queries.size()) {
+      return null;
+    }
+    var query = queries.get(index);
+    return new Leg(
+        index, query.getEveryKey() ? 0 : shards.of(query.getPattern()), ByteString.EMPTY);
+  }
+
+  private void succeed(@Nullable String next) {
+    finish(new Outcome.Done<>(new Snapshots.Reading(position, results, next)));
+  }
+
+  private void giveUp() {
+    finish(
+        new Outcome.Unknown<>(
+            "The read got no answer in time: a shard or the sequencer may be without a majority."
+                + " It changed nothing, so send it again."));
+  }
+
+  private void finish(Outcome<Snapshots.Reading> outcome) {
+    isFinished = true;
+    deadline.cancel();
+    shards.cancelAll();
+    then.accept(outcome);
+  }
+}

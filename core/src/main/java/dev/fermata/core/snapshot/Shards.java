@@ -1,0 +1,72 @@
+package dev.fermata.core.snapshot;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The requests that one check or read has out at the shards. */
+final class Shards {
+  /** How long a shard may wait for holds before it says that it is held up. */
+  private static final long HOLD_MILLIS = 1_000;
+
+  private static final long PAUSE_MILLIS = 50;
+
+  private final Router router;
+  private final Loop loop;
+
+  /** For each open request, how to stop its sending or the pause before its next. */
+  private final Map<Long, Runnable> cancellations = new LinkedHashMap<>();
+
+  private long nextNumber;
+
+  Shards(Router router, Loop loop) {
+    this.router = router;
+    this.loop = loop;
+  }
+
+  /** Less than 1 until the node has joined its cluster. */
+  int count() {
+    return Groups.shardCount(router.view());
+  }
+
+  int of(Pattern pattern) {
+    return router.shardOf(pattern.getChannel().getKey());
+  }
+
+  /** Asks until the shard is no longer held up. */
+  void ask(int shard, SpaceRequest request, Consumer<SpaceResponse> answered) {
+    long number = nextNumber++;
+    var asking =
+        router.ask(
+            Groups.ofShard(shard),
+            Request.newBuilder().setSpace(request).build(),
+            HOLD_MILLIS,
+            response -> {
+              var answer = response.getSpace();
+              if (answer.getChecked().getHeldUp() || answer.getPage().getHeldUp()) {
+                Runnable again =
+                    () -> {
+                      cancellations.remove(number);
+                      ask(shard, request, answered);
+                    };
+                cancellations.put(number, loop.after(PAUSE_MILLIS, again)::cancel);
+              } else {
+                cancellations.remove(number);
+                answered.accept(answer);
+              }
+            });
+    cancellations.put(number, asking::cancel);
+  }
+
+  void cancelAll() {
+    cancellations.values().forEach(Runnable::run);
+    cancellations.clear();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.fermata.core.space;
+
+import dev.fermata.core.port.Loop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+
+/**
+ * A leader's deadlines. They are rounded up to a slot, so that thousands of waiting requests share
+ * a few of the loop's timers, an idle shard has none, and all can be dropped at once.
+ */
+final class Agenda {
+  private static final long SLOT_MILLIS = 50;
+
+  private record Slot(Loop.Timer timer, LinkedHashSet<Item> items) {}
+
+  private final class Item implements Loop.Timer {
+    final long due;
+    final Runnable task;
+
+    Item(long due, Runnable task) {
+      this.due = due;
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      if (slots.get(due) instanceof Slot slot) {
+        slot.items().remove(this);
+      }
+    }
+  }
+
+  private final Loop loop;
+  private final Map<Long, Slot> slots = new LinkedHashMap<>();
+
+  Agenda(Loop loop) {
+    this.loop = loop;
+  }
+
+  long millis() {
+    return loop.millis();
+  }
+
+  Loop.Timer after(long millis, Runnable task) {
+    long now = loop.millis();
+    long due = Math.ceilDiv(now + Math.max(millis, 1), SLOT_MILLIS) * SLOT_MILLIS;
+    var item = new Item(due, task);
+    slots
+        .computeIfAbsent(
+            due, _ -> new Slot(loop.after(due - now, () -> run(due)), new LinkedHashSet<>()))
+        .items()
+        .add(item);
+    return item;
+  }
+
+  void close() {
+    slots.values().forEach(slot -> slot.timer().cancel());
+    slots.clear();
+  }
+
+  private void run(long due) {
+    // One at a time, because a task may cancel those behind it.
+    while (slots.get(due) instanceof Slot slot && !slot.items().isEmpty()) {
+      slot.items().removeFirst().task.run();
+    }
+    slots.remove(due);
+  }
+}

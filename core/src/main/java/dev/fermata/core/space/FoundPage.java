@@ -1,0 +1,61 @@
+package dev.fermata.core.space;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Patterns;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One page of a {@code Find}, as it fills. */
+final class FoundPage {
+  private static final int MOST_ROWS = 256;
+  private static final int MOST_BYTES = 256 << 10;
+
+  private final Find find;
+  private final List<StoredTuple> tuples = new ArrayList<>();
+  private long copies;
+  private int bytes;
+  private ByteString next = ByteString.EMPTY;
+
+  FoundPage(Find find) {
+    this.find = find;
+  }
+
+  List<StoredTuple> tuples() {
+    return tuples;
+  }
+
+  /**
+   * Adds a tuple, of which so many copies are of use, and says whether to go on. It does not look
+   * beyond a full page, as the next match may be far away: the page after it may be empty.
+   */
+  boolean add(StoredTuple stored, long usable) {
+    tuples.add(stored);
+    copies += usable;
+    bytes += stored.getTuple().size();
+    if (isFull() && !Patterns.isExact(find.getPattern())) {
+      next =
+          ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(stored.getAge() + 1).array());
+    }
+    return !isFull();
+  }
+
+  boolean isFull() {
+    boolean enough = find.getCopies() > 0 && copies >= find.getCopies();
+    return enough || tuples.size() >= MOST_ROWS || bytes >= MOST_BYTES;
+  }
+
+  Found found(boolean steered) {
+    var key = find.getPattern().getChannel().getKey();
+    var found = Found.newBuilder().setNext(next).setSteered(steered);
+    for (var stored : tuples) {
+      found.addRows(
+          Row.newBuilder().setKey(key).setTuple(stored.getTuple()).setCount(stored.getCount()));
+    }
+    return found.build();
+  }
+}

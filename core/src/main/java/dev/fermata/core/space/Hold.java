@@ -1,0 +1,16 @@
+package dev.fermata.core.space;
+
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Prepare;
+import java.util.List;
+
+/**
+ * A part that has been granted and waits for its home's decision.
+ *
+ * @param number rises with each grant on this replica, and means nothing on another
+ */
+record Hold(long number, Prepare prepare, List<Stake> stakes) {
+  AttemptId attempt() {
+    return prepare.getAttempt();
+  }
+}

@@ -1,0 +1,157 @@
+package dev.fermata.core.space;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.channel.Channels;
+import dev.fermata.core.space.channel.Tables;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** All of a shard's holds. Most are gone before the next save, and never reach the store. */
+final class Holds {
+  private final Store store;
+  private final Channels channels;
+  private final NavigableMap<AttemptId, Hold> byAttempt = new TreeMap<>(Settled.ORDER);
+  private final NavigableMap<Long, Hold> byNumber = new TreeMap<>();
+  private final Map<ChannelId, Escrow> escrows = new HashMap<>();
+  private long lastNumber;
+  private long lastSaved;
+
+  Holds(Store store, Channels channels) {
+    this.store = store;
+    this.channels = channels;
+    store.scan(
+        Tables.HOLDS.bytes(),
+        Tables.HOLDS.end(),
+        (_, record) -> {
+          var prepare = Tables.parse(Prepare.parser(), record);
+          add(prepare, Stake.of(prepare.getPart()));
+          return true;
+        });
+    lastSaved = lastNumber;
+  }
+
+  int size() {
+    return byNumber.size();
+  }
+
+  /** The number of the latest grant: a mark that tells the holds of now from later ones. */
+  long lastNumber() {
+    return lastNumber;
+  }
+
+  @Nullable Hold get(AttemptId attempt) {
+    return byAttempt.get(attempt);
+  }
+
+  /** The holds up to a mark, oldest first. */
+  Collection<Hold> upTo(long mark) {
+    return byNumber.headMap(mark, true).values();
+  }
+
+  /** The holds of this attempt's home that come before it. */
+  List<Hold> before(AttemptId attempt) {
+    var first = AttemptId.newBuilder().setHome(attempt.getHome()).build();
+    return List.copyOf(byAttempt.subMap(first, attempt).values());
+  }
+
+  /** The holds on a channel, to look at. */
+  Escrow on(ChannelId channel) {
+    var escrow = escrows.get(channel);
+    return escrow != null ? escrow : new Escrow(channel, channels);
+  }
+
+  Verdict judge(List<Stake> stakes) {
+    var verdict = Verdict.GRANTED;
+    for (var stake : stakes) {
+      verdict = Escrow.worse(verdict, on(stake.channel()).judge(stake));
+    }
+    return verdict;
+  }
+
+  /** The counts of a pattern that may come true, depending on which holds commit. */
+  Bounds possible(Pattern pattern) {
+    return on(pattern.getChannel()).tally(pattern).possible(channels);
+  }
+
+  /** The number of the youngest hold up to the mark that changes what a query matches, or 0. */
+  long youngestOverlapping(Query query, long mark) {
+    var pattern = query.getPattern();
+    var selector = Stake.selector(pattern);
+    Predicate<Stake> overlaps =
+        stake ->
+            stake.channel().getName().equals(pattern.getChannel().getName())
+                && stake.changes().stream().anyMatch(selector);
+    if (query.getEveryKey()) {
+      return youngest(byNumber, mark, hold -> hold.stakes().stream().anyMatch(overlaps));
+    }
+    var escrow = on(pattern.getChannel());
+    return escrow.mayChange(pattern) ? youngest(escrow.stakes(), mark, overlaps) : 0;
+  }
+
+  void add(Prepare prepare, List<Stake> stakes) {
+    var hold = new Hold(++lastNumber, prepare, stakes);
+    byAttempt.put(hold.attempt(), hold);
+    byNumber.put(hold.number(), hold);
+    for (var stake : stakes) {
+      escrows
+          .computeIfAbsent(stake.channel(), channel -> new Escrow(channel, channels))
+          .add(hold.number(), stake);
+    }
+  }
+
+  /** Drops a hold, and applies its changes if it has committed. */
+  void release(Hold hold, boolean committed) {
+    byAttempt.remove(hold.attempt());
+    byNumber.remove(hold.number());
+    if (hold.number() <= lastSaved) {
+      store.delete(keyOf(hold));
+    }
+    for (var stake : hold.stakes()) {
+      var escrow = on(stake.channel());
+      escrow.remove(hold.number(), stake, committed);
+      if (escrow.stakes().isEmpty()) {
+        escrows.remove(stake.channel());
+      }
+      if (committed) {
+        stake.changes().forEach(it -> channels.change(stake.channel(), it.tuple(), it.amount()));
+      }
+    }
+  }
+
+  void save() {
+    for (var hold : byNumber.tailMap(lastSaved, false).values()) {
+      store.put(keyOf(hold), hold.prepare().toByteArray());
+    }
+    lastSaved = lastNumber;
+  }
+
+  private static <T> long youngest(NavigableMap<Long, T> held, long mark, Predicate<T> wanted) {
+    for (var entry : held.headMap(mark, true).descendingMap().entrySet()) {
+      if (wanted.test(entry.getValue())) {
+        return entry.getKey();
+      }
+    }
+    return 0;
+  }
+
+  private static byte[] keyOf(Hold hold) {
+    var attempt = hold.attempt();
+    return Tables.HOLDS
+        .and(attempt.getHome())
+        .and(attempt.getTerm())
+        .and(attempt.getCounter())
+        .bytes();
+  }
+}

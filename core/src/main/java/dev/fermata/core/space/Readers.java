@@ -1,0 +1,187 @@
+package dev.fermata.core.space;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Checked;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.tuple.Patterns;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Answers checks and reads at a position, on a leader that has been confirmed since they arrived.
+ *
+ * <p>A commit takes its position after its holds are granted. So whatever belongs in the snapshot
+ * is by now applied or held, and later holds can be ignored. A reader waits for the overlapping
+ * holds that are there already, and never makes a writer wait.
+ */
+final class Readers {
+  /** After this long the asker is told to ask again, so that none pile up behind a dead home. */
+  static final long PATIENCE_MILLIS = 1_000;
+
+  private static final int MOST_WAITING = 50_000;
+
+  /** Answers and returns 0, or returns the number of a hold to wait for. */
+  private interface Attempt {
+    long tryUpTo(long mark);
+  }
+
+  private final class Waiting {
+    final Attempt attempt;
+    final long mark;
+    final Loop.Timer timer;
+    long awaited;
+
+    Waiting(Attempt attempt, long mark, Runnable giveUp) {
+      this.attempt = attempt;
+      this.mark = mark;
+      this.timer =
+          agenda.after(
+              PATIENCE_MILLIS,
+              () -> {
+                requireNonNull(byHold.get(awaited)).remove(this);
+                waiting--;
+                giveUp.run();
+              });
+    }
+
+    void await(long hold) {
+      awaited = hold;
+      byHold.computeIfAbsent(hold, _ -> new LinkedHashSet<>()).add(this);
+    }
+  }
+
+  private final Space space;
+  private final Agenda agenda;
+  private final Map<Long, Set<Waiting>> byHold = new HashMap<>();
+  private int waiting;
+
+  Readers(Space space, Agenda agenda) {
+    this.space = space;
+    this.agenda = agenda;
+  }
+
+  void check(Check check, Consumer<Checked> reply) {
+    start(
+        mark -> tryCheck(check, mark, reply),
+        () -> reply.accept(Checked.newBuilder().setHeldUp(true).build()));
+  }
+
+  void read(Read read, Consumer<Page> reply) {
+    start(
+        mark -> tryRead(read, mark, reply),
+        () -> reply.accept(Page.newBuilder().setHeldUp(true).build()));
+  }
+
+  void released(Hold hold) {
+    var readers = byHold.remove(hold.number());
+    if (readers == null) {
+      return;
+    }
+    for (var reader : readers) {
+      long awaited = reader.attempt.tryUpTo(reader.mark);
+      if (awaited == 0) {
+        reader.timer.cancel();
+        waiting--;
+      } else {
+        reader.await(awaited);
+      }
+    }
+  }
+
+  /** Holds end roughly in order, so whoever waits for the youngest is seldom woken twice. */
+  private void start(Attempt attempt, Runnable giveUp) {
+    long mark = space.holds.lastNumber();
+    long awaited = attempt.tryUpTo(mark);
+    if (awaited == 0) {
+      return;
+    }
+    if (waiting == MOST_WAITING) {
+      giveUp.run();
+    } else {
+      waiting++;
+      new Waiting(attempt, mark, giveUp).await(awaited);
+    }
+  }
+
+  private long tryRead(Read read, long mark, Consumer<Page> reply) {
+    if (!space.recent.reachBackTo(read.getPosition())) {
+      reply.accept(Page.newBuilder().setExpired(true).build());
+      return 0;
+    }
+    long awaited = space.holds.youngestOverlapping(read.getQuery(), mark);
+    if (awaited == 0) {
+      reply.accept(Pager.page(space, read));
+    }
+    return awaited;
+  }
+
+  private long tryCheck(Check check, long mark, Consumer<Checked> reply) {
+    if (!space.recent.reachBackTo(check.getPosition())) {
+      reply.accept(Checked.newBuilder().setExpired(true).build());
+      return 0;
+    }
+    var later = changesAbove(check.getPosition());
+    var checked = Checked.newBuilder();
+    for (int i = 0; i < check.getClaimsCount(); i++) {
+      var pattern = check.getClaims(i).getPattern();
+      var claimed = Bounds.of(check.getClaims(i));
+      long undo = -later.net(pattern);
+      var possible = space.holds.possible(pattern).plus(undo);
+      if (!claimed.includesAll(possible) && !claimed.includesNone(possible)) {
+        var query = Query.newBuilder().setPattern(pattern).build();
+        long awaited = space.holds.youngestOverlapping(query, mark);
+        if (awaited != 0) {
+          return awaited;
+        }
+        possible = Bounds.exactly(space.channels.count(pattern) + undo);
+      }
+      if (!claimed.includesAll(possible)) {
+        checked.addStale(i);
+      }
+    }
+    reply.accept(checked.build());
+    return 0;
+  }
+
+  private Later changesAbove(Position position) {
+    var later = new Later(new HashMap<>());
+    space.recent.above(position, later::add);
+    return later;
+  }
+
+  /** The net changes that were committed above a position. */
+  private record Later(Map<ChannelId, Map<ByteString, Long>> byChannel) {
+    void add(Delta delta) {
+      byChannel
+          .computeIfAbsent(delta.getChannel(), _ -> new LinkedHashMap<>())
+          .merge(delta.getTuple(), delta.getChange(), Long::sum);
+    }
+
+    long net(Pattern pattern) {
+      var changes = byChannel.getOrDefault(pattern.getChannel(), Map.of());
+      if (changes.isEmpty() || Patterns.isExact(pattern)) {
+        return changes.getOrDefault(pattern.getExact(), 0L);
+      }
+      var matches = Patterns.matcher(pattern);
+      long net = 0;
+      for (var change : changes.entrySet()) {
+        net += matches.test(change.getKey()) ? change.getValue() : 0;
+      }
+      return net;
+    }
+  }
+}

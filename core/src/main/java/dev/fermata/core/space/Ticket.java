@@ -1,0 +1,66 @@
+package dev.fermata.core.space;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.TurnOutcome;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A contender's place in the lines of a shard, and then its turn. */
+final class Ticket {
+  static final Comparator<Contender> OLDEST_FIRST =
+      Comparator.comparingLong(Contender::getSince).thenComparing(Contender::getWorkflow);
+
+  enum State {
+    WAITING,
+    /** Waits in no line, because what it waits for may take long. */
+    ASIDE,
+    /** The copies that it takes are kept for it; others that fit beside them may pass. */
+    SHARED,
+    /** It has to observe again, so no younger contender may disturb its channels. */
+    EXCLUSIVE,
+    /** Its hold has been granted, and keeps others off by itself. */
+    HOLDING
+  }
+
+  final Contender contender;
+  final List<Stake> stakes;
+
+  /** The stakes in whose lines it waits. */
+  final List<Stake> contested;
+
+  final Consumer<TurnOutcome> reply;
+  State state = State.WAITING;
+  boolean wasExclusive;
+  Loop.Timer timer = () -> {};
+
+  Ticket(
+      Contender contender, List<Stake> stakes, List<Stake> contested, Consumer<TurnOutcome> reply) {
+    this.contender = contender;
+    this.stakes = stakes;
+    this.contested = contested;
+    this.reply = reply;
+  }
+
+  boolean hasTurn() {
+    return state == State.SHARED || state == State.EXCLUSIVE;
+  }
+
+  boolean isUnanswered() {
+    return state == State.WAITING || state == State.ASIDE;
+  }
+
+  /** The stakes in whose lines it stands in its present state. */
+  List<Stake> standsIn() {
+    return switch (state) {
+      case WAITING, EXCLUSIVE -> contested;
+      case SHARED -> stakes.stream().filter(Stake::takes).toList();
+      case ASIDE, HOLDING -> List.of();
+    };
+  }
+
+  void answer(boolean granted) {
+    reply.accept(TurnOutcome.newBuilder().setGranted(granted).build());
+  }
+}

@@ -1,0 +1,180 @@
+package dev.fermata.core.space.channel;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.StoredChannel;
+import dev.fermata.core.schema.StoredShelf;
+import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Patterns;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/**
+ * The committed tuples of all of a shard's channels. The records of those lately used are cached,
+ * and written back at {@link #save} or when they drop out. Visitors say whether to go on, and must
+ * not use the channels themselves.
+ */
+public final class Channels {
+  public static final int USUAL_CAPACITY = 4_096;
+
+  private static final class Channel {
+    final ChannelId id;
+    Contents contents = new Few(List.of());
+    long total;
+    boolean hasRecord;
+
+    Channel(ChannelId id) {
+      this.id = id;
+    }
+  }
+
+  private final Store store;
+  private final int capacity;
+  private final LinkedHashMap<ChannelId, Channel> cached = new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<Channel> changed = new LinkedHashSet<>();
+  private long lastAge;
+  private long savedAge;
+
+  /** Caches at most {@code capacity} channels. */
+  public Channels(Store store, int capacity) {
+    this.store = store;
+    this.capacity = capacity;
+    var record = store.get(Tables.LAST_AGE.bytes());
+    this.lastAge = record == null ? 0 : ByteBuffer.wrap(record).getLong();
+    this.savedAge = lastAge;
+  }
+
+  /** The copies of all of a channel's tuples. */
+  public long total(ChannelId id) {
+    return channel(id).total;
+  }
+
+  public long distinct(ChannelId id) {
+    return channel(id).contents.distinct();
+  }
+
+  /** The copies that match. Only a pattern with conditions costs more the more it matches. */
+  public long count(Pattern pattern) {
+    var channel = channel(pattern.getChannel());
+    if (Patterns.isExact(pattern)) {
+      var stored = channel.contents.find(pattern.getExact());
+      return stored == null ? 0 : stored.getCount();
+    }
+    if (Patterns.isWildcard(pattern)) {
+      return channel.total;
+    }
+    long[] count = {0};
+    channel.contents.oldestFirst(
+        pattern,
+        0,
+        stored -> {
+          count[0] += stored.getCount();
+          return true;
+        });
+    return count[0];
+  }
+
+  public void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+    channel(pattern.getChannel()).contents.oldestFirst(pattern, fromAge, visitor);
+  }
+
+  public void inNameOrder(
+      Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor) {
+    channel(pattern.getChannel()).contents.inNameOrder(pattern, from, visitor);
+  }
+
+  /** The first keys, from this one on and by code point, under which this name has tuples. */
+  public List<String> keys(String name, String fromKey, int most) {
+    writeBack();
+    var named = Tables.CHANNELS.and(name);
+    var keys = new ArrayList<String>();
+    store.scan(
+        named.and(fromKey).bytes(),
+        named.end(),
+        (key, _) -> keys.add(named.rest(key).text()) && keys.size() < most);
+    return keys;
+  }
+
+  public void change(ChannelId id, ByteString tuple, long change) {
+    var channel = channel(id);
+    channel.contents.change(tuple, change, () -> ++lastAge);
+    channel.total += change;
+    changed.add(channel);
+    if (channel.total == 0) {
+      channel.contents = new Few(List.of());
+    } else if (channel.contents instanceof Few few && few.isCrowded()) {
+      var empty = StoredShelf.newBuilder().setHead(few.all().getFirst().getAge()).build();
+      var shelf = shelf(channel, empty);
+      few.all().forEach(shelf::adopt);
+      channel.contents = shelf;
+    }
+  }
+
+  public void save() {
+    writeBack();
+    if (savedAge != lastAge) {
+      savedAge = lastAge;
+      store.put(Tables.LAST_AGE.bytes(), ByteBuffer.allocate(Long.BYTES).putLong(lastAge).array());
+    }
+  }
+
+  private Channel channel(ChannelId id) {
+    var channel = cached.get(id);
+    if (channel == null) {
+      if (cached.size() >= capacity) {
+        evict(cached.pollFirstEntry().getValue());
+      }
+      channel = load(id);
+      cached.put(id, channel);
+    }
+    return channel;
+  }
+
+  private void evict(Channel channel) {
+    if (changed.remove(channel)) {
+      write(channel);
+    }
+  }
+
+  private Channel load(ChannelId id) {
+    var channel = new Channel(id);
+    var bytes = store.get(Tables.within(Tables.CHANNELS, id).bytes());
+    if (bytes != null) {
+      var record = Tables.parse(StoredChannel.parser(), bytes);
+      channel.hasRecord = true;
+      channel.total = record.getTotal();
+      channel.contents =
+          record.hasShelf() ? shelf(channel, record.getShelf()) : new Few(record.getFewList());
+    }
+    return channel;
+  }
+
+  private Shelf shelf(Channel channel, StoredShelf record) {
+    return new Shelf(store, channel.id, record, () -> changed.add(channel));
+  }
+
+  private void writeBack() {
+    changed.forEach(this::write);
+    changed.clear();
+  }
+
+  private void write(Channel channel) {
+    var key = Tables.within(Tables.CHANNELS, channel.id).bytes();
+    if (channel.total > 0) {
+      var record = StoredChannel.newBuilder().setTotal(channel.total);
+      channel.contents.describeIn(record);
+      store.put(key, record.build().toByteArray());
+    } else if (channel.hasRecord) {
+      store.delete(key);
+    }
+    channel.hasRecord = channel.total > 0;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.fermata.core.space.channel;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.StoredChannel;
+import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tuples that fit in their channel's own record. Stock, a balance or a counter can then change any
+ * number of times between saves for one write, and leaves no tombstones.
+ */
+final class Few implements Contents {
+  private static final int MOST_TUPLES = 8;
+  private static final int MOST_BYTES = 1_024;
+
+  private final List<StoredTuple> oldestFirst;
+
+  Few(List<StoredTuple> oldestFirst) {
+    this.oldestFirst = new ArrayList<>(oldestFirst);
+  }
+
+  List<StoredTuple> all() {
+    return oldestFirst;
+  }
+
+  boolean isCrowded() {
+    int bytes = 0;
+    for (var stored : oldestFirst) {
+      bytes += stored.getTuple().size();
+    }
+    return oldestFirst.size() > MOST_TUPLES || bytes > MOST_BYTES;
+  }
+
+  @Override
+  public long distinct() {
+    return oldestFirst.size();
+  }
+
+  @Override
+  public @Nullable StoredTuple find(ByteString tuple) {
+    int at = indexOf(tuple);
+    return at < 0 ? null : oldestFirst.get(at);
+  }
+
+  @Override
+  public void change(ByteString tuple, long change, LongSupplier newAge) {
+    int at = indexOf(tuple);
+    var after = Contents.changed(at < 0 ? null : oldestFirst.get(at), tuple, change, newAge);
+    if (at < 0) {
+      oldestFirst.add(after);
+    } else if (after.getCount() == 0) {
+      oldestFirst.remove(at);
+    } else {
+      oldestFirst.set(at, after);
+    }
+  }
+
+  @Override
+  public void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+    var matches = Patterns.matcher(pattern);
+    for (var stored : oldestFirst) {
+      if (stored.getAge() >= fromAge && matches.test(stored.getTuple()) && !visitor.test(stored)) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void inNameOrder(
+      Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor) {
+    var matches = Patterns.matcher(pattern);
+    var byName = new TreeMap<TupleName, StoredTuple>();
+    oldestFirst.forEach(stored -> byName.put(TupleName.ofTuple(stored.getTuple()), stored));
+    for (var named : byName.tailMap(from).entrySet()) {
+      var stored = named.getValue();
+      if (matches.test(stored.getTuple()) && !visitor.test(named.getKey(), stored)) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void describeIn(StoredChannel.Builder record) {
+    record.addAllFew(oldestFirst);
+  }
+
+  private int indexOf(ByteString tuple) {
+    for (int i = 0; i < oldestFirst.size(); i++) {
+      if (oldestFirst.get(i).getTuple().equals(tuple)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

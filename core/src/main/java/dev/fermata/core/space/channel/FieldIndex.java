@@ -1,0 +1,106 @@
+package dev.fermata.core.space.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Key;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Range;
+import dev.fermata.core.tuple.Json;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * A shelf's tuples in the order of one field. Keys hold only the start of a long string and the
+ * nearest double to a number, which keeps their order but may lump neighbours together. So an index
+ * names candidates, and the pattern has the last word.
+ */
+final class FieldIndex {
+  private static final int MOST_TEXT_BYTES = 128;
+  private static final int MOST_RUNS = 64;
+  private static final byte[] NUMBERS = {1};
+  private static final byte[] TEXTS = {2};
+  private static final byte[] OTHERS = {3};
+
+  private final Store store;
+  private final Key prefix;
+  private final List<String> path;
+
+  /** The values that were last asked for, each of which may be a queue of its own. */
+  private final LinkedHashMap<ByteString, Run> runs = new LinkedHashMap<>(4, 0.75f, true);
+
+  FieldIndex(Store store, Key prefix, List<String> path) {
+    this.store = store;
+    this.prefix = prefix;
+    this.path = path;
+  }
+
+  List<String> path() {
+    return path;
+  }
+
+  void add(Json tuple, long age, byte[] name) {
+    if (tuple.at(path) instanceof Json value) {
+      store.put(keyOf(value).and(age).bytes(), name);
+    }
+  }
+
+  void remove(Json tuple, long age) {
+    if (tuple.at(path) instanceof Json value) {
+      store.delete(keyOf(value).and(age).bytes());
+    }
+  }
+
+  Listing equalTo(ByteString value, long oldestAge) {
+    var key = keyOf(Json.parse(value));
+    var run =
+        runs.computeIfAbsent(ByteString.copyFrom(key.bytes()), _ -> new Run(store, key, oldestAge));
+    if (runs.size() > MOST_RUNS) {
+      runs.pollFirstEntry();
+    }
+    return run;
+  }
+
+  /** Costs a step for each tuple in the range, since they must be sorted by age. */
+  Listing within(Range range) {
+    var low = range.getLow().isEmpty() ? prefix : keyOf(Json.parse(range.getLow()));
+    var high = range.getHigh().isEmpty() ? prefix : keyOf(Json.parse(range.getHigh()));
+    return (fromAge, visitor) -> {
+      var byAge = new TreeMap<Long, byte[]>();
+      if (Arrays.compareUnsigned(low.bytes(), high.end()) < 0) {
+        store.scan(
+            low.bytes(),
+            high.end(),
+            (key, name) -> {
+              byAge.put(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), name);
+              return true;
+            });
+      }
+      for (var entry : byAge.tailMap(fromAge).entrySet()) {
+        if (!visitor.visit(entry.getKey(), entry.getValue())) {
+          return;
+        }
+      }
+    };
+  }
+
+  private Key keyOf(Json value) {
+    return switch (value) {
+      case Json.Decimal(var number) -> {
+        long bits = Double.doubleToLongBits(number.doubleValue());
+        yield prefix.andRaw(NUMBERS).and(bits < 0 ? ~bits : bits | Long.MIN_VALUE);
+      }
+      case Json.Text(var text) -> {
+        var bytes = text.getBytes(UTF_8);
+        yield prefix
+            .andRaw(TEXTS)
+            .and(Arrays.copyOf(bytes, Math.min(bytes.length, MOST_TEXT_BYTES)));
+      }
+      default ->
+          prefix.andRaw(OTHERS).andRaw(TupleName.ofTuple(value.canonical()).bytes().toByteArray());
+    };
+  }
+}

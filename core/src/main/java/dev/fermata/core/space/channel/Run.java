@@ -1,0 +1,52 @@
+package dev.fermata.core.space.channel;
+
+import dev.fermata.core.port.Key;
+import dev.fermata.core.port.Store;
+
+/**
+ * The keys that are one prefix and an age. A queue deletes them from the front, and a store that
+ * leaves tombstones would step over all the dead ones in each scan. So a run remembers where its
+ * living keys began; since ages only grow, that is never wrong.
+ */
+final class Run implements Listing {
+  private final Store store;
+  private final Key prefix;
+  private long head;
+
+  Run(Store store, Key prefix, long head) {
+    this.store = store;
+    this.prefix = prefix;
+    this.head = head;
+  }
+
+  long head() {
+    return head;
+  }
+
+  void add(long age, byte[] name) {
+    store.put(prefix.and(age).bytes(), name);
+  }
+
+  void remove(long age) {
+    store.delete(prefix.and(age).bytes());
+    if (age == head) {
+      head++;
+    }
+  }
+
+  @Override
+  public void visit(long fromAge, Visitor visitor) {
+    boolean[] atHead = {fromAge <= head};
+    store.scan(
+        prefix.and(Math.max(head, fromAge)).bytes(),
+        prefix.end(),
+        (key, name) -> {
+          long age = prefix.rest(key).number();
+          if (atHead[0]) {
+            atHead[0] = false;
+            head = age;
+          }
+          return visitor.visit(age, name);
+        });
+  }
+}

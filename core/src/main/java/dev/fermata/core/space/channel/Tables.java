@@ -1,0 +1,51 @@
+package dev.fermata.core.space.channel;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.fermata.core.port.Invariants;
+import dev.fermata.core.port.Key;
+import dev.fermata.core.schema.ChannelId;
+
+/** Every table of the space, which owns the keys that begin with 0x10 to 0x3f. */
+public final class Tables {
+  /** Channel's name, key: a {@code StoredChannel}. */
+  static final Key CHANNELS = Key.of(0x10);
+
+  /** Channel, tuple's name: a {@code StoredTuple}. */
+  static final Key TUPLES = Key.of(0x11);
+
+  /** Channel, age: a tuple's name. */
+  static final Key AGES = Key.of(0x12);
+
+  /** Channel, index's number, field's value, age: a tuple's name. */
+  static final Key INDEXES = Key.of(0x13);
+
+  /** The age of the youngest tuple that there has been. */
+  static final Key LAST_AGE = Key.of(0x14);
+
+  /** Attempt: its {@code Prepare}. */
+  public static final Key HOLDS = Key.of(0x20);
+
+  /** The {@code SettledAttempts}. */
+  public static final Key SETTLED = Key.of(0x21);
+
+  /** Segment's number: a {@code DeltaSegment}. */
+  public static final Key RECENT = Key.of(0x22);
+
+  /** The highest {@code Position} whose deltas have been trimmed. */
+  public static final Key HORIZON = Key.of(0x23);
+
+  private Tables() {}
+
+  static Key within(Key table, ChannelId channel) {
+    return table.and(channel.getName()).and(channel.getKey());
+  }
+
+  public static <T> T parse(Parser<T> parser, byte[] record) {
+    try {
+      return parser.parseFrom(record);
+    } catch (InvalidProtocolBufferException e) {
+      throw new Invariants.Broken("a record of the space is damaged: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.fermata.core.space.channel;
+
+import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/**
+ * Stands for a tuple in keys and cursors: the tuple itself if it is short, or else its SHA-256.
+ * Unlike its age, a tuple's name is the same when it is taken and put again, so paging in the order
+ * of names neither skips nor repeats.
+ */
+public record TupleName(ByteString bytes) implements Comparable<TupleName> {
+  public static final int BYTES = 32;
+  public static final TupleName FIRST = of(new byte[BYTES]);
+
+  public static TupleName ofTuple(ByteString tuple) {
+    if (tuple.size() <= BYTES) {
+      return of(Arrays.copyOf(tuple.toByteArray(), BYTES));
+    }
+    try {
+      return of(MessageDigest.getInstance("SHA-256").digest(tuple.toByteArray()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  static TupleName of(byte[] bytes) {
+    return new TupleName(ByteString.copyFrom(bytes));
+  }
+
+  @Override
+  public int compareTo(TupleName other) {
+    return ByteString.unsignedLexicographicalComparator().compare(bytes, other.bytes);
+  }
+}
