@@ -1,5 +1,6 @@
 package dev.fermata.cli;
 
+import dev.fermata.node.process.NodeCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -22,6 +23,11 @@ import picocli.CommandLine.ScopeType;
     exitCodeList = {"0:done", "1:failed, and says why", "2:the command line is wrong"},
     footer = {"%nAlso: ./fermata build, ./fermata test, ./fermata format"},
     subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      DeployCommand.class,
+      NodeCommand.class,
+      FoundCommand.class,
       HelpCommand.class,
     })
 public final class Fermata {

@@ -21,29 +21,29 @@ public final class Directory {
     this.advertised = advertised;
   }
 
-  /** Until this is called, the node talks to nobody. */
-  public void belongTo(String cluster) {
-    this.cluster = cluster;
+  /** Seeds are known by their address alone, and no id has a colon. */
+  static boolean isAddress(String name) {
+    return name.indexOf(':') >= 0;
   }
 
   public void learn(View view) {
-    view.getNodesList().forEach(node -> learn(node.getId(), node.getPeer()));
-  }
-
-  public void learn(String node, String address) {
-    if (addresses.size() < MOST_ADDRESSES) {
-      addresses.put(node, address);
-    }
+    view.getNodesList().forEach(node -> addresses.put(node.getId(), node.getPeer()));
+    cluster = view.getCluster();
   }
 
   String self() {
     return self;
   }
 
-  @Nullable Address find(String node) {
-    var address = addresses.get(node);
+  /** Empty until this node has joined one. */
+  String cluster() {
+    return cluster;
+  }
+
+  @Nullable Address find(String name) {
+    var address = isAddress(name) ? name : addresses.get(name);
     try {
-      return address == null || cluster.isEmpty() ? null : Address.parse(address);
+      return address == null ? null : Address.parse(address);
     } catch (IllegalArgumentException _) {
       return null;
     }
@@ -60,18 +60,34 @@ public final class Directory {
         .build();
   }
 
-  /** Whether a stranger's hello can be judged yet. */
-  boolean belongs() {
-    return !cluster.isEmpty();
+  /**
+   * Checks a hello, and says what to call its sender. A node of another cluster goes by its address,
+   * so that it can be told of its mistake and is never taken for our node of the same id.
+   */
+  String admit(Hello hello) throws ProtocolException {
+    var from = hello.getFrom();
+    if (from.isEmpty() || isAddress(from) || !isAddress(hello.getAddress())) {
+      throw new ProtocolException("it does not say who and where it is");
+    }
+    if (!isAddress(hello.getTo()) && !hello.getTo().equals(self)) {
+      throw new ProtocolException("it takes this node for another");
+    }
+    boolean foreign =
+        !cluster.isEmpty() && !hello.getCluster().isEmpty() && !hello.getCluster().equals(cluster);
+    if (foreign) {
+      return hello.getAddress();
+    }
+    if (from.equals(self) && !hello.getAddress().equals(advertised.toString())) {
+      throw new ProtocolException("it has the same id as this node");
+    }
+    if (addresses.size() < MOST_ADDRESSES) {
+      addresses.putIfAbsent(from, hello.getAddress());
+    }
+    return from;
   }
 
-  void admit(Hello hello) throws ProtocolException {
-    if (!belongs() || !hello.getCluster().equals(cluster)) {
-      throw new ProtocolException("it belongs to another cluster");
-    }
-    if (!hello.getTo().equals(self) || hello.getFrom().equals(self)) {
-      throw new ProtocolException("it takes this node for another, or has the same id");
-    }
-    learn(hello.getFrom(), hello.getAddress());
+  /** Whether the sender of this hello may say more than which cluster it is in. */
+  boolean isFellow(Hello hello) {
+    return !cluster.isEmpty() && cluster.equals(hello.getCluster());
   }
 }

@@ -1,6 +1,5 @@
 package dev.fermata.node.transport;
 
-import com.google.protobuf.MessageLite;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
@@ -37,9 +36,7 @@ final class Link extends ByteToMessageDecoder {
 
   /** What a link tells its lane. */
   interface Owner {
-    void greeted(Link link, Hello hello) throws ProtocolException;
-
-    void received(Link link, Packet packet);
+    void received(String node, Packet packet);
 
     /** Send no more by this link. Nothing was lost. */
     void retired(Link link);
@@ -47,15 +44,21 @@ final class Link extends ByteToMessageDecoder {
     void closed(Link link, Throwable why);
   }
 
+  /** The name that packets for this link are sent to: an id or an address. */
   final String node;
+
   final boolean bulk;
-  private final boolean dialled;
+  private final Directory directory;
   private final LaneLoop loop;
   private final Owner owner;
   private final Runnable flush = this::flush;
 
   private @Nullable Channel channel;
   private @Nullable ByteBuf unsent;
+  private Hello ours;
+  private Hello theirs = Hello.getDefaultInstance();
+  private String sender;
+  private boolean dialled = true;
   private boolean greeted;
   private boolean closed;
   private boolean owesNod;
@@ -64,17 +67,26 @@ final class Link extends ByteToMessageDecoder {
   private int idleTicks;
   private int ageTicks;
 
-  Link(String node, boolean bulk, boolean dialled, LaneLoop loop, Owner owner) {
-    this.node = node;
-    this.bulk = bulk;
-    this.dialled = dialled;
+  Link(Hello ours, Directory directory, LaneLoop loop, Owner owner) {
+    this.ours = ours;
+    this.node = ours.getTo();
+    this.sender = node;
+    this.bulk = ours.getBulk();
+    this.directory = directory;
     this.loop = loop;
     this.owner = owner;
-    this.greeted = !dialled;
+  }
+
+  /** Takes over a connection that the other end made. */
+  void accept(Channel accepted, Hello hello) {
+    theirs = hello;
+    dialled = false;
+    greeted = true;
+    attach(accepted);
   }
 
   /** Takes over a connection. The end that dialled holds its packets until it is greeted too. */
-  void attach(Channel connected, Hello hello) {
+  void attach(Channel connected) {
     if (closed) {
       connected.close();
       return;
@@ -82,7 +94,7 @@ final class Link extends ByteToMessageDecoder {
     channel = connected;
     connected.pipeline().addLast(this);
     var greeting = connected.alloc().heapBuffer();
-    Frame.write(greeting, Kind.HELLO, hello);
+    Frame.write(greeting, Kind.HELLO, ours);
     connected.writeAndFlush(greeting, connected.voidPromise());
     awaitsWord = dialled;
     silentTicks = 0;
@@ -95,12 +107,12 @@ final class Link extends ByteToMessageDecoder {
   void send(Packet packet) {
     idleTicks = 0;
     awaitsWord = true;
-    append(Kind.PACKET, packet);
-  }
-
-  private void append(Kind kind, MessageLite body) {
     var buffer = outgoing();
-    Frame.write(buffer, kind, body);
+    if (!ours.getCluster().equals(directory.cluster())) {
+      ours = ours.toBuilder().setCluster(directory.cluster()).build();
+      Frame.write(buffer, Kind.HELLO, ours);
+    }
+    Frame.write(buffer, Kind.PACKET, packet);
     // The connection's high-water mark is 1, so this is what the socket has not taken.
     long inChannel = channel == null ? 0 : channel.bytesBeforeWritable();
     if (buffer.readableBytes() + inChannel > MOST_UNSENT_BYTES) {
@@ -158,19 +170,19 @@ final class Link extends ByteToMessageDecoder {
   }
 
   private void receive(Frame frame) throws IOException {
-    if (greeted == (frame.kind() == Kind.HELLO)) {
-      throw new ProtocolException("it must say hello first, and once");
+    if (!greeted && frame.kind() != Kind.HELLO) {
+      throw new ProtocolException("it must say hello first");
     }
     switch (frame.kind()) {
-      case HELLO -> {
-        owner.greeted(this, Hello.parseFrom(frame.body()));
-        greeted = true;
-        flush();
-      }
+      case HELLO -> greet(Hello.parseFrom(frame.body()));
       case PACKET -> {
         idleTicks = 0;
         owesNod = true;
-        owner.received(this, Packet.parseFrom(frame.body()));
+        var packet = Packet.parseFrom(frame.body());
+        // Gossip is how a node joins, or learns that it has come to the wrong cluster.
+        if (directory.isFellow(theirs) || packet.hasGossip()) {
+          owner.received(sender, packet);
+        }
       }
       case NOD -> {}
       case BYE -> {
@@ -179,6 +191,16 @@ final class Link extends ByteToMessageDecoder {
         close(new IOException("it said goodbye"));
       }
     }
+  }
+
+  private void greet(Hello hello) throws ProtocolException {
+    sender = directory.admit(hello);
+    if (!sender.equals(node) && !Directory.isAddress(node)) {
+      throw new ProtocolException("it belongs to another cluster");
+    }
+    theirs = hello;
+    greeted = true;
+    flush();
   }
 
   @Override

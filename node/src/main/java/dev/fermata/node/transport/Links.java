@@ -67,8 +67,7 @@ final class Links implements Link.Owner {
   }
 
   private Link dialSoon(String node, boolean bulk) {
-    var link = new Link(node, bulk, true, loop, this);
-    open.add(link);
+    var link = open(node, bulk);
     current(bulk).put(node, link);
     long now = loop.millis();
     long at = Math.max(now, nextDialAt.getOrDefault(node, now));
@@ -83,32 +82,37 @@ final class Links implements Link.Owner {
       link.close(new IOException("its address is not known"));
       return;
     }
-    var hello = directory.hello(link.node, lane, link.bulk);
-    sockets.connect(loop, address, channel -> link.attach(channel, hello), link::close);
+    sockets.connect(loop, address, link::attach, link::close);
+  }
+
+  private Link open(String node, boolean bulk) {
+    var link = new Link(directory.hello(node, lane, bulk), directory, loop, this);
+    open.add(link);
+    return link;
   }
 
   /** Takes a connection that another node has made, and whose hello has been admitted. */
-  void accept(Channel channel, Hello hello) {
-    var node = hello.getFrom();
-    var link = new Link(node, hello.getBulk(), false, loop, this);
-    open.add(link);
-    link.attach(channel, directory.hello(node, lane, link.bulk));
-    // If both ends dialled at once, both keep the call that the lower id made. Otherwise the other
-    // end has dialled because it has given up on what we have.
+  void accept(Channel channel, String node, Hello hello) {
+    var link = open(node, hello.getBulk());
+    link.accept(channel, hello);
     var ours = current(link.bulk).get(node);
-    if (ours == null || !ours.wasJustDialled() || node.compareTo(directory.self()) < 0) {
+    if (ours == null || givesWay(ours, hello)) {
       current(link.bulk).put(node, link);
     }
   }
 
-  @Override
-  public void greeted(Link link, Hello hello) throws ProtocolException {
-    directory.admit(hello);
+  /**
+   * If both ends dialled at once, both keep the call that the lower id made. Otherwise the other end
+   * has dialled because it has given up on what we have, unless it only means to reach a seed.
+   */
+  private boolean givesWay(Link ours, Hello theirs) {
+    return !Directory.isAddress(theirs.getTo())
+        && (!ours.wasJustDialled() || theirs.getFrom().compareTo(directory.self()) < 0);
   }
 
   @Override
-  public void received(Link link, Packet packet) {
-    deliver.accept(link.node, packet);
+  public void received(String node, Packet packet) {
+    deliver.accept(node, packet);
   }
 
   @Override
@@ -123,7 +127,7 @@ final class Links implements Link.Owner {
       sockets.complainOf(link.node, why);
     }
     // A copy of state notices its own losses, and says nothing about whether its node is alive.
-    if (current(link.bulk).remove(link.node, link) && !link.bulk) {
+    if (current(link.bulk).remove(link.node, link) && !link.bulk && !Directory.isAddress(link.node)) {
       LOG.debug("Lost the link to {}: {}", link.node, why.getMessage());
       lost.accept(link.node);
     }

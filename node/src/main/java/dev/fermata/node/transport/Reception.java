@@ -10,21 +10,25 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** Meets a stranger at the peer port, who is told nothing and gets no further without a hello. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do about a failed close.
 final class Reception extends ByteToMessageDecoder {
   private static final long SECONDS_TO_SAY_HELLO = 5;
 
+  /** Takes over the connection of a node that has been admitted under a name. */
+  interface Usher {
+    void showIn(Channel channel, String name, Hello hello);
+  }
+
   private final Directory directory;
   private final Sockets sockets;
-  private final BiConsumer<Channel, Hello> admitted;
+  private final Usher usher;
 
-  Reception(Directory directory, Sockets sockets, BiConsumer<Channel, Hello> admitted) {
+  Reception(Directory directory, Sockets sockets, Usher usher) {
     this.directory = directory;
     this.sockets = sockets;
-    this.admitted = admitted;
+    this.usher = usher;
   }
 
   @Override
@@ -49,13 +53,11 @@ final class Reception extends ByteToMessageDecoder {
         throw new ProtocolException("it did not say hello and wait for the answer");
       }
       var hello = Hello.parseFrom(frame.body());
-      directory.admit(hello);
+      var name = directory.admit(hello);
       context.pipeline().remove(this);
-      admitted.accept(context.channel(), hello);
+      usher.showIn(context.channel(), name, hello);
     } catch (IOException refusal) {
-      if (directory.belongs()) {
-        sockets.complainOf(context.channel().remoteAddress(), refusal);
-      }
+      sockets.complainOf(context.channel().remoteAddress(), refusal);
       in.skipBytes(in.readableBytes());
       context.close();
     }

@@ -1,0 +1,114 @@
+package dev.fermata.node.gateway;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.node.calls.Target;
+import dev.fermata.node.transport.Address;
+import io.vertx.core.buffer.Buffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Consumer;
+
+/** What operators and their probes ask. */
+final class AdminRoutes {
+  private static final int MOST_JAR_BYTES = 32 << 20;
+  private static final int MOST_SHARDS = 1_024;
+  private static final int MOST_REPLICAS = 5;
+
+  private final Admin admin;
+
+  AdminRoutes(Admin admin) {
+    this.admin = admin;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route(GET, "/v1/cluster", this::cluster),
+        new Route(GET, "/health/live", exchange -> exchange.answer(200, healthy())),
+        new Route(GET, "/health/ready", this::ready),
+        new Route(POST, "/v1/admin/founding", this::found),
+        new Route(POST, "/v1/admin/programs", MOST_JAR_BYTES, this::deploy),
+        new Route(PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
+        new Route(DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
+        new Route(POST, "/v1/admin/vouch", this::vouch));
+  }
+
+  private void cluster(Exchange exchange) {
+    admin.cluster(overview -> exchange.answer(200, Documents.cluster(overview)));
+  }
+
+  private void ready(Exchange exchange) {
+    admin.whyNotReady(
+        reasons -> {
+          if (reasons.isEmpty()) {
+            exchange.answer(200, healthy());
+          } else {
+            exchange.refuse(new Problem(503, "Not ready: " + String.join("; ", reasons)));
+          }
+        });
+  }
+
+  private static Buffer healthy() {
+    return Documents.object(json -> json.writeStringField("status", "ok"));
+  }
+
+  private void found(Exchange exchange) {
+    var form = Form.ofBody(exchange.body(), List.of("peers", "shards", "replicas"));
+    var peers = form.items("peers").stream().map(peer -> Address.parse(Form.text("peers", peer)));
+    admin.found(
+        peers.map(Address::toString).toList(),
+        form.count("shards", 8, MOST_SHARDS),
+        form.count("replicas", 3, MOST_REPLICAS),
+        answering(exchange, id -> json -> json.writeStringField("id", id)));
+  }
+
+  private void deploy(Exchange exchange) {
+    var services = new LinkedHashMap<String, String>();
+    for (var service : exchange.parameters("service")) {
+      int equals = service.indexOf('=');
+      if (equals < 1) {
+        throw new IllegalArgumentException("'service' must be of the form NAME=BASE_URL.");
+      }
+      var baseUrl = service.substring(equals + 1);
+      var _ = Target.parse(baseUrl);
+      services.put(service.substring(0, equals), baseUrl);
+    }
+    admin.deploy(exchange.body(), services, answering(exchange, AdminRoutes::deployed));
+  }
+
+  private static Documents.Fields deployed(Admin.Deployed program) {
+    return json -> {
+      json.writeStringField("hash", program.hash());
+      Documents.writeTexts(json, "types", program.types());
+    };
+  }
+
+  private void drain(Exchange exchange, boolean draining) {
+    admin.drain(
+        exchange.subject(),
+        draining,
+        answering(exchange, left -> json -> json.writeNumberField("replicas", left)));
+  }
+
+  private void vouch(Exchange exchange) {
+    admin.vouch(answering(exchange, AdminRoutes::vouched));
+  }
+
+  private static Documents.Fields vouched(List<Integer> groups) {
+    return json -> {
+      json.writeFieldName("groups");
+      json.writeArray(groups.stream().mapToInt(Integer::intValue).toArray(), 0, groups.size());
+    };
+  }
+
+  private static <T> Consumer<Outcome<T>> answering(
+      Exchange exchange, Function<T, Documents.Fields> fields) {
+    return exchange.whenDone(value -> exchange.answer(200, Documents.object(fields.apply(value))));
+  }
+}

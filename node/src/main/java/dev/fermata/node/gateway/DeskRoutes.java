@@ -1,0 +1,111 @@
+package dev.fermata.node.gateway;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import dev.fermata.core.desk.Desk;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What clients and services ask: workflows, transactions, reads and replies. */
+final class DeskRoutes {
+  private static final int USUAL_ROWS = 1_000;
+  private static final int MOST_ROWS = 10_000;
+
+  private final Desk desk;
+
+  DeskRoutes(Desk desk) {
+    this.desk = desk;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route(POST, "/v1/replies/{token}", this::reply),
+        new Route(PUT, "/v1/workflows/{id}", this::start),
+        new Route(GET, "/v1/workflows/{id}", this::status),
+        new Route(DELETE, "/v1/workflows/{id}", this::cancel),
+        new Route(PUT, "/v1/transactions/{id}", this::transact),
+        new Route(POST, "/v1/reads", this::read),
+        new Route(GET, "/v1/placement", this::placement));
+  }
+
+  private void start(Exchange exchange) {
+    var form = Form.ofBody(exchange.body(), List.of("type", "input"));
+    var trace = Parameters.trace(exchange.header("traceparent"));
+    var input = form.value("input").canonical();
+    desk.start(exchange.subject(), form.text("type"), input, trace, withStatus(exchange, 202));
+  }
+
+  private void status(Exchange exchange) {
+    long waitMillis = Parameters.waitMillis(exchange.parameter("wait"));
+    desk.status(exchange.subject(), waitMillis, withStatus(exchange, 200));
+  }
+
+  private void cancel(Exchange exchange) {
+    desk.cancel(exchange.subject(), withStatus(exchange, 200));
+  }
+
+  private void transact(Exchange exchange) {
+    desk.transact(exchange.subject(), Json.canonical(exchange.body()), withStatus(exchange, 200));
+  }
+
+  private static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
+    return exchange.whenDone(status -> exchange.answer(code, Documents.status(status)));
+  }
+
+  private void reply(Exchange exchange) {
+    int status = Parameters.replyStatus(exchange.parameter("status"));
+    if (status == 200) {
+      // The first answer stands, so a garbled one must be turned away while it can be put right.
+      var _ = Json.parse(exchange.body());
+    }
+    desk.reply(
+        exchange.subject(),
+        status,
+        exchange.body(),
+        exchange.whenDone(receipt -> exchange.answer(200, acknowledgement(receipt))));
+  }
+
+  private static Buffer acknowledgement(Receipt receipt) {
+    return Buffer.buffer(receipt == Receipt.REPEATED ? "{\"repeat\":true}" : "{\"repeat\":false}");
+  }
+
+  private void read(Exchange exchange) {
+    var form = Form.ofBody(exchange.body(), List.of("queries", "limit", "after"));
+    desk.read(
+        form.items("queries").stream().map(DeskRoutes::query).toList(),
+        form.count("limit", USUAL_ROWS, MOST_ROWS),
+        form.optionalText("after"),
+        exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading))));
+  }
+
+  private static Query query(Json value) {
+    var form = Form.of("A query", value, List.of("channel", "key", "match"));
+    var channel = Limits.channel(form.text("channel"), form.has("key") ? form.text("key") : "");
+    var pattern =
+        form.has("match") ? Patterns.ofMatch(channel, form.value("match")) : Patterns.any(channel);
+    return Query.newBuilder().setPattern(pattern).setEveryKey(!form.has("key")).build();
+  }
+
+  private void placement(Exchange exchange) {
+    var key = exchange.parameter("key");
+    var workflow = exchange.parameter("workflow");
+    var subject = key == null ? workflow : key;
+    if (subject == null || (key != null && workflow != null)) {
+      throw new IllegalArgumentException("Give either ?key=KEY or ?workflow=ID.");
+    }
+    Consumer<Integer> answer =
+        shard -> exchange.answer(200, Documents.object(j -> j.writeNumberField("shard", shard)));
+    exchange.whenDone(answer).accept(desk.shardOf(subject));
+  }
+}

@@ -1,0 +1,152 @@
+package dev.fermata.node.gateway;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import dev.fermata.core.lane.Overview;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots.Reading;
+import dev.fermata.core.tuple.SerialOrder;
+import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON that clients are sent. */
+final class Documents {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** Writes the fields of an object. */
+  interface Fields {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  private Documents() {}
+
+  static Buffer object(Fields fields) {
+    var bytes = new ByteArrayOutputStream(256);
+    try (var json = JSON.createGenerator(bytes)) {
+      json.writeStartObject();
+      fields.write(json);
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Buffer.buffer(bytes.toByteArray());
+  }
+
+  static Buffer status(Status status) {
+    var ending = status.getEnding();
+    return object(
+        json -> {
+          json.writeStringField("id", status.getWorkflow());
+          json.writeStringField("state", status.hasEnding() ? state(ending) : "running");
+          json.writeStringField(
+              "position", ending.hasPosition() ? SerialOrder.text(ending.getPosition()) : null);
+          writeRaw(json, "result", ending.getResult());
+          json.writeStringField("reason", orNull(ending.getReason()));
+          json.writeStringField("worker", orNull(status.getWorker()));
+          json.writeNumberField("events", status.getEvents());
+          json.writeNumberField("rewinds", status.getRewinds());
+          json.writeNumberField("resumes", status.getResumes());
+          json.writeNumberField("mostReplayed", status.getMostReplayed());
+          writeIfAny(json, "type", status.getType());
+          writeIfAny(json, "detail", ending.getDetail());
+          writeIfAny(json, "warning", status.getWarning());
+        });
+  }
+
+  private static String state(Ending ending) {
+    return ending.getCommitted() ? "committed" : "aborted";
+  }
+
+  static Buffer reading(Reading reading) {
+    return object(
+        json -> {
+          json.writeStringField("position", SerialOrder.text(reading.position()));
+          json.writeArrayFieldStart("results");
+          for (var rows : reading.results()) {
+            json.writeStartArray();
+            for (var row : rows) {
+              json.writeStartObject();
+              json.writeStringField("key", row.getKey());
+              writeRaw(json, "tuple", row.getTuple());
+              json.writeNumberField("count", row.getCount());
+              json.writeEndObject();
+            }
+            json.writeEndArray();
+          }
+          json.writeEndArray();
+          json.writeStringField("next", reading.next());
+        });
+  }
+
+  static Buffer cluster(Overview overview) {
+    var view = overview.view();
+    return object(
+        json -> {
+          json.writeStringField("id", orNull(view.getCluster()));
+          json.writeArrayFieldStart("nodes");
+          for (var node : view.getNodesList()) {
+            json.writeStartObject();
+            json.writeStringField("id", node.getId());
+            json.writeStringField("http", node.getHttp());
+            json.writeBooleanField("up", node.getUp());
+            json.writeStringField("peer", node.getPeer());
+            json.writeStringField("zone", orNull(node.getZone()));
+            json.writeBooleanField("draining", node.getDraining());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+          json.writeArrayFieldStart("shards");
+          for (var shard : overview.shards()) {
+            json.writeStartObject();
+            json.writeNumberField("id", shard.id());
+            writeGroup(json, shard);
+            json.writeNumberField("committing", shard.census().getCommitting());
+            json.writeNumberField("running", shard.census().getRunning());
+            json.writeNumberField("holds", shard.census().getHolds());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+          json.writeObjectFieldStart("sequencer");
+          writeGroup(json, overview.sequencer());
+          json.writeEndObject();
+          writeTexts(json, "types", view.getTypesMap().keySet().stream().sorted().toList());
+        });
+  }
+
+  private static void writeGroup(JsonGenerator json, Overview.Group group) throws IOException {
+    json.writeStringField("leader", group.leader());
+    writeTexts(json, "replicas", group.replicas());
+    json.writeObjectFieldStart("waiting");
+    for (var replica : group.waiting().entrySet()) {
+      json.writeStringField(replica.getKey(), replica.getValue());
+    }
+    json.writeEndObject();
+  }
+
+  static void writeTexts(JsonGenerator json, String name, List<String> texts) throws IOException {
+    json.writeFieldName(name);
+    json.writeArray(texts.toArray(String[]::new), 0, texts.size());
+  }
+
+  private static void writeRaw(JsonGenerator json, String name, ByteString value)
+      throws IOException {
+    json.writeFieldName(name);
+    json.writeRawValue(value.isEmpty() ? "null" : value.toStringUtf8());
+  }
+
+  private static void writeIfAny(JsonGenerator json, String name, String text) throws IOException {
+    if (!text.isEmpty()) {
+      json.writeStringField(name, text);
+    }
+  }
+
+  private static @Nullable String orNull(String text) {
+    return text.isEmpty() ? null : text;
+  }
+}

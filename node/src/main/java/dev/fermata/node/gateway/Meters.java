@@ -1,0 +1,84 @@
+package dev.fermata.node.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.fermata.node.loop.LaneLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/** What a node shows at {@code /metrics}. All lanes share it. */
+public final class Meters {
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+  private static final Duration[] BUCKETS =
+      LongStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1_000, 2_000, 5_000, 20_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private record Series(String method, String route, int status) {}
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Map<Series, Timer> requests = new ConcurrentHashMap<>();
+
+  public Meters() {
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics())
+        .forEach(binder -> binder.bindTo(registry));
+  }
+
+  public MeterRegistry registry() {
+    return registry;
+  }
+
+  public void watch(int lane, LaneLoop loop) {
+    TimeGauge.builder("fermata.lane.lag", loop::lagMillis, MILLISECONDS)
+        .description("How long a lane's tasks wait for their turn")
+        .tag("lane", Integer.toString(lane))
+        .register(registry);
+  }
+
+  void answered(Route route, int status, long nanos) {
+    var series = new Series(route.method().name(), route.template(), status);
+    requests.computeIfAbsent(series, this::timer).record(nanos, NANOSECONDS);
+  }
+
+  private Timer timer(Series series) {
+    return Timer.builder("fermata.http.requests")
+        .description("Requests, from their first byte to their response")
+        .tag("method", series.method())
+        .tag("route", series.route())
+        .tag("status", Integer.toString(series.status()))
+        .serviceLevelObjectives(BUCKETS)
+        .register(registry);
+  }
+
+  Route route(LaneLoop loop) {
+    return new Route(
+        HttpMethod.GET,
+        "/metrics",
+        exchange ->
+            loop.offload(
+                registry::scrape,
+                text -> exchange.answer(200, PROMETHEUS_TEXT, Buffer.buffer(text))));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.fermata.node.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a request says outside its body. Bad input is an {@link IllegalArgumentException}. */
+final class Parameters {
+  private static final long MOST_WAIT_MILLIS = 60_000;
+  private static final Pattern WAIT = Pattern.compile("([0-9]{1,12}(?:\\.[0-9]{1,9})?)(ms|s|m|h|)");
+  private static final Pattern TRACE =
+      Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
+
+  private Parameters() {}
+
+  /** Decodes a segment of a path strictly, so that two different ids never become one. */
+  static String decode(String segment) {
+    var bytes = ByteBuffer.allocate(segment.length());
+    try {
+      for (int i = 0; i < segment.length(); i++) {
+        if (segment.charAt(i) == '%') {
+          bytes.put((byte) HexFormat.fromHexDigits(segment, i + 1, i + 3));
+          i += 2;
+        } else {
+          bytes.put((byte) segment.charAt(i));
+        }
+      }
+      return UTF_8.newDecoder().decode(bytes.flip()).toString();
+    } catch (CharacterCodingException | IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("The path is not percent-encoded UTF-8.", e);
+    }
+  }
+
+  /** A longer wait than the API allows is cut short: the client asks again either way. */
+  static long waitMillis(@Nullable String text) {
+    if (text == null) {
+      return 0;
+    }
+    var wait = WAIT.matcher(text);
+    if (!wait.matches()) {
+      throw new IllegalArgumentException("'wait' must be a duration such as 30s or 500ms.");
+    }
+    long unitMillis =
+        switch (wait.group(2)) {
+          case "ms" -> 1;
+          case "m" -> 60_000;
+          case "h" -> 3_600_000;
+          default -> 1_000;
+        };
+    return Math.min(Math.round(Double.parseDouble(wait.group(1)) * unitMillis), MOST_WAIT_MILLIS);
+  }
+
+  static int replyStatus(@Nullable String text) {
+    if (text == null) {
+      return 200;
+    }
+    if (!text.matches("[2-5][0-9][0-9]") || text.equals("202")) {
+      throw new IllegalArgumentException("'status' must be from 200 to 599, and not 202.");
+    }
+    return Integer.parseInt(text);
+  }
+
+  /** W3C Trace Context has a malformed header ignored. */
+  static String trace(@Nullable String traceparent) {
+    return traceparent != null && TRACE.matcher(traceparent).matches() ? traceparent : "";
+  }
+}

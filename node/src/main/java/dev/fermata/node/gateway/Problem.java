@@ -1,0 +1,34 @@
+package dev.fermata.node.gateway;
+
+import dev.fermata.core.route.Outcome;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.vertx.core.buffer.Buffer;
+
+/** An error as a client is told it: an RFC 9457 problem document. A 4xx has changed nothing. */
+record Problem(int status, String detail) {
+  static Problem of(Outcome.Why why, String detail) {
+    int status =
+        switch (why) {
+          case INVALID -> 400;
+          case NOT_FOUND -> 404;
+          case CONFLICT -> 409;
+          case GONE -> 410;
+          case OVERLOADED -> 429;
+        };
+    return new Problem(status, detail);
+  }
+
+  boolean invitesRetry() {
+    return status == 429 || status == 503;
+  }
+
+  Buffer document() {
+    return Documents.object(
+        json -> {
+          json.writeStringField("type", "about:blank");
+          json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+          json.writeNumberField("status", status);
+          json.writeStringField("detail", detail);
+        });
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fermata.node.gateway;
+
+import io.vertx.core.http.HttpMethod;
+import java.util.function.Consumer;
+
+/**
+ * One row of the API.
+ *
+ * @param template a path, whose last segment may be a {@code {parameter}}
+ * @param handler refuses bad input by throwing an {@link IllegalArgumentException}
+ */
+record Route(HttpMethod method, String template, int mostBodyBytes, Consumer<Exchange> handler) {
+  static final int MOST_JSON_BYTES = 1 << 20;
+
+  Route(HttpMethod method, String template, Consumer<Exchange> handler) {
+    this(method, template, MOST_JSON_BYTES, handler);
+  }
+
+  boolean matches(String path) {
+    int parameter = template.indexOf('{');
+    if (parameter < 0) {
+      return template.equals(path);
+    }
+    return path.length() > parameter
+        && path.regionMatches(0, template, 0, parameter)
+        && path.indexOf('/', parameter) < 0;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.fermata.node.local;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.fermata.node.process.NodeCommand;
+import dev.fermata.node.transport.Address;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Turns a plan into each node's addresses, files and command. */
+final class Layout {
+  private static final int MOST_SEEDS = 5;
+
+  private final Plan plan;
+  private final Path dir;
+  private final int firstPort;
+
+  Layout(Plan plan, Path dir) {
+    this.plan = plan;
+    this.dir = dir;
+    this.firstPort = plan.port() == 0 ? Ports.findFree(2 * plan.nodes()) : plan.port();
+  }
+
+  Roster roster() {
+    var members = IntStream.range(0, plan.nodes()).mapToObj(this::member).toList();
+    return new Roster(null, plan.shards(), plan.replicas(), members);
+  }
+
+  private Member member(int index) {
+    var id = "n" + (index + 1);
+    var http = new Address(host(index), firstPort + 2 * index);
+    var data = dir.resolve(id).toString();
+    var log = dir.resolve(id + ".log").toString();
+
+    var command = new ArrayList<>(plan.prefix());
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmFlags(id));
+    command.addAll(plan.jvmFlags());
+    command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
+    command.addAll(List.of("--id", id, "--data", data, "--log", log));
+    command.addAll(List.of("--host", http.host(), "--port", Integer.toString(http.port())));
+    command.addAll(List.of("--seeds", seeds(), "--neighbours", Integer.toString(plan.nodes() - 1)));
+    if (!plan.zones().isEmpty()) {
+      command.addAll(List.of("--zone", plan.zones().get(index % plan.zones().size())));
+    }
+    command.addAll(plan.nodeFlags());
+    return new Member(id, "http://" + http, peer(index), 0, data, log, List.copyOf(command));
+  }
+
+  private String host(int index) {
+    return plan.hosts().get(index % plan.hosts().size());
+  }
+
+  private String peer(int index) {
+    return new Address(host(index), firstPort + 2 * index + 1).toString();
+  }
+
+  private String seeds() {
+    int count = Math.min(plan.nodes(), MOST_SEEDS);
+    return IntStream.range(0, count).mapToObj(this::peer).collect(joining(","));
+  }
+
+  /** The JVM sizes itself as if it had the machine alone. See journal/threads-and-lanes.md. */
+  private List<String> jvmFlags(String id) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    var flags =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:MaxRAMPercentage=" + Math.clamp(60 / plan.nodes(), 2, 40),
+                "-XX:InitialRAMPercentage=0",
+                "-XX:CICompilerCount=" + Math.clamp(cores / plan.nodes(), 2, 4),
+                "-XX:ParallelGCThreads=" + Math.min(cores, 4),
+                "-XX:+UseCompactObjectHeaders",
+                // Otherwise a pause can last as long as a write to a busy disk.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:ErrorFile=" + dir.resolve(id + ".crash.log")));
+    if (plan.jvmFlags().stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
+      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    }
+    return flags;
+  }
+
+  /** A folder of libraries goes in whole, so the command outlives a change of their versions. */
+  private static String classPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .filter(entry -> !entry.isEmpty())
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .map(entry -> entry.resolveSibling("").endsWith("lib") ? entry.resolveSibling("*") : entry)
+        .map(Path::toString)
+        .distinct()
+        .collect(joining(File.pathSeparator));
+  }
+}

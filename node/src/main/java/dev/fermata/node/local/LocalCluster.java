@@ -1,0 +1,266 @@
+package dev.fermata.node.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The nodes that one folder's {@code cluster.json} lists, each a detached process. What goes wrong
+ * is an {@link IllegalStateException} whose message is meant for the user.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration TO_START = Duration.ofSeconds(120);
+  private static final Duration TO_STOP = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(25);
+  private static final int LOG_LINES_SHOWN = 5;
+
+  private final Path dir;
+
+  /** Those that were started here, and are expected to be running. */
+  private final Map<String, Process> started = new ConcurrentHashMap<>();
+
+  private volatile Roster roster;
+
+  private LocalCluster(Path dir, Roster roster) {
+    this.dir = dir;
+    this.roster = roster;
+  }
+
+  public static boolean existsIn(Path dir) {
+    return Files.exists(Roster.fileIn(dir));
+  }
+
+  public static LocalCluster open(Path dir) {
+    return new LocalCluster(dir, Roster.read(dir));
+  }
+
+  /**
+   * Founds the planned cluster if its folder has none, and otherwise starts the nodes that are down.
+   * Returns once every shard has a leader.
+   */
+  public static LocalCluster up(Plan plan) {
+    var cluster = existsIn(plan.dir()) ? open(plan.dir()) : lay(plan);
+    boolean founding = cluster.roster.id() == null;
+    try {
+      cluster.startThoseDown();
+      if (founding) {
+        cluster.found();
+      }
+      cluster.awaitLeaders();
+      return cluster;
+    } catch (RuntimeException failure) {
+      if (founding) {
+        cluster.close();
+      }
+      throw failure;
+    }
+  }
+
+  private static LocalCluster lay(Plan plan) {
+    plan.check();
+    var dir = plan.dir().toAbsolutePath().normalize();
+    var roster = new Layout(plan, dir).roster();
+    for (var member : roster.nodes()) {
+      Ports.requireFree(member);
+      if (Path.of(member.data()).toFile().list() instanceof String[] files && files.length > 0) {
+        throw new IllegalStateException(
+            "%s holds data, but %s has no cluster.json. Put that file back, or use an empty folder."
+                .formatted(member.data(), dir));
+      }
+    }
+    try {
+      Files.createDirectories(dir);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot make the folder " + dir + ": " + e, e);
+    }
+    roster.write(dir);
+    return new LocalCluster(dir, roster);
+  }
+
+  private void startThoseDown() {
+    var down = members().stream().filter(member -> !adopt(member)).toList();
+    down.forEach(Ports::requireFree);
+    down.forEach(this::launch);
+  }
+
+  /** Notes the pid of a node that is running, perhaps restarted by hand, and says if it is. */
+  private boolean adopt(Member member) {
+    var process = processesOf(member).stream().findFirst();
+    process.ifPresent(running -> note(member.withPid(running.pid())));
+    return process.isPresent();
+  }
+
+  private void launch(Member member) {
+    var process = Processes.start(member);
+    started.put(member.id(), process);
+    note(member.withPid(process.pid()));
+  }
+
+  private synchronized void note(Member member) {
+    roster = roster.with(member);
+    roster.write(dir);
+  }
+
+  private synchronized void found() {
+    awaitAll(Probe::whyNotLive);
+    roster = roster.foundedAs(Probe.found(roster));
+    roster.write(dir);
+  }
+
+  public List<Member> members() {
+    return roster.nodes();
+  }
+
+  public Member member(String id) {
+    return members().stream()
+        .filter(member -> member.id().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("The cluster has no node " + id + "."));
+  }
+
+  public List<String> urls() {
+    return members().stream().map(Member::http).toList();
+  }
+
+  public boolean isRunning(String id) {
+    return !processesOf(member(id)).isEmpty();
+  }
+
+  /** Returns once every node that is running sees a leader for every shard. */
+  public void awaitLeaders() {
+    awaitAll(Probe::whyNotLed);
+  }
+
+  private void awaitAll(Function<Member, Optional<String>> whyNot) {
+    for (var member : members()) {
+      if (started.containsKey(member.id()) || isRunning(member.id())) {
+        var why = await(TO_START, () -> whyNot.apply(member).map(this::unlessOneHasEnded));
+        if (why.isPresent()) {
+          throw new IllegalStateException(
+              "After %d s, %s. The logs are in %s.".formatted(TO_START.toSeconds(), why.get(), dir));
+        }
+      }
+    }
+  }
+
+  private String unlessOneHasEnded(String reason) {
+    started.forEach(
+        (id, process) -> {
+          if (!process.isAlive() && started.remove(id, process)) {
+            throw new IllegalStateException(id + " has stopped. Its log ends:\n" + tail(member(id)));
+          }
+        });
+    return reason;
+  }
+
+  private static String tail(Member member) {
+    try {
+      var lines = new String(Files.readAllBytes(Path.of(member.log())), UTF_8).lines().toList();
+      return lines.stream().skip(Math.max(0, lines.size() - LOG_LINES_SHOWN)).collect(joining("\n"));
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  /** Starts a node unless it is running, and returns without waiting for it. */
+  public void restart(String id) {
+    if (!adopt(member(id))) {
+      launch(member(id));
+    }
+  }
+
+  /** SIGKILL. Returns once the process has ended. */
+  public void kill(String id) {
+    destroy(dismiss(Stream.of(member(id))));
+  }
+
+  /** SIGTERM, on which the node hands over its leads. Returns once the process has ended. */
+  public void stop(String id) {
+    terminate(dismiss(Stream.of(member(id))));
+  }
+
+  /** SIGSTOP. */
+  public void pause(String id) {
+    processesOf(member(id)).forEach(process -> Processes.signal(process, "STOP"));
+  }
+
+  /** SIGCONT. */
+  public void resume(String id) {
+    processesOf(member(id)).forEach(process -> Processes.signal(process, "CONT"));
+  }
+
+  /** Stops every node, keeps their data, and says how many were running. */
+  public int down() {
+    var processes = dismiss(members().stream());
+    terminate(processes);
+    return processes.size();
+  }
+
+  /** Kills every node, and keeps their data. */
+  @Override
+  public void close() {
+    destroy(dismiss(members().stream()));
+  }
+
+  private List<ProcessHandle> processesOf(Member member) {
+    var own = started.get(member.id());
+    return own != null && own.isAlive() ? List.of(own.toHandle()) : Processes.of(member);
+  }
+
+  /** The processes of members that are no longer expected to run. */
+  private List<ProcessHandle> dismiss(Stream<Member> members) {
+    return members
+        .flatMap(
+            member -> {
+              var processes = processesOf(member);
+              started.remove(member.id());
+              return processes.stream();
+            })
+        .toList();
+  }
+
+  private static void terminate(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroy);
+    // One that is paused would not act on the signal.
+    processes.forEach(process -> Processes.signal(process, "CONT"));
+    if (awaitEnd(processes).isPresent()) {
+      destroy(processes);
+    }
+  }
+
+  private static void destroy(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroyForcibly);
+    var survivor = awaitEnd(processes);
+    if (survivor.isPresent()) {
+      throw new IllegalStateException("Process " + survivor.get() + " does not end on SIGKILL.");
+    }
+  }
+
+  private static Optional<ProcessHandle> awaitEnd(List<ProcessHandle> processes) {
+    return await(TO_STOP, () -> processes.stream().filter(p -> !Processes.hasEnded(p)).findAny());
+  }
+
+  /** Waits for an obstacle to go, and returns it if it has not. */
+  private static <T> Optional<T> await(Duration patience, Supplier<Optional<T>> obstacle) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    var last = obstacle.get();
+    while (last.isPresent() && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      last = obstacle.get();
+    }
+    return last;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.fermata.node.local;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The cluster to found in a folder that has none. Begin with {@link #of}.
+ *
+ * @param port the first of two for each node, or 0 for any that are free
+ * @param hosts dealt out to the nodes in turn, as are the zones
+ * @param prefix goes before each node's command, such as {@code taskset -c 0-3}
+ */
+public record Plan(
+    Path dir,
+    int nodes,
+    int shards,
+    int replicas,
+    int port,
+    List<String> hosts,
+    List<String> zones,
+    List<String> prefix,
+    List<String> jvmFlags,
+    List<String> nodeFlags) {
+
+  public static Plan of(Path dir) {
+    List<String> none = List.of();
+    return new Plan(dir, 3, 8, 3, 7100, List.of("127.0.0.1"), none, none, none, none);
+  }
+
+  public Plan nodes(int nodes) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan shards(int shards) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan replicas(int replicas) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan port(int port) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan hosts(List<String> hosts) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan zones(List<String> zones) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan prefix(List<String> prefix) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan jvmFlags(List<String> jvmFlags) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  public Plan nodeFlags(List<String> nodeFlags) {
+    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+  }
+
+  void check() {
+    require(nodes >= 1 && shards >= 1, "A cluster needs at least one node and one shard.");
+    require(List.of(1, 3, 5).contains(replicas), "A shard has 1, 3 or 5 replicas.");
+    require(replicas <= nodes, replicas + " replicas need as many nodes, but there are " + nodes + ".");
+    require(port >= 0 && port + 2L * nodes <= 65_536, "Each node needs two ports below 65536.");
+    require(!hosts.isEmpty(), "A cluster needs at least one host.");
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.fermata.node.local;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The few things that a local cluster asks of its nodes while they come up. */
+final class Probe {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int GET_MILLIS = 3_000;
+  private static final int FOUND_MILLIS = 60_000;
+
+  private record Response(int status, JsonNode body) {}
+
+  private Probe() {}
+
+  static Optional<String> whyNotLive(Member member) {
+    var response = ask(member, "/health/live", null);
+    return response.status() == 200 ? Optional.empty() : Optional.of(detail(member, response));
+  }
+
+  /** Why this member does not see a leader for every shard, unless it does. */
+  static Optional<String> whyNotLed(Member member) {
+    var response = ask(member, "/v1/cluster", null);
+    var cluster = response.body();
+    if (response.status() != 200) {
+      return Optional.of(detail(member, response));
+    }
+    if (cluster.path("shards").isEmpty()) {
+      return Optional.of(member.id() + " has not found its cluster");
+    }
+    return whyNotLed("the control group", cluster.path("sequencer"))
+        .or(
+            () ->
+                cluster
+                    .path("shards")
+                    .valueStream()
+                    .flatMap(shard -> whyNotLed("shard " + shard.path("id"), shard).stream())
+                    .findFirst());
+  }
+
+  private static Optional<String> whyNotLed(String name, JsonNode group) {
+    return group.hasNonNull("leader")
+        ? Optional.empty()
+        : Optional.of(name + " has no leader; its replicas wait for " + group.path("waiting"));
+  }
+
+  /** Founds the cluster unless an interrupted try has, and returns its id. */
+  static String found(Roster roster) {
+    var first = roster.nodes().getFirst();
+    var known = ask(first, "/v1/cluster", null).body();
+    if (known.hasNonNull("id")) {
+      return known.path("id").asText();
+    }
+    var peers = roster.nodes().stream().map(Member::peer).toList();
+    var order = Map.of("peers", peers, "shards", roster.shards(), "replicas", roster.replicas());
+    var response = ask(first, "/v1/admin/founding", order);
+    if (response.status() != 200) {
+      throw new IllegalStateException("Cannot found the cluster. " + detail(first, response));
+    }
+    return response.body().path("id").asText();
+  }
+
+  private static String detail(Member member, Response response) {
+    return member.id() + ": " + response.body().path("detail").asText();
+  }
+
+  /** The JDK's newer client would add a third of a second to every {@code fermata up}. */
+  private static Response ask(Member member, String path, @Nullable Object posted) {
+    try {
+      var url = URI.create(member.http() + path).toURL();
+      var http = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+      http.setConnectTimeout(GET_MILLIS);
+      http.setReadTimeout(posted == null ? GET_MILLIS : FOUND_MILLIS);
+      if (posted != null) {
+        http.setDoOutput(true);
+        http.setRequestProperty("Content-Type", "application/json");
+        JSON.writeValue(http.getOutputStream(), posted);
+      }
+      int status = http.getResponseCode();
+      try (var body = status < 400 ? http.getInputStream() : http.getErrorStream()) {
+        return new Response(status, body == null ? JSON.missingNode() : JSON.readTree(body));
+      }
+    } catch (IOException e) {
+      return new Response(0, JSON.createObjectNode().put("detail", e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.fermata.node.process;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.FileAppender;
+import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs that are quiet when all is well. They are set up in code, which starts sooner than XML does;
+ * {@code -Dlogback.configurationFile} still overrides all of it.
+ */
+public final class Logging extends ContextAwareBase implements Configurator {
+  private static final String LINE = "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5p %logger{0}: %m%n";
+
+  /** Logback calls this in any process that has this module on its class path. */
+  @Override
+  public ExecutionStatus configure(LoggerContext context) {
+    if (isOverridden()) {
+      return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+    }
+    var console = new ConsoleAppender<ILoggingEvent>();
+    console.setTarget("System.err");
+    writeTo(console, context);
+    context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
+    // MicroRaft warns of every election. What an operator needs of that, replication says itself.
+    context.getLogger("io.microraft").setLevel(Level.ERROR);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  static void configure(@Nullable Path file, boolean verbose) {
+    if (isOverridden() || !(LoggerFactory.getILoggerFactory() instanceof LoggerContext context)) {
+      return;
+    }
+    context.getLogger("dev.fermata").setLevel(verbose ? Level.DEBUG : Level.INFO);
+    if (file != null) {
+      var appender = new FileAppender<ILoggingEvent>();
+      appender.setFile(file.toString());
+      writeTo(appender, context);
+    }
+  }
+
+  private static boolean isOverridden() {
+    return System.getProperty("logback.configurationFile") != null;
+  }
+
+  private static void writeTo(OutputStreamAppender<ILoggingEvent> appender, LoggerContext context) {
+    var encoder = new PatternLayoutEncoder();
+    encoder.setContext(context);
+    encoder.setPattern(LINE);
+    encoder.start();
+    appender.setContext(context);
+    appender.setEncoder(encoder);
+    appender.start();
+    var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.detachAndStopAllAppenders();
+    root.addAppender(appender);
+  }
+}

@@ -1,0 +1,190 @@
+package dev.fermata.node.process;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.fermata.core.lane.Commons;
+import dev.fermata.core.lane.Lane;
+import dev.fermata.core.port.Records;
+import dev.fermata.core.schema.View;
+import dev.fermata.node.calls.Caller;
+import dev.fermata.node.gateway.Gateway;
+import dev.fermata.node.gateway.Meters;
+import dev.fermata.node.loop.Halt;
+import dev.fermata.node.loop.Threads;
+import dev.fermata.node.storage.Storage;
+import dev.fermata.node.transport.Address;
+import dev.fermata.node.transport.Directory;
+import dev.fermata.node.transport.Transport;
+import dev.fermata.replication.Replicas;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running node: the core's lanes, each given its thread, network, logs and outside. It is never
+ * closed, only left: stopping and crashing take the same way back, so that way is well trodden.
+ */
+final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long MOST_HAND_OVER_MILLIS = 4_000;
+
+  /** For the answers that are on their way when the last lead has gone. */
+  private static final long PARTING_MILLIS = 200;
+
+  private final Options options;
+  private final Directory directory;
+  private final Threads threads;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
+
+  Node(Options options) throws IOException {
+    this.options = options;
+    var settings = options.settings();
+    var own = options.ownAddress();
+    // These three take a few hundred milliseconds each, and need nothing of one another.
+    var opening = supplyAsync(() -> Storage.open(options.data), Thread.ofPlatform()::start);
+    var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
+    threads = new Threads(options.lanes().count(), Halt::because);
+
+    var storage = outcomeOf(opening);
+    directory = new Directory(options.id, options.peer());
+    var commons = new Commons(settings, new SecureRandom().nextLong(), records(storage), news(storage));
+    if (refusal.isDone()) {
+      throw new IllegalStateException(refusal.join());
+    }
+    var transport = new Transport(threads, options.lanes(), directory, own);
+    try {
+      transport.listen(options.peer().port());
+    } catch (IOException e) {
+      throw cannotListen(own, options.peer().port(), e);
+    }
+    for (int lane = 0; lane < options.lanes().count(); lane++) {
+      lanes.add(startLane(lane, commons, storage, transport));
+    }
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      serve(lane, own, outcomeOf(metering));
+    }
+    LOG.info("{} is at http://{}, with {} lanes", options.id, options.http(), lanes.size());
+  }
+
+  private Lane startLane(int index, Commons commons, Storage storage, Transport transport) {
+    var loop = threads.loops().get(index);
+    var started = new CompletableFuture<Lane>();
+    loop.execute(
+        () -> {
+          var network = transport.endpoint(index);
+          var logs = new Replicas(options.id, loop, storage.diskFor(loop));
+          var outside = new Caller(threads.vertx(), loop, shareOfSockets());
+          var lane = new Lane(commons, index, loop, network, logs, outside);
+          network.deliverTo(lane);
+          started.complete(lane);
+        });
+    return started.join();
+  }
+
+  private void serve(int index, InetAddress own, Meters meters) throws IOException {
+    var loop = threads.loops().get(index);
+    var lane = lanes.get(index);
+    meters.watch(index, loop);
+    var gateway = new Gateway(loop, lane.desk(), lane.admin(), meters, shareOfSockets());
+    var listening = supplyAsync(() -> gateway.listen(own.getHostAddress(), options.port), loop);
+    try {
+      listening.join().toCompletionStage().toCompletableFuture().join();
+    } catch (CompletionException e) {
+      throw cannotListen(own, options.port, e.getCause() == null ? e : e.getCause());
+    }
+  }
+
+  /** Clients get two fifths of the descriptors, outside calls two more, and disk and peers one. */
+  private int shareOfSockets() {
+    long descriptors =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : 16_384;
+    return Math.clamp(descriptors * 2 / 5 / threads.loops().size(), 16, 100_000);
+  }
+
+  private static IOException cannotListen(InetAddress own, int port, Throwable why) {
+    return new IOException(
+        "Cannot listen on %s: %s. Stop what uses that port, or choose another with --port."
+            .formatted(new Address(own.getHostAddress(), port), why.getMessage()),
+        why);
+  }
+
+  private static <T> T outcomeOf(CompletableFuture<T> work) {
+    try {
+      return work.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private static Records records(Storage storage) {
+    return new Records() {
+      @Override
+      public byte @Nullable [] read(String name) {
+        return storage.read(name);
+      }
+
+      @Override
+      public void write(String name, byte[] value) {
+        storage.write(name, value);
+      }
+    };
+  }
+
+  private Commons.Listener news(Storage storage) {
+    return new Commons.Listener() {
+      private boolean claimed;
+      @Override
+      public void viewChanged(View view) {
+        var cluster = view.getCluster();
+        if (options.clusterId == null || options.clusterId.equals(cluster)) {
+          if (!claimed) {
+            storage.claim(cluster + "/" + options.id);
+            claimed = true;
+          }
+          directory.learn(view);
+        } else {
+          refused(
+              ("%s holds the data of another cluster: %s, where this node belongs to %s. Put the"
+                      + " right folder there, or move it away and the node will catch up.")
+                  .formatted(options.data, cluster, options.clusterId));
+        }
+      }
+
+      @Override
+      public void refused(String why) {
+        refusal.complete(why);
+      }
+    };
+  }
+
+  /** Returns only if the node finds that it must not run, with the reason. */
+  String awaitRefusal() {
+    return refusal.join();
+  }
+
+  /** Spares the cluster its elections, if that can be done soon. */
+  void takeLeave() {
+    if (refusal.isDone()) {
+      return;
+    }
+    var loop = threads.loops().getFirst();
+    var handedOver = new CompletableFuture<Boolean>();
+    Runnable part = () -> loop.after(PARTING_MILLIS, () -> handedOver.complete(true));
+    loop.execute(() -> lanes.getFirst().admin().handOverLeads(part));
+    handedOver.completeOnTimeout(false, MOST_HAND_OVER_MILLIS, MILLISECONDS).join();
+    LOG.info("{} stops", options.id);
+  }
+}

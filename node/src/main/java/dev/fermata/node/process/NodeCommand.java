@@ -1,0 +1,57 @@
+package dev.fermata.node.process;
+
+
+import dev.fermata.node.loop.Halt;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code fermata node}. It has a main of its own, so that a node starts without the other commands. */
+@Command(
+    name = "node",
+    description = {
+      "Runs one node in the foreground.",
+      "On SIGTERM or Ctrl-C it hands its leads to other nodes, then stops."
+    },
+    mixinStandardHelpOptions = true,
+    exitCodeList = {
+      "1:it cannot run like this, and says why",
+      "2:the command line is wrong",
+      Halt.EXIT_CODE + ":it stopped itself to keep a failure from spreading; start it again"
+    },
+    footer = {
+      "%nExample, on each of three machines, followed once by 'fermata found':",
+      "  fermata node --id n1 --data /var/lib/fermata --host 10.0.0.1 \\",
+      "      --seeds 10.0.0.1:7101,10.0.0.2:7101,10.0.0.3:7101"
+    })
+public final class NodeCommand implements Callable<Integer> {
+  @Mixin private Options options = new Options();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new NodeCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    Logging.configure(options.log, options.verbose);
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
+    // Netty's watch for leaked buffers takes stack traces on the hot path.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    String refusal;
+    try {
+      var node = new Node(options);
+      Runtime.getRuntime().addShutdownHook(new Thread(node::takeLeave, "leaving"));
+      refusal = node.awaitRefusal();
+    } catch (IOException
+        | UncheckedIOException
+        | IllegalArgumentException
+        | IllegalStateException foreseen) {
+      refusal = foreseen.getMessage();
+    }
+    System.err.println("fermata node: " + refusal);
+    return 1;
+  }
+}

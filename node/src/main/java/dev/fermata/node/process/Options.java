@@ -1,0 +1,175 @@
+package dev.fermata.node.process;
+
+import dev.fermata.core.home.Policy;
+import dev.fermata.core.lane.Settings;
+import dev.fermata.core.shard.Shard;
+import java.time.Duration;
+import picocli.CommandLine.ITypeConverter;
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.node.transport.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** What a node is told on its command line. */
+final class Options {
+  private static final int MOST_LANES = 64;
+  private static final int MOST_DEFAULT_LANES = 4;
+
+  @Option(
+      names = "--id",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "Its name in the cluster, for life.")
+  String id = "";
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      showDefaultValue = Visibility.NEVER,
+      description = "Its data folder. If that is old, empty or missing, the node catches up.")
+  Path data = Path.of("");
+
+  @Option(names = "--host", description = "The name or address by which others reach it.")
+  String host = "127.0.0.1";
+
+  @Option(names = "--port", description = "The port of the HTTP API.")
+  int port = 7100;
+
+  @Option(names = "--peer-port", description = "The port for other nodes. Default: the next one.")
+  @Nullable Integer peerPort;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "Where to listen and connect from, such as 0.0.0.0. Default: --host.")
+  @Nullable String bind;
+
+  @Option(
+      names = "--seeds",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      showDefaultValue = Visibility.NEVER,
+      description = "The peer addresses of a few nodes, through which it finds the cluster.")
+  List<String> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description = "Refuse a data folder of any cluster but this one.")
+  @Nullable String clusterId;
+
+  @Option(names = "--zone", description = "A shard's replicas are kept in distinct zones.")
+  @Nullable String zone;
+
+  @Option(names = "--no-replicas", description = "Hold no replicas.")
+  boolean noReplicas;
+
+  @Option(names = "--no-workflows", description = "Take no workflows from other nodes' shards.")
+  boolean noWorkflows;
+
+  @Option(
+      names = "--rebuild-after",
+      paramLabel = "TIME",
+      converter = Times.class,
+      description = "How long a node may be down before its replicas are rebuilt elsewhere.")
+  Duration rebuildAfter = Duration.ofMillis(Settings.REBUILD_AFTER_MILLIS);
+
+  @Option(
+      names = "--journal-retention",
+      paramLabel = "TIME",
+      converter = Times.class,
+      description = "How long a finished workflow's journal is kept, such as 90s, 15m, 6h or 2d.")
+  Duration journalRetention = Policy.DEFAULT.journalRetention();
+
+  @Option(
+      names = "--outcome-retention",
+      paramLabel = "TIME",
+      converter = Times.class,
+      description = "How long its outcome is kept. After that, its id starts a new workflow.")
+  Duration outcomeRetention = Policy.DEFAULT.outcomeRetention();
+
+  @Option(names = "--run-elsewhere", description = "Run workflows away from their home's leader.")
+  boolean runElsewhere;
+
+  @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      description = "Threads that do the work. Default: one for each two cores, from 1 to 4.")
+  @Nullable Integer lanes;
+
+  @Option(
+      names = "--neighbours",
+      paramLabel = "N",
+      description = "How many other nodes share these cores, for the default of --lanes.")
+  int neighbours;
+
+  @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
+  @Nullable Path log;
+
+  @Option(names = "--verbose", description = "Log what happens when all is well, too.")
+  boolean verbose;
+
+  Address http() {
+    return new Address(host, port);
+  }
+
+  Address peer() {
+    return new Address(host, peerPort == null ? port + 1 : peerPort);
+  }
+
+  InetAddress ownAddress() throws IOException {
+    var name = bind == null ? host : bind;
+    try {
+      return InetAddress.getByName(name);
+    } catch (UnknownHostException e) {
+      throw new IOException("Cannot find the address of '" + name + "'. Check --host.", e);
+    }
+  }
+
+  Lanes lanes() {
+    // The other core of each two is for the disk's threads, the collector and the compiler.
+    int cores = Runtime.getRuntime().availableProcessors() / (Math.max(0, neighbours) + 1);
+    int count = lanes == null ? Math.clamp(cores / 2, 1, MOST_DEFAULT_LANES) : lanes;
+    if (count < 1 || count > MOST_LANES) {
+      throw new IllegalArgumentException("--lanes must be from 1 to " + MOST_LANES + ".");
+    }
+    return new Lanes(count, count, count);
+  }
+
+  Settings settings() {
+    if (!id.matches("[A-Za-z0-9._-]{1,64}")) {
+      throw new IllegalArgumentException("--id may have 1 to 64 letters, digits and any of ._-");
+    }
+    var self =
+        NodeInfo.newBuilder()
+            .setId(id)
+            .setHttp("http://" + http())
+            .setPeer(peer().toString())
+            .setZone(zone == null ? "" : zone)
+            .setWorker(!noWorkflows)
+            .setStorage(!noReplicas)
+            .build();
+    var addresses = seeds.stream().map(seed -> Address.parse(seed).toString()).toList();
+    var homes = new Policy(journalRetention, outcomeRetention, runElsewhere);
+    return Settings.of(self, addresses, lanes())
+        .withRebuildAfterMillis(rebuildAfter.toMillis())
+        .withShard(new Shard.Settings(homes));
+  }
+
+  /** Reads 90s, 15m, 6h and 2d, and also ISO 8601, in which the defaults are shown. */
+  static final class Times implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return Duration.parse(text.startsWith("P") ? text : (text.endsWith("d") ? "P" : "PT") + text);
+    }
+  }
+}
