@@ -6,7 +6,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "down",
-    description = "Stops the nodes of a local cluster, also those restarted by hand. Keeps the data.",
+    description =
+        "Stops the nodes of a local cluster, also those restarted by hand. Keeps the data.",
     footer = {"%nExample:", "  fermata down --dir /tmp/tidewell"})
 final class DownCommand implements Runnable {
   @Mixin private ClusterFolder folder = new ClusterFolder();

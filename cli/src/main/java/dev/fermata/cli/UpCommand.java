@@ -63,7 +63,8 @@ final class UpCommand implements Runnable {
     int count = nodes != null ? nodes : hosts.size() > 1 ? hosts.size() : 3;
     int copies = replicas != null ? replicas : count < 3 ? 1 : 3;
     var plan =
-        new Plan(folder.dir, count, shards, copies, port, hosts, zones, List.of(), jvmFlags, nodeFlags);
+        new Plan(
+            folder.dir, count, shards, copies, port, hosts, zones, List.of(), jvmFlags, nodeFlags);
     System.out.printf(
         LocalCluster.existsIn(folder.dir)
             ? "Starting the nodes of %s that are down...%n"

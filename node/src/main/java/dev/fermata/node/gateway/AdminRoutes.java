@@ -12,8 +12,8 @@ import dev.fermata.node.transport.Address;
 import io.vertx.core.buffer.Buffer;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** What operators and their probes ask. */
 final class AdminRoutes {

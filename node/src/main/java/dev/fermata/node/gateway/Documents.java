@@ -107,7 +107,6 @@ final class Documents {
             json.writeNumberField("id", shard.id());
             writeGroup(json, shard);
             json.writeNumberField("committing", shard.census().getCommitting());
-            json.writeNumberField("running", shard.census().getRunning());
             json.writeNumberField("holds", shard.census().getHolds());
             json.writeEndObject();
           }

@@ -48,8 +48,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Founds the planned cluster if its folder has none, and otherwise starts the nodes that are down.
-   * Returns once every shard has a leader.
+   * Founds the planned cluster if its folder has none, and otherwise starts the nodes that are
+   * down. Returns once every shard has a leader.
    */
   public static LocalCluster up(Plan plan) {
     var cluster = existsIn(plan.dir()) ? open(plan.dir()) : lay(plan);
@@ -150,7 +150,8 @@ public final class LocalCluster implements AutoCloseable {
         var why = await(TO_START, () -> whyNot.apply(member).map(this::unlessOneHasEnded));
         if (why.isPresent()) {
           throw new IllegalStateException(
-              "After %d s, %s. The logs are in %s.".formatted(TO_START.toSeconds(), why.get(), dir));
+              "After %d s, %s. The logs are in %s."
+                  .formatted(TO_START.toSeconds(), why.get(), dir));
         }
       }
     }
@@ -160,7 +161,8 @@ public final class LocalCluster implements AutoCloseable {
     started.forEach(
         (id, process) -> {
           if (!process.isAlive() && started.remove(id, process)) {
-            throw new IllegalStateException(id + " has stopped. Its log ends:\n" + tail(member(id)));
+            throw new IllegalStateException(
+                id + " has stopped. Its log ends:\n" + tail(member(id)));
           }
         });
     return reason;
@@ -169,7 +171,9 @@ public final class LocalCluster implements AutoCloseable {
   private static String tail(Member member) {
     try {
       var lines = new String(Files.readAllBytes(Path.of(member.log())), UTF_8).lines().toList();
-      return lines.stream().skip(Math.max(0, lines.size() - LOG_LINES_SHOWN)).collect(joining("\n"));
+      return lines.stream()
+          .skip(Math.max(0, lines.size() - LOG_LINES_SHOWN))
+          .collect(joining("\n"));
     } catch (IOException e) {
       return e.toString();
     }

@@ -24,7 +24,8 @@ final class Ports {
         .ints(TRIES, FROM, UNTIL)
         .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
         .findFirst()
-        .orElseThrow(() -> new IllegalStateException("Found no " + count + " free ports in a row."));
+        .orElseThrow(
+            () -> new IllegalStateException("Found no " + count + " free ports in a row."));
   }
 
   private static boolean isFree(int port) {

@@ -28,7 +28,8 @@ record Roster(@Nullable String id, int shards, int replicas, List<Member> nodes)
   static Roster read(Path dir) {
     var file = fileIn(dir);
     if (!Files.exists(file)) {
-      throw new IllegalStateException("There is no cluster in " + dir + ": it has no cluster.json.");
+      throw new IllegalStateException(
+          "There is no cluster in " + dir + ": it has no cluster.json.");
     }
     try {
       var roster = JSON.readValue(file.toFile(), Roster.class);

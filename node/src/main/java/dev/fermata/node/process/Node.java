@@ -58,7 +58,8 @@ final class Node {
 
     var storage = outcomeOf(opening);
     directory = new Directory(options.id, options.peer());
-    var commons = new Commons(settings, new SecureRandom().nextLong(), records(storage), news(storage));
+    var commons =
+        new Commons(settings, new SecureRandom().nextLong(), records(storage), news(storage));
     if (refusal.isDone()) {
       throw new IllegalStateException(refusal.join());
     }
@@ -146,6 +147,7 @@ final class Node {
   private Commons.Listener news(Storage storage) {
     return new Commons.Listener() {
       private boolean claimed;
+
       @Override
       public void viewChanged(View view) {
         var cluster = view.getCluster();

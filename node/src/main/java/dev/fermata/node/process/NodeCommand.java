@@ -1,6 +1,5 @@
 package dev.fermata.node.process;
 
-
 import dev.fermata.node.loop.Halt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +8,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** {@code fermata node}. It has a main of its own, so that a node starts without the other commands. */
+/**
+ * {@code fermata node}. It has a main of its own, so that a node starts without the other commands.
+ */
 @Command(
     name = "node",
     description = {

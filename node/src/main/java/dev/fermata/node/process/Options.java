@@ -2,20 +2,20 @@ package dev.fermata.node.process;
 
 import dev.fermata.core.home.Policy;
 import dev.fermata.core.lane.Settings;
-import dev.fermata.core.shard.Shard;
-import java.time.Duration;
-import picocli.CommandLine.ITypeConverter;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.shard.Shard;
 import dev.fermata.node.transport.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** What a node is told on its command line. */

@@ -61,8 +61,8 @@ public final class Directory {
   }
 
   /**
-   * Checks a hello, and says what to call its sender. A node of another cluster goes by its address,
-   * so that it can be told of its mistake and is never taken for our node of the same id.
+   * Checks a hello, and says what to call its sender. A node of another cluster goes by its
+   * address, so that it can be told of its mistake and is never taken for our node of the same id.
    */
   String admit(Hello hello) throws ProtocolException {
     var from = hello.getFrom();

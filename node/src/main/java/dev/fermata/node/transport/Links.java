@@ -102,8 +102,8 @@ final class Links implements Link.Owner {
   }
 
   /**
-   * If both ends dialled at once, both keep the call that the lower id made. Otherwise the other end
-   * has dialled because it has given up on what we have, unless it only means to reach a seed.
+   * If both ends dialled at once, both keep the call that the lower id made. Otherwise the other
+   * end has dialled because it has given up on what we have, unless it only means to reach a seed.
    */
   private boolean givesWay(Link ours, Hello theirs) {
     return !Directory.isAddress(theirs.getTo())
@@ -127,7 +127,9 @@ final class Links implements Link.Owner {
       sockets.complainOf(link.node, why);
     }
     // A copy of state notices its own losses, and says nothing about whether its node is alive.
-    if (current(link.bulk).remove(link.node, link) && !link.bulk && !Directory.isAddress(link.node)) {
+    if (current(link.bulk).remove(link.node, link)
+        && !link.bulk
+        && !Directory.isAddress(link.node)) {
       LOG.debug("Lost the link to {}: {}", link.node, why.getMessage());
       lost.accept(link.node);
     }
