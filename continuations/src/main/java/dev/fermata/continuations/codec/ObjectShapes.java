@@ -102,7 +102,9 @@ final class ObjectShapes {
             thrown -> {
               Location origin = Location.of(thrown);
               return Parts.of(
-                  asTheJdkSees(thrown, "getMessage", String.class), origin.file(), origin.line());
+                  asTheJdkSees(thrown, "getMessage", String.class),
+                  origin.file().intern(), // One identity, before and after a restore.
+                  origin.line());
             },
             head -> {
               var thrown = (Throwable) reflect(() -> withMessage.newInstance(head.<Object>get(0)));

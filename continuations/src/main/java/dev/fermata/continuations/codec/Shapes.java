@@ -9,6 +9,7 @@ import dev.fermata.continuations.library.Cursor;
 import dev.fermata.continuations.library.Derived;
 import dev.fermata.continuations.library.Entries;
 import dev.fermata.continuations.library.ListCursor;
+import dev.fermata.continuations.library.QueueCursor;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Entry;
 import java.lang.reflect.Method;
@@ -26,7 +27,7 @@ final class Shapes {
   static final String HOSTED = "Hosted";
 
   private static final List<Class<?>> STAND_INS =
-      List.of(Cursor.class, ListCursor.class, Entries.class, Entries.Live.class);
+      List.of(Cursor.class, ListCursor.class, QueueCursor.class, Entries.class, Entries.Live.class);
 
   private final ClassLoader program;
   private final Map<Class<?>, Shape> byType = new ConcurrentHashMap<>();

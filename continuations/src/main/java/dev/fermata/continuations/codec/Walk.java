@@ -103,7 +103,8 @@ final class Walk {
     String holder =
         path.stream()
             .map(visit -> visit.object.getClass())
-            .filter(owner -> !Shapes.isJdk(owner) && owner != Continuation.class)
+            .takeWhile(owner -> owner != Continuation.class)
+            .filter(owner -> !Shapes.isJdk(owner))
             .findFirst()
             .map(owner -> ", held by " + owner.getTypeName())
             .orElse("");

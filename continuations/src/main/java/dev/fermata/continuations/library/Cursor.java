@@ -1,11 +1,9 @@
 package dev.fermata.continuations.library;
 
-import dev.fermata.continuations.runtime.Halt;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +55,7 @@ public final class Cursor<E> implements Iterator<E> {
       cached = null;
       atPosition().remove();
     }
-    if (source instanceof PriorityQueue) {
-      throw Halt.here("removing through a PriorityQueue's iterator reorders it. Use removeIf.");
-    }
+
     removable = false;
     position--;
     size--;

@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,13 @@ public final class Derived implements InvocationHandler {
     if (Ordered.isProgramMade(made) || Arrays.stream(operands).anyMatch(given -> given == made)) {
       return made;
     }
+    // No proxy can be both a List and a Deque, since each has its own reversed().
+    Class<?>[] interfaces =
+        made instanceof LinkedList
+            ? new Class<?>[] {recipe.method().getReturnType()}
+            : INTERFACES.get(made.getClass());
     return Proxy.newProxyInstance(
-        Derived.class.getClassLoader(),
-        INTERFACES.get(made.getClass()),
-        new Derived(made, recipe, operands));
+        Derived.class.getClassLoader(), interfaces, new Derived(made, recipe, operands));
   }
 
   public static boolean isDerived(Class<?> type) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
+import java.util.Queue;
 import java.util.RandomAccess;
 import java.util.SequencedCollection;
 import java.util.Set;
@@ -31,9 +32,12 @@ public final class Ordered {
     if (!(source instanceof Collection<E> collection) || isProgramMade(source)) {
       return source.iterator();
     }
-    return collection instanceof List<E> list && list instanceof RandomAccess
-        ? new ListCursor<>(list, 0)
-        : new Cursor<>(collection);
+    return switch (collection) {
+      case List<E> list ->
+          list instanceof RandomAccess ? new ListCursor<>(list, 0) : new Cursor<>(list);
+      case Queue<E> queue -> new QueueCursor<>(queue);
+      default -> new Cursor<>(collection);
+    };
   }
 
   @StandsIn(SequencedCollection.class)

@@ -9,11 +9,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -36,7 +38,9 @@ public record Recipe(String name, Method method) {
 
   static {
     add(Map.class, "keySet|values");
-    add(List.class, "subList");
+    add(List.class, "subList|reversed");
+    add(Deque.class, "reversed");
+    add(SequencedMap.class, "reversed");
     add(SequencedCollection.class, "reversed");
     add(NavigableSet.class, "(head|tail|sub|descending)Set");
     add(NavigableMap.class, "(head|tail|sub|descending)Map|.*KeySet|sequencedValues|reversed");

@@ -7,10 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Text that does not depend on the machine's locale or on where an object lies in memory. */
 public final class Text {
-  /** What {@code Object.toString} prints for an array or an object that is not the program's. */
+  /**
+   * What {@code Object.toString} prints for an array or an object that is not the program's, and
+   * how the JVM's messages name our class loader.
+   */
   private static final Pattern IDENTITY =
       Pattern.compile(
-          "(\\[[ZBCSIJFD]|\\[L[\\w.$]+;|\\b(?:java|dev\\.fermata)\\.[\\w.$]*\\.[A-Z][\\w$]*)"
+          "(\\[[ZBCSIJFD]|\\[L[\\w.$]+;|\\b(?:java|dev\\.fermata)\\.[\\w.$]*\\.[A-Z][\\w$]*"
+              + "|loader 'program' )"
               + "(?:/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
 
   private Text() {}

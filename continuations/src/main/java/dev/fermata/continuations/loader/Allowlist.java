@@ -84,6 +84,7 @@ final class Allowlist {
     refuse(CHANCE, "random randomUUID shuffle probablePrime isProbablePrime nextProbablePrime");
     refuse(THREADS, "wait notify notifyAll parallel parallelStream mapConcurrent");
     refuse(THREADS, "parallelSort parallelSetAll parallelPrefix parallelMultiply");
+    refuse(THREADS, "toConcurrentMap groupingByConcurrent");
     refuse(OUTSIDE, "printStackTrace System.out System.err System.in System.exit");
     refuse(IDENTITY, "identityHashCode toIdentityString deepHashCode intern");
     refuse(MACHINE, "systemDefault getDefault setDefault defaultCharset getAvailableZoneIds");

@@ -13,6 +13,7 @@ import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 
+import java.io.Serializable;
 import java.lang.invoke.LambdaMetafactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,13 +83,16 @@ final class Lambdas {
   private ClassNode build() {
     addConstruction();
     addFunction((Type) site.bsmArgs[0]);
+    if (site.bsmArgs.length > 3
+        && ((int) site.bsmArgs[3] & LambdaMetafactory.FLAG_SERIALIZABLE) != 0) {
+      implement(Type.getType(Serializable.class));
+    }
     // What altMetafactory adds: counts and flags, marker interfaces, and the types of bridges.
     for (Object extra : Arrays.copyOfRange(site.bsmArgs, 3, site.bsmArgs.length)) {
       if (extra instanceof Type bridge && bridge.getSort() == Type.METHOD) {
         addFunction(bridge);
-      } else if (extra instanceof Type marker
-          && !lambda.interfaces.contains(marker.getInternalName())) {
-        lambda.interfaces.add(marker.getInternalName());
+      } else if (extra instanceof Type marker) {
+        implement(marker);
       }
     }
     if (!target.getName().startsWith("lambda$")) {
@@ -97,6 +101,12 @@ final class Lambdas {
       end(toString);
     }
     return lambda;
+  }
+
+  private void implement(Type type) {
+    if (!lambda.interfaces.contains(type.getInternalName())) {
+      lambda.interfaces.add(type.getInternalName());
+    }
   }
 
   private void addConstruction() {

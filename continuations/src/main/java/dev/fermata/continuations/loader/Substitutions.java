@@ -79,7 +79,7 @@ final class Substitutions {
           "expm1", "log", "log10", "log1p", "pow", "cbrt", "hypot");
 
   private static final Set<String> PRINTING =
-      Set.of("toString", "deepToString", "format", "formatted");
+      Set.of("toString", "deepToString", "getMessage", "format", "formatted");
 
   private final World world;
 

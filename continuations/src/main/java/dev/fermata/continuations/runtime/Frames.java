@@ -125,7 +125,6 @@ public final class Frames {
       throw thrown;
     }
     depth = ownDepth;
-    atWait = false;
     burn(2_000); // Filling in a stack trace is slow.
   }
 
@@ -155,6 +154,7 @@ public final class Frames {
               + " back. Use a plain loop, and wait before constructing.");
     }
     atWait = true;
+    fuel = FUEL;
   }
 
   /** Follows such a call, and tells whether it suspended. */

@@ -1,0 +1,62 @@
+package dev.fermata.continuations.library;
+
+import java.util.ConcurrentModificationException;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.Queue;
+
+/**
+ * A queue's iterator, which goes through a snapshot. The JDK's own may overlook a change or reorder
+ * the queue, and what it then yields depends on insides that a checkpoint does not keep.
+ */
+public final class QueueCursor<E> implements Iterator<E> {
+  private final Queue<E> queue;
+  private final Object[] snapshot;
+  private int position;
+  private int removed;
+  private boolean removable;
+
+  QueueCursor(Queue<E> queue) {
+    Weights.traversed(queue);
+    this.queue = queue;
+    snapshot = queue.toArray();
+  }
+
+  @Override
+  public boolean hasNext() {
+    return position < snapshot.length;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public E next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    if (queue.size() != snapshot.length - removed) {
+      throw new ConcurrentModificationException();
+    }
+    removable = true;
+    return (E) snapshot[position++];
+  }
+
+  @Override
+  public void remove() {
+    if (!removable) {
+      throw new IllegalStateException();
+    }
+    removable = false;
+    // In a deque it matters which occurrence goes. A heap has moved its elements about.
+    int earliest = queue instanceof Deque ? position - 1 - removed : 0;
+    Iterator<E> live = queue.iterator();
+    for (int index = 0; live.hasNext(); index++) {
+      if (live.next() == snapshot[position - 1] && index >= earliest) {
+        live.remove();
+        removed++;
+        return;
+      }
+    }
+    throw new ConcurrentModificationException();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.fermata.continuations;
+
+import dev.fermata.continuations.codec.HostObjects;
+import dev.fermata.continuations.loader.ClassFiles;
+import dev.fermata.continuations.loader.Host;
+import dev.fermata.continuations.runtime.Continuation;
+import dev.fermata.continuations.runtime.Step;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import toy.host.Desk;
+
+/** A small host: one run of one method, whose waits get answers that depend only on their order. */
+final class Run implements Desk, HostObjects {
+  static final Host HOST =
+      new Host(
+          Desk.class.getClassLoader(),
+          Set.of("toy.host"),
+          method -> method.getDeclaringClass() == Desk.class && !method.getName().equals("fork"));
+
+  private record Saved(Continuation continuation, int waits, Object answer, boolean throwing) {}
+
+  private final Program program;
+  private Continuation continuation;
+  private int waits;
+  private Object answer;
+  private boolean throwing;
+  private boolean suspends = true;
+  private Step step;
+
+  private Run(Program program) {
+    this.program = program;
+  }
+
+  static Program load(Class<?> type) {
+    return Program.load(ClassFiles.reachableFrom(List.of(type), HOST), HOST);
+  }
+
+  /** Runs until the first wait. */
+  static Run start(Program program, String name) {
+    return new Run(program).begin(name);
+  }
+
+  /** Runs to the end with every wait answered at once, as a replay would. */
+  static Step straight(Program program, String name) {
+    var run = new Run(program);
+    run.suspends = false;
+    return run.begin(name).step;
+  }
+
+  /** The result of the method as javac compiled it. */
+  static Object original(Class<?> type, String name) throws ReflectiveOperationException {
+    var run = new Run(null);
+    run.suspends = false;
+    return type.getMethod(name, Desk.class).invoke(null, run);
+  }
+
+  static Run restore(Program program, byte[] checkpoint) {
+    var run = new Run(program);
+    var saved = (Saved) program.restore(checkpoint, run);
+    run.continuation = saved.continuation();
+    run.waits = saved.waits();
+    run.answer = saved.answer();
+    run.throwing = saved.throwing();
+    run.step = new Step.Suspended();
+    return run;
+  }
+
+  byte[] save() {
+    return program.save(new Saved(continuation, waits, answer, throwing), this);
+  }
+
+  Continuation continuation() {
+    return continuation;
+  }
+
+  boolean isSuspended() {
+    return step instanceof Step.Suspended;
+  }
+
+  void resume() {
+    step = throwing ? continuation.resumeThrowing((Throwable) answer) : continuation.resume(answer);
+  }
+
+  Step finish() {
+    while (isSuspended()) {
+      resume();
+    }
+    return step;
+  }
+
+  private Run begin(String name) {
+    Method method =
+        program.classes().stream()
+            .flatMap(type -> Arrays.stream(type.getMethods()))
+            .filter(candidate -> candidate.getName().equals(name))
+            .findFirst()
+            .orElseThrow();
+    continuation = program.entry(method).start(this);
+    step = continuation.run();
+    return this;
+  }
+
+  @Override
+  public long take() {
+    Long number = echo((waits * 37L + 11) % 101);
+    return suspends ? 0 : number;
+  }
+
+  @Override
+  public <T> T echo(T value) {
+    waits++;
+    answer = value;
+    throwing = false;
+    return suspends ? Continuation.suspend() : value;
+  }
+
+  @Override
+  public void fail(String message) {
+    Closed closed = echo(new Closed(message, 7));
+    throwing = true;
+    if (!suspends) {
+      throw closed;
+    }
+  }
+
+  @Override
+  public <T> T fork(T value) {
+    return program.copy(value, HostObjects.NONE);
+  }
+
+  @Override
+  public List<?> takeApart(Object object) {
+    return object == this ? List.of() : null;
+  }
+
+  @Override
+  public Object rebuild(List<?> parts) {
+    return this;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.fermata.continuations;
+
+import dev.fermata.continuations.loader.ClassFiles;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.StringWriter;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import javax.tools.FileObject;
+import javax.tools.ForwardingJavaFileManager;
+import javax.tools.JavaCompiler;
+import javax.tools.JavaFileManager;
+import javax.tools.JavaFileObject;
+import javax.tools.SimpleJavaFileObject;
+import javax.tools.ToolProvider;
+
+/**
+ * Compiles a tiny program, {@code Sample.java}, with its members on line 2 and its body on line 4.
+ */
+final class Source {
+  private static final JavaCompiler JAVAC = ToolProvider.getSystemJavaCompiler();
+  private static final JavaFileManager FILES = JAVAC.getStandardFileManager(null, null, null);
+
+  private Source() {}
+
+  static Program load(String members, String body) {
+    return Program.load(ClassFiles.of(compile(members, body)), Run.HOST);
+  }
+
+  static Run start(String members, String body) {
+    return Run.start(load(members, body), "run");
+  }
+
+  static Map<String, byte[]> compile(String members, String body) {
+    String text =
+        """
+        import java.math.*; import java.util.*; import java.util.function.*; import java.util.stream.*; import toy.host.*; public class Sample {
+          %s
+          public static Object run(Desk desk) throws Exception { if (desk != null) {
+            %s } return null; }
+        }
+        """
+            .formatted(members, body);
+    Map<String, byte[]> classes = new TreeMap<>();
+    var errors = new StringWriter();
+    var source = JavaFileObject.Kind.SOURCE;
+    var unit =
+        new SimpleJavaFileObject(URI.create("string:///Sample.java"), source) {
+          @Override
+          public CharSequence getCharContent(boolean ignoreErrors) {
+            return text;
+          }
+        };
+    if (!JAVAC.getTask(errors, writingTo(classes), null, null, null, List.of(unit)).call()) {
+      throw new IllegalArgumentException(errors.toString());
+    }
+    return classes;
+  }
+
+  private static JavaFileManager writingTo(Map<String, byte[]> classes) {
+    return new ForwardingJavaFileManager<>(FILES) {
+      @Override
+      public JavaFileObject getJavaFileForOutput(
+          Location location, String name, JavaFileObject.Kind kind, FileObject sibling) {
+        return new SimpleJavaFileObject(URI.create("memory:///" + name), kind) {
+          @Override
+          public OutputStream openOutputStream() {
+            return new ByteArrayOutputStream() {
+              @Override
+              public void close() {
+                classes.put(name, toByteArray());
+              }
+            };
+          }
+        };
+      }
+    };
+  }
+}
