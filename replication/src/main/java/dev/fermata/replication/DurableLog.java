@@ -31,6 +31,7 @@ final class DurableLog {
     long bytes;
     long last;
     int term;
+    Standing standing = Standing.LOST;
     boolean handedOver;
   }
 
@@ -44,6 +45,7 @@ final class DurableLog {
   private long serial;
   private long durableIndex;
   private int durableTerm;
+  private Standing durableStanding;
   private long unsyncedBytes;
   private long appendedAt;
   private boolean closed;
@@ -57,6 +59,7 @@ final class DurableLog {
     start = host.uniqueNumber();
     durableIndex = head.getLast();
     durableTerm = head.getTerm();
+    durableStanding = head.getStanding();
     recent.restartAt(head.getCommit() + 1);
     tail.forEach(recent::add);
   }
@@ -72,6 +75,11 @@ final class DurableLog {
 
   Standing standing() {
     return head.getStanding();
+  }
+
+  /** The standing that a crash would leave. */
+  Standing durableStanding() {
+    return durableStanding;
   }
 
   boolean isProven() {
@@ -233,6 +241,7 @@ final class DurableLog {
     write.handedOver = true;
     write.last = last();
     write.term = term();
+    write.standing = standing();
     if (!closed) {
       changes.addAll(write.changes);
       changes.add(new Change.Put(Keys.head(group), Seal.seal(head.setMark(mark).build())));
@@ -248,6 +257,7 @@ final class DurableLog {
     Write write = writes.remove();
     durableIndex = write.last;
     durableTerm = write.term;
+    durableStanding = write.standing;
     unsyncedBytes -= write.bytes;
     write.waiters.forEach(Runnable::run);
     afterSync.run();

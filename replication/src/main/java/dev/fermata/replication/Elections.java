@@ -5,6 +5,7 @@ import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.Vote;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
@@ -24,6 +25,7 @@ final class Elections {
   private @Nullable RaftMessage campaign;
   private long campaignRound;
   private long standsFrom;
+  private boolean refused;
   private boolean vouchedFor;
   private boolean yielding;
 
@@ -48,6 +50,7 @@ final class Elections {
       campaign = request;
       campaignRound = guard.post.round();
       granted.clear();
+      refused = false;
     }
     if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
       return;
@@ -69,6 +72,9 @@ final class Elections {
       return;
     }
     Candidacy candidacy = binding ? request.getVoteRequest() : request.getPreVoteRequest();
+    if (!binding && campaign instanceof PreVoteRequest && engine.leader() == null) {
+      meetRival(candidate, candidacy);
+    }
     yielding = yieldsTo(candidacy);
     if (yielding) {
       candidacy = candidacy.toBuilder().setLast(log.last()).setLastTerm(log.lastTerm()).build();
@@ -78,6 +84,17 @@ final class Elections {
             ? Models.voteRequest(candidate, term, candidacy)
             : Models.preVoteRequest(candidate, term, candidacy));
     yielding = false;
+  }
+
+  /** Followers miss a dead leader at nearly the same time. This spares them a split vote. */
+  private void meetRival(String rival, Candidacy candidacy) {
+    if (isBehind(candidacy, log.lastTerm(), log.last())) {
+      if (refused) {
+        engine.retryElection();
+      }
+    } else if (rival.compareTo(host.self) < 0) {
+      campaignRound = Long.MAX_VALUE;
+    }
   }
 
   /**
@@ -119,6 +136,8 @@ final class Elections {
     } else if (vote.getTerm() > log.term() + 1 && host.enforces(Rule.LEARN_TERM_FROM_PRE_VOTE)) {
       // A request for a vote from an empty log is refused, but its term is taken.
       engine.deliver(Models.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
+    } else {
+      refused = true;
     }
   }
 

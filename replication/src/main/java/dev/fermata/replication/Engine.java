@@ -114,6 +114,10 @@ final class Engine {
     }
   }
 
+  void retryElection() {
+    tasks.runElectionTimer();
+  }
+
   /** Ends each turn with the library. */
   void settle() {
     tasks.runFlushIfDurable();

@@ -79,6 +79,12 @@ final class EngineTasks implements RaftNodeExecutor {
     return factor * host.loop.random().nextLong(base, 2 * base);
   }
 
+  void runElectionTimer() {
+    if (election != null && timers.remove(election)) {
+      election.task.run();
+    }
+  }
+
   void tick(boolean hasLeader) {
     if (hasLeader) {
       attempts = 0;

@@ -125,7 +125,8 @@ final class Guard implements Engine.Listener {
   private void accept(String leader, AppendEntriesSuccessResponse success) {
     Envelope.Builder answer = post.answer(handling, success.getTerm());
     if (handling.hasPing()) {
-      post.sendNow(leader, answer.setPong(Signal.getDefaultInstance()), false);
+      answer.setStanding(log.durableStanding()).setPong(Signal.getDefaultInstance());
+      post.sendNow(leader, answer, false);
       return;
     }
     answer.setAccepted(

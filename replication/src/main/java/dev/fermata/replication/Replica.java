@@ -9,6 +9,7 @@ import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StateHead;
 import java.util.List;
 import java.util.function.Consumer;
@@ -218,7 +219,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         leader(),
         List.copyOf(members.getVotersList()),
         List.copyOf(members.getLearnersList()),
-        log.isProven(),
+        log.durableStanding() == Standing.PROVEN,
         applier.index(),
         waitingFor());
   }

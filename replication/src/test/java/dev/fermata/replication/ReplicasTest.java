@@ -1,0 +1,237 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What the log port promises beyond safety. All times are virtual: a hop or a sync is 1 ms. */
+class ReplicasTest {
+  private Script s;
+
+  @AfterEach
+  void nothingWentWrong() {
+    assertThat(s.failures).isEmpty();
+  }
+
+  private long millisUntil(String figure, Runnable request) {
+    long start = s.scheduler.millis();
+    long before = s.figure(figure);
+    request.run();
+    assertThat(s.runUntil(() -> s.figure(figure) > before, 10_000)).isTrue();
+    return s.scheduler.millis() - start;
+  }
+
+  @Test
+  void aWriteTakesOneRoundTripAndOneSync() {
+    s = new Script(3, Settings.DEFAULT);
+    assertThat(millisUntil("writes", () -> s.a.ledger.write(1, 8))).isEqualTo(3);
+  }
+
+  @Test
+  void commandsOfOneTurnShareAnEntryAndNoMessageOnlySpreadsTheCommit() {
+    s = new Script(3, Settings.DEFAULT);
+    s.a.slowness = Server.FROZEN;
+    s.runFor(10);
+    long messages = s.figure("messages");
+    long syncs = s.b.disk.logWrites();
+    for (int key = 0; key < 100; key++) {
+      s.a.ledger.write(key, 8);
+    }
+    s.runFor(50);
+    assertThat(s.highestAcked).isEqualTo(101);
+    assertThat(s.a.ledger.log.backlogBytes()).isZero();
+    assertThat(s.figure("messages") - messages).isEqualTo(4);
+    assertThat(s.b.disk.logWrites() - syncs).isEqualTo(1);
+  }
+
+  @Test
+  void slowDisksDelayNoConfirmationAndDeposeNoLeader() {
+    s = new Script(3, Settings.DEFAULT);
+    s.servers.forEach(server -> server.disk.setSyncMillis(2000));
+    s.keepWriting(50);
+    s.runFor(10_000);
+    assertThat(millisUntil("reads", s.a.ledger::read)).isEqualTo(2);
+    assertThat(s.figure("elections")).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderIsElectedOnSlowDisks() {
+    s = new Script(3, Settings.DEFAULT);
+    s.servers.forEach(server -> server.disk.setSyncMillis(500));
+    s.a.stop(MemoryDisk::crash);
+    assertThat(s.runUntil(() -> !s.leaders().isEmpty(), 15_000)).isTrue();
+  }
+
+  @Test
+  void aLeaderWhoseDiskHangsMakesWay() {
+    s = new Script(3, Settings.DEFAULT);
+    s.a.disk.failSyncs();
+    s.write(s.a);
+    assertThat(s.writeOn("BC")).isTrue();
+  }
+
+  @Test
+  void aPauseOfEveryNodeCausesNoElection() {
+    s = new Script(3, Settings.DEFAULT);
+    s.servers.forEach(server -> server.loop.pause());
+    s.runFor(5000);
+    s.servers.forEach(server -> server.loop.resume());
+    s.runFor(2000);
+    assertThat(s.figure("elections")).isEqualTo(1);
+  }
+
+  @Test
+  void aDeadLeaderIsReplacedAfterOneTimeout() {
+    s = new Script(3, Settings.DEFAULT);
+    assertThat(millisUntil("elections", () -> s.a.stop(MemoryDisk::crash))).isBetween(500L, 750L);
+  }
+
+  @Test
+  void aHandOverTakesAFewRoundTrips() {
+    s = new Script(3, Settings.DEFAULT);
+    s.keepWriting(1);
+    assertThat(millisUntil("elections", () -> s.a.ledger.log.handOver("C"))).isLessThan(25);
+    assertThat(s.leaders()).containsExactly(s.c);
+  }
+
+  @Test
+  void aCommandMayBeHuge() {
+    s = new Script(3, Settings.DEFAULT);
+    s.a.ledger.write(1, 16 << 20);
+    s.runFor(100);
+    assertThat(s.highestAcked).isEqualTo(2);
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void theLogIsTrimmed() {
+    s = new Script(3, Settings.TINY);
+    s.keepWriting(10);
+    s.runFor(30_000);
+    assertThat(s.b.disk.logRecords()).isLessThan(250);
+  }
+
+  @Test
+  void aShortAbsenceIsMadeUpFromTheLogOnDisk() {
+    s = new Script(3, Settings.DEFAULT);
+    s.c.stop(MemoryDisk::crash);
+    for (int i = 0; i < 40; i++) {
+      s.write(s.a);
+    }
+    s.runFor(10_000);
+    s.c.start(false);
+    s.expectWhole("ABC");
+    assertThat(s.figure("first fetches")).isZero();
+  }
+
+  @Test
+  void theLeaderItselfCanBeReplacedAndComeBack() {
+    s = new Script(3, Settings.TINY);
+    s.keepWriting(10);
+    s.d.open(false);
+    s.a.ledger.log.moveTo(Script.names("BCD"));
+    s.runUntil(() -> s.b.leads(), 3000);
+    s.b.ledger.log.moveTo(Script.names("BCD"));
+    s.expectWhole("BCD");
+    s.a.retire();
+    s.a.open(false);
+    s.keepMovingTo("ABC");
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void aDeadMemberIsReplaced() {
+    s = new Script(3, Settings.TINY);
+    s.a.stop(MemoryDisk::crash);
+    s.d.open(false);
+    s.keepMovingTo("BCD");
+    s.expectWhole("BCD");
+  }
+
+  @Test
+  void fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown() {
+    s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::crash);
+    s.d.restart(MemoryDisk::wipe);
+    s.runFor(5000);
+    assertThat(s.d.report().waitingFor()).contains("must also hear from every other member");
+    s.keepMovingTo("ABCDF");
+    s.runFor(5000);
+    assertThat(s.d.isProven()).isTrue();
+    s.f.open(false);
+    s.expectWhole("ABCDF");
+  }
+
+  @Test
+  void aLoneReplicaCanMove() {
+    s = new Script(1, Settings.TINY);
+    s.b.open(false);
+    s.keepMovingTo("B");
+    s.expectWhole("B");
+  }
+
+  @Test
+  void aLoneReplicaAcknowledgesOnlyAfterItsSyncAndSurvivesAReboot() {
+    s = new Script(1, Settings.TINY);
+    s.a.disk.failSyncs();
+    assertThat(s.write(s.a)).isFalse();
+    s.a.restart(MemoryDisk::cutPower);
+    s.expectWhole("A");
+  }
+
+  @Test
+  void aLoneReplicaWaitsOnAWrongDiskUntilTheRightOneIsBack() {
+    s = new Script(1, Settings.TINY);
+    Image old = s.a.disk.image();
+    s.write(s.a);
+    s.runFor(2000);
+    Image right = s.a.disk.image();
+    expectWaiting(MemoryDisk::wipe, "its disk is empty");
+    expectWaiting(disk -> disk.restore(old), "older than what it has acknowledged");
+    expectWaiting(disk -> disk.restore(Image.EMPTY.withStateOf(right)), "its log is missing");
+    s.a.restart(disk -> disk.restore(right));
+    s.expectWhole("A");
+  }
+
+  private void expectWaiting(Consumer<MemoryDisk> fate, String why) {
+    s.a.restart(fate);
+    assertThat(s.writeOn("A")).isFalse();
+    assertThat(s.a.report().waitingFor()).contains(why, "no other replica");
+  }
+
+  @Test
+  void emptyDisksFoundNothing() {
+    s = new Script(3, Settings.TINY);
+    s.servers.forEach(server -> server.restart(MemoryDisk::wipe));
+    assertThat(s.writeOn("ABC")).isFalse();
+  }
+
+  @Test
+  void anOperatorCanVouchForTheLastDisk() {
+    s = new Script(3, Settings.TINY);
+    s.a.restart(MemoryDisk::wipe);
+    s.b.restart(MemoryDisk::wipe);
+    assertThat(s.writeOn("ABC")).isFalse();
+    s.runUntil(() -> s.c.report().waitingFor().contains("vouch"), 1000);
+    assertThat(s.c.report().waitingFor()).contains("most replicas have lost data");
+    s.c.ledger.log.vouch();
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void anOperatorCanVouchForAMajorityAfterAPowerCut() {
+    s = new Script(3, Settings.TINY);
+    s.a.stop(MemoryDisk::cutPower);
+    s.b.restart(MemoryDisk::cutPower);
+    s.c.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("BC")).isFalse();
+    assertThat(s.b.report().waitingFor()).contains("no vote yet from A");
+    s.b.ledger.log.vouch();
+    s.c.ledger.log.vouch();
+    assertThat(s.writeOn("BC")).isTrue();
+  }
+}

@@ -1,0 +1,247 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import dev.fermata.replication.schema.Envelope;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** For each rule, a history that goes wrong without it. Random faults rarely find some of them. */
+class RulesTest {
+  private record Story(int size, Consumer<Script> script, String harm) {
+    Set<String> play(Settings settings) {
+      var world = new Script(size, settings);
+      script.accept(world);
+      return world.failures;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Rule.class)
+  void isNeeded(Rule rule) {
+    Story story = storyOf(rule);
+    assertThat(story.play(Settings.TINY)).as("with all rules").isEmpty();
+    assertThat(story.play(Settings.TINY.without(rule))).as("without it").contains(story.harm);
+  }
+
+  private static Story storyOf(Rule rule) {
+    return switch (rule) {
+      case DISTRUST_DISKS, UNPROVEN_VOTES_NEED_UNANIMITY ->
+          new Story(3, RulesTest::laggardMeetsEmptyDisk, "lost write");
+      case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
+      case UNPROVEN_DOES_NOT_COMMIT ->
+          new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
+      case UNPROVEN_DOES_NOT_CONFIRM ->
+          new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "stale read");
+      case ADMISSION_HEARS_EVERYONE -> new Story(5, RulesTest::forgottenVote, "lost write");
+      case VOTE_ONCE -> new Story(3, RulesTest::winnerForgetsItsTerm, "term led twice");
+      case NEW_TERM_AFTER_ROLLBACK, SKIP_TO_COMMIT_INDEX ->
+          new Story(3, RulesTest::wipeInIdleGroup, "never whole again");
+      case LEADER_NEEDS_PROVEN_MAJORITY ->
+          new Story(3, RulesTest::bothFollowersReboot, "never whole again");
+      case TRUE_MAJORITY_WHEN_EVEN ->
+          new Story(4, RulesTest::halfCommitsDuringRemoval, "lost write");
+      case ONLY_VOTERS_STAND -> new Story(4, RulesTest::formerVoterCampaigns, "lost write");
+      case LEARNER_YIELDS -> new Story(3, RulesTest::learnerHasTheBestLog, "no progress");
+      case LEARN_TERM_FROM_PRE_VOTE -> new Story(3, RulesTest::bestLogHasLowerTerm, "no progress");
+      case SYNC_BEFORE_REPLY -> new Story(3, s -> twoDisksFail(s, s.b, s.c), "ack without sync");
+      case LEADER_COUNTS_ONLY_SYNCED ->
+          new Story(3, s -> twoDisksFail(s, s.a, s.b), "ack without sync");
+      case TRIM_ONLY_FLUSHED -> new Story(3, RulesTest::allCrashUnderLoad, "never whole again");
+      case KEEP_LOG_FOR_COPIES -> new Story(3, RulesTest::slowCopyUnderLoad, "never whole again");
+    };
+  }
+
+  /** One follower lags, the other is wiped, and the leader is cut off. Waiting is right. */
+  private static void laggardMeetsEmptyDisk(Script s) {
+    s.connect("AB");
+    s.write(s.a);
+    s.connect("BC");
+    s.b.restart(MemoryDisk::wipe);
+    s.writeOn("BC");
+    s.connectAll();
+    s.expectWhole("ABC");
+  }
+
+  private static void bothCopiesAreWiped(Script s) {
+    s.connect("AB");
+    s.write(s.a);
+    s.a.restart(MemoryDisk::wipe);
+    s.b.restart(MemoryDisk::wipe);
+    s.connectAll();
+    s.writeOn("ABC");
+  }
+
+  private static void deposedLeaderMeetsOldDisk(Script s) {
+    Image old = s.c.disk.image();
+    s.a.slowness = Server.FROZEN;
+    s.connect("BC");
+    s.writeOn("BC");
+    s.connect("AC");
+    s.c.restart(disk -> disk.restore(old));
+    s.runFor(10);
+    s.a.ledger.read();
+    s.write(s.a);
+  }
+
+  /** C votes for E and forgets. It is admitted and helps to commit; then D's vote elects E. */
+  private static void forgottenVote(Script s) {
+    Image old = s.c.disk.image();
+    var lateRequests = new ArrayList<Runnable>();
+    s.e.slowness = Server.FROZEN;
+    s.links =
+        (from, to, envelope) -> {
+          if (envelope.hasVoteRequest() && to == s.d) {
+            lateRequests.add(s.delivery);
+          }
+          return from != s.e || to == s.c;
+        };
+    s.a.ledger.log.handOver("E");
+    s.runFor(8);
+    s.connect("ABCD");
+    s.c.restart(disk -> disk.restore(old));
+    s.runFor(2000);
+    s.connect("ABC");
+    s.write(s.a);
+    s.connect("DE");
+    lateRequests.forEach(Runnable::run);
+    s.runFor(100);
+    s.e.slowness = 1;
+    s.connect("CDE");
+    s.runFor(500);
+    s.write(s.e);
+  }
+
+  private static void winnerForgetsItsTerm(Script s) {
+    Image old = s.b.disk.image();
+    s.links = (from, _, sent) -> from == s.b ? !sent.hasAppend() : !sent.hasPreVoteRequest();
+    s.a.ledger.log.handOver("B");
+    s.runFor(20);
+    s.b.restart(disk -> disk.restore(old));
+    s.runFor(3000);
+  }
+
+  private static void wipeInIdleGroup(Script s) {
+    s.c.restart(MemoryDisk::wipe);
+    s.expectWhole("ABC");
+  }
+
+  private static void bothFollowersReboot(Script s) {
+    s.b.restart(MemoryDisk::cutPower);
+    s.c.restart(MemoryDisk::cutPower);
+    s.expectWhole("ABC");
+  }
+
+  /** No disk is damaged. C and D commit as half of four; A and B then elect as two of A, B, C. */
+  private static void halfCommitsDuringRemoval(Script s) {
+    s.links =
+        (from, to, sent) ->
+            from != s.a
+                && to != s.a
+                && !(to == s.b && sent.hasAppend())
+                && !(from == s.b && sent.hasPreVoteRequest());
+    s.a.ledger.log.moveTo(Script.names("ABC"));
+    s.writeOn("CD");
+    s.connect("AB");
+    s.writeOn("AB");
+  }
+
+  /** No disk is damaged. D is removed and taken back as a learner, but still thinks it can stand. */
+  private static void formerVoterCampaigns(Script s) {
+    s.a.ledger.log.moveTo(Script.names("ABC"));
+    s.runFor(100);
+    s.a.ledger.log.moveTo(Script.names("ABCD"));
+    s.runUntil(() -> !s.a.report().learners().isEmpty(), 1000);
+    s.a.slowness = Server.FROZEN;
+    s.runFor(50);
+    s.connect("AC", "BD");
+    s.write(s.a);
+    s.runFor(3000);
+    s.connect("BC");
+    s.writeOn("BC");
+  }
+
+  /**
+   * Only A's log has D's promotion. The next leader's first entry reaches only D, and then that
+   * leader is rolled back in a power cut. A has the best log among the voters, and needs D's vote.
+   */
+  private static void learnerHasTheBestLog(Script s) {
+    boolean[] promoted = {false};
+    Server[] successor = {null};
+    s.d.open(false);
+    s.links = (_, _, sent) -> !(promoted[0] |= promotes(sent));
+    s.a.ledger.log.moveTo(Script.names("ABCD"));
+    s.runUntil(() -> promoted[0], 3000);
+    s.runFor(20);
+    Image oldB = s.b.disk.image();
+    Image oldC = s.c.disk.image();
+    s.links =
+        (from, to, sent) -> {
+          boolean entries = sent.getAppend().getEntriesCount() > 0;
+          if (entries && from != s.a && to == s.d) {
+            successor[0] = from;
+          }
+          return from != s.a && to != s.a && (!entries || to == s.d);
+        };
+    s.runUntil(() -> successor[0] != null, 5000);
+    s.runFor(20);
+    successor[0].stop(disk -> disk.restore(successor[0] == s.b ? oldB : oldC));
+    s.servers.forEach(server -> server.restart(MemoryDisk::cutPower));
+    s.connectAll();
+    if (!s.writeOn("ABCD")) {
+      s.fail("no progress");
+    }
+  }
+
+  private static boolean promotes(Envelope sent) {
+    return sent.getAppend().getEntriesList().stream()
+        .anyMatch(entry -> entry.getMembers().getVotersCount() == 4);
+  }
+
+  /** No disk is damaged. With A gone, B refuses C for its log, and C refuses B for its term. */
+  private static void bestLogHasLowerTerm(Script s) {
+    s.links = (from, _, _) -> from != s.c;
+    s.a.ledger.log.handOver("C");
+    s.runFor(3000);
+    s.connect("AB");
+    s.write(s.a);
+    s.c.restart(MemoryDisk::crash);
+    s.connect("BC");
+    if (!s.writeOn("BC")) {
+      s.fail("no progress");
+    }
+  }
+
+  private static void twoDisksFail(Script s, Server one, Server other) {
+    one.disk.failSyncs();
+    other.disk.failSyncs();
+    if (s.write(s.a)) {
+      s.fail("ack without sync");
+    }
+  }
+
+  private static void allCrashUnderLoad(Script s) {
+    s.keepWriting(1);
+    for (int round = 0; round < 10 && s.failures.isEmpty(); round++) {
+      s.runFor(1500);
+      s.servers.forEach(server -> server.restart(MemoryDisk::crash));
+      s.expectWhole("ABC");
+    }
+  }
+
+  /** The copy takes six seconds, in which the log would be trimmed several times. */
+  private static void slowCopyUnderLoad(Script s) {
+    for (int key = 100; key < 200; key++) {
+      s.a.ledger.write(key, 4000);
+    }
+    s.keepWriting(10);
+    s.runFor(3000);
+    s.c.restart(MemoryDisk::wipe);
+    s.expectWhole("ABC");
+  }
+}

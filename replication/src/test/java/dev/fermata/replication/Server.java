@@ -1,0 +1,181 @@
+package dev.fermata.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Store;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.testkit.memory.MemoryLoop;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One machine of a {@link World}, with a replica of its one group. */
+final class Server {
+  static final int FROZEN = Integer.MAX_VALUE;
+  private static final int GROUP = 7;
+
+  final String name;
+  final MemoryDisk disk;
+  MemoryLoop loop;
+
+  /** Null while the process is down, or does not hold the group. */
+  Ledger ledger;
+
+  boolean holdsGroup = true;
+
+  /** Its clock counts one tick in this many. */
+  int slowness = 1;
+
+  /** The process dies instead of sending one more than this many messages; negative for never. */
+  int fuse = -1;
+
+  private final World world;
+  private Replicas replicas;
+
+  Server(World world, String name) {
+    this.world = world;
+    this.name = name;
+    disk = new MemoryDisk(world.scheduler.newRandom());
+  }
+
+  void start(boolean founding) {
+    MemoryLoop own = loop = world.scheduler.newLoop();
+    replicas = new Replicas(name, new SkewedLoop(own), disk.mount(own), world.settings);
+    replicas.connect(
+        (to, _, message, _) -> {
+          if (fuse >= 0 && fuse-- == 0) {
+            world.scheduler.after(0, () -> kill(own));
+          }
+          world.transmit(this, world.server(to), message);
+        });
+    if (holdsGroup) {
+      open(founding);
+    }
+  }
+
+  void open(boolean founding) {
+    holdsGroup = true;
+    replicas.open(
+        GROUP,
+        world.founders,
+        founding,
+        BytesValue.parser(),
+        (Log<BytesValue, Long> log, Store store) ->
+            ledger = new Ledger(world, log, store));
+  }
+
+  void retire() {
+    holdsGroup = false;
+    ledger.log.retire();
+    ledger = null;
+  }
+
+  private void kill(MemoryLoop process) {
+    if (loop == process) {
+      stop(MemoryDisk::crash);
+    }
+  }
+
+  /** Ends the process, if there is one, and does something to the disk. */
+  void stop(Consumer<MemoryDisk> fate) {
+    if (isUp()) {
+      loop.stop();
+      world.onStopped(this);
+    }
+    loop = null;
+    ledger = null;
+    fuse = -1;
+    fate.accept(disk);
+  }
+
+  void restart(Consumer<MemoryDisk> fate) {
+    stop(fate);
+    start(false);
+  }
+
+  void receive(Server from, ByteString message) {
+    if (isUp()) {
+      Replicas process = replicas;
+      loop.soon(() -> process.receive(from.name, GROUP, message));
+    }
+  }
+
+  boolean isUp() {
+    return loop != null;
+  }
+
+  boolean leads() {
+    return ledger != null && ledger.leadingTerm != 0;
+  }
+
+  boolean isProven() {
+    return ledger != null && report().proven();
+  }
+
+  Log.Report report() {
+    return ledger.log.report();
+  }
+
+  @Override
+  public String toString() {
+    return name + " " + (ledger == null ? "down" : "count=" + ledger.count + " " + report());
+  }
+
+  /** Lets the replicas' clock run slow, since no safety may depend on it. */
+  private final class SkewedLoop implements Loop {
+    private final Loop real;
+    private long ticks;
+
+    SkewedLoop(Loop real) {
+      this.real = real;
+    }
+
+    @Override
+    public Timer every(long millis, Runnable task) {
+      return real.every(
+          millis,
+          () -> {
+            if (++ticks % slowness == 0) {
+              task.run();
+            }
+          });
+    }
+
+    @Override
+    public long millis() {
+      return real.millis();
+    }
+
+    @Override
+    public long wallMillis() {
+      return real.wallMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return real.random();
+    }
+
+    @Override
+    public void soon(Runnable task) {
+      real.soon(task);
+    }
+
+    @Override
+    public Timer after(long millis, Runnable task) {
+      return real.after(millis, task);
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> then) {
+      real.offload(work, then);
+    }
+
+    @Override
+    public long lagMillis() {
+      return real.lagMillis();
+    }
+  }
+}

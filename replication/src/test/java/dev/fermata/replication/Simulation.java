@@ -1,0 +1,273 @@
+package dev.fermata.replication;
+
+import dev.fermata.core.port.Log;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import dev.fermata.replication.schema.Envelope;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Random faults for a virtual minute, then none: the group must be whole again within another. */
+final class Simulation extends World {
+  private static final int FAULT_MILLIS = 60_000;
+  private static final int HEAL_MILLIS = 60_000;
+
+  /** What a run adds to crashes, power cuts, pauses, slow disks and a bad network. */
+  enum Faults {
+    NONE,
+    DISKS,
+    MEMBERS,
+    BOTH
+  }
+
+  record Outcome(long seed, long digest, Set<String> failures, Map<String, Long> figures) {}
+
+  private final long seed;
+  private final boolean damages;
+  private final boolean moves;
+  private final int faultGap = 200 << random.nextInt(4);
+  private final int clientGap = 8 << random.nextInt(4);
+  private final int slowPercent = random.nextInt(4);
+  private final Set<String> cutLinks = new HashSet<>();
+  private final Set<Server> damaged = new HashSet<>();
+  private final Map<Server, List<Image>> images = new HashMap<>();
+  private List<String> wanted = founders;
+  private List<String> settled = founders;
+  private Log.Report latest = new Log.Report(0, null, founders, List.of(), true, 0, "");
+  private boolean healed;
+
+  Simulation(long seed, int size, Faults faults, Settings settings) {
+    super(seed, size, faults == Faults.MEMBERS || faults == Faults.BOTH ? 2 : 0, settings);
+    this.seed = seed;
+    damages = faults == Faults.DISKS || faults == Faults.BOTH;
+    moves = servers.size() > size;
+  }
+
+  Outcome run() {
+    for (Server server : servers) {
+      images.put(server, new ArrayList<>(List.of(Image.EMPTY)));
+      server.disk.onFailure(() -> server.stop(MemoryDisk::crash));
+      server.holdsGroup = founders.contains(server.name);
+      server.start(true);
+    }
+    scheduler.after(0, this::client);
+    scheduler.after(0, this::steer);
+    scheduler.after(100, this::fault);
+    runFor(FAULT_MILLIS);
+    heal();
+    runFor(4000);
+    long goal = highestSeen + 1;
+    for (int waited = 0; waited < HEAL_MILLIS && !isWhole(goal); waited += 200) {
+      runFor(200);
+    }
+    if (!isWhole(goal) && failures.isEmpty()) {
+      fail(highestAcked < goal ? "no progress" : "never whole again");
+    }
+    return new Outcome(seed, digest, failures, figures);
+  }
+
+  private void heal() {
+    healed = true;
+    cutLinks.clear();
+    for (Server server : servers) {
+      server.fuse = -1;
+      server.slowness = 1;
+      server.disk.setSyncMillis(1);
+    }
+  }
+
+  private boolean isWhole(long goal) {
+    return highestAcked >= goal
+        && hasArrived()
+        && wanted.stream().map(this::server).allMatch(s -> s.isProven() && s.ledger.count >= goal);
+  }
+
+  private boolean hasArrived() {
+    return Set.copyOf(latest.voters()).equals(Set.copyOf(wanted)) && latest.learners().isEmpty();
+  }
+
+  private void client() {
+    scheduler.after(random.nextInt(clientGap), this::client);
+    List<Server> leaders = leaders();
+    if (!leaders.isEmpty()) {
+      Server leader = pick(leaders);
+      leader.loop.soon(() -> request(leader));
+    }
+  }
+
+  private void request(Server server) {
+    if (server.leads() && random.nextBoolean()) {
+      server.ledger.write(random.nextInt(60), random.nextInt(4) * 8);
+    } else if (server.leads()) {
+      server.ledger.read();
+    }
+  }
+
+  /** Plays the control group: says who should hold the group, and retires those that have left. */
+  private void steer() {
+    scheduler.after(50, this::steer);
+    for (Server server : servers) {
+      if (server.ledger != null && server.report().appliedIndex() > latest.appliedIndex()) {
+        latest = server.report();
+      }
+      if (server.isProven()) {
+        damaged.remove(server);
+      }
+    }
+    if (moves && !healed && random.nextInt(hasArrived() ? 20 : 200) == 0) {
+      changeWanted();
+    }
+    for (Server server : servers) {
+      if (server.isUp()) {
+        server.loop.soon(() -> obey(server));
+      }
+    }
+  }
+
+  /** Replaces any member, the leader too, or gives up a replacement that is under way. */
+  private void changeWanted() {
+    if (!hasArrived()) {
+      wanted = settled;
+      return;
+    }
+    count("moves");
+    settled = wanted;
+    var next = new ArrayList<>(wanted);
+    var spares = servers.stream().filter(server -> !wanted.contains(server.name)).toList();
+    next.set(random.nextInt(next.size()), pick(spares).name);
+    wanted = next;
+    trace("wanted " + wanted);
+  }
+
+  private void obey(Server server) {
+    boolean belongs =
+        wanted.contains(server.name)
+            || latest.voters().contains(server.name)
+            || latest.learners().contains(server.name);
+    if (belongs && !server.holdsGroup) {
+      server.open(false);
+    } else if (!belongs && server.holdsGroup && random.nextInt(40) == 0) {
+      count("retirements");
+      trace("retire " + server.name);
+      server.retire();
+      damaged.remove(server);
+    } else if (server.leads()) {
+      server.ledger.log.moveTo(wanted);
+    }
+  }
+
+  private void fault() {
+    if (healed) {
+      return;
+    }
+    scheduler.after(random.nextInt(faultGap), this::fault);
+    Server victim = pick(servers);
+    int dice = random.nextInt(100);
+    trace("fault " + dice + " on " + victim.name);
+    if (dice < 25) {
+      partition();
+    } else if (dice < 43) {
+      cutLinks.clear();
+    } else if (dice < 53) {
+      victim.fuse = random.nextInt(12);
+    } else if (dice < 57) {
+      victim.stop(MemoryDisk::cutPower);
+    } else if (dice < 59) {
+      count("power cuts");
+      servers.forEach(server -> server.stop(MemoryDisk::cutPower));
+    } else if (dice < 64) {
+      pause(victim);
+    } else if (dice < 69) {
+      leaders().forEach(leader -> leader.ledger.log.handOver(victim.name));
+    } else if (dice < 74) {
+      victim.disk.setSyncMillis(random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(8));
+    } else if (dice < 76) {
+      victim.disk.failSyncs();
+    } else if (dice < 83) {
+      servers.forEach(server -> images.get(server).add(server.disk.image()));
+    } else if (damages) {
+      damage(victim);
+    }
+  }
+
+  private void partition() {
+    cutLinks.clear();
+    boolean clean = random.nextBoolean();
+    List<Server> side = servers.stream().filter(_ -> random.nextInt(5) < 2).toList();
+    for (Server a : servers) {
+      for (Server b : servers) {
+        if (clean ? side.contains(a) != side.contains(b) : random.nextInt(4) == 0) {
+          cutLinks.add(a.name + b.name);
+          if (random.nextInt(4) > 0) {
+            cutLinks.add(b.name + a.name);
+          }
+        }
+      }
+    }
+  }
+
+  private void pause(Server victim) {
+    var loop = victim.loop;
+    if (loop != null) {
+      loop.pause();
+      scheduler.after(random.nextInt(1600), loop::resume);
+    }
+  }
+
+  /** At most a minority is damaged at once. A disk stays damaged until its replica is proven. */
+  private void damage(Server victim) {
+    int allowed = Math.min(founders.size(), latest.voters().size()) / 2;
+    if (!damaged.contains(victim) && damaged.size() >= allowed) {
+      return;
+    }
+    count("damaged disks");
+    damaged.add(victim);
+    List<Image> past = images.get(victim);
+    Image old = past.get(past.size() - 1 - random.nextInt(Math.min(past.size(), 3)));
+    Image current = victim.disk.image();
+    past.add(current);
+    int kind = random.nextInt(8);
+    trace("damage " + kind + " to " + victim.name);
+    victim.stop(
+        switch (kind) {
+          case 0, 1 -> MemoryDisk::wipe;
+          case 2 -> MemoryDisk::corruptLog;
+          case 3 -> disk -> disk.restore(current.withStateOf(old));
+          case 4 -> disk -> disk.restore(old.withStateOf(current));
+          default -> disk -> disk.restore(old);
+        });
+    if (random.nextInt(4) == 0) {
+      victim.disk.cutPower();
+    }
+  }
+
+  @Override
+  void onStopped(Server server) {
+    count("crashes");
+    scheduler.after(
+        1 + random.nextInt(random.nextInt(4) == 0 ? 3000 : 60),
+        () -> {
+          server.slowness = !healed && random.nextInt(3) == 0 ? 4 : 1;
+          server.start(false);
+        });
+  }
+
+  @Override
+  void carry(Server from, Server to, Envelope envelope, Runnable deliver) {
+    if (cutLinks.contains(from.name + to.name) || (!healed && random.nextInt(100) < 2)) {
+      return;
+    }
+    for (int copies = random.nextInt(100) == 0 ? 2 : 1; copies > 0; copies--) {
+      boolean slow = !healed && random.nextInt(100) < slowPercent;
+      scheduler.afterMicros(100 + random.nextInt(slow ? 1_600_000 : 2000), deliver);
+    }
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.Simulation.Faults;
+import dev.fermata.replication.Simulation.Outcome;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Run more with {@code -Dseeds=5000}, and one with {@code -DfirstSeed=N -Dseeds=1 -Dtrace=true}. */
+class SimulationTest {
+  private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
+  private static final long SEEDS = Long.getLong("seeds", 40);
+
+  @ParameterizedTest(name = "{0} replicas, {1}")
+  @CsvSource({
+    "1, NONE",
+    "3, DISKS",
+    "3, MEMBERS",
+    "3, BOTH",
+    "5, DISKS",
+    "5, MEMBERS",
+    "5, BOTH"
+  })
+  void nothingIsLostAndTheGroupHeals(int size, Faults faults) {
+    List<Outcome> outcomes =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .mapToObj(seed -> run(seed, size, faults, Settings.TINY))
+            .toList();
+
+    var figures = new TreeMap<String, Long>();
+    outcomes.forEach(run -> run.figures().forEach((what, n) -> figures.merge(what, n, Long::sum)));
+    System.out.printf("%d replicas, %s, %d seeds: %s%n", size, faults, SEEDS, figures);
+    assertThat(outcomes.stream().filter(run -> !run.failures().isEmpty()))
+        .extracting(run -> "seed " + run.seed() + ": " + run.failures())
+        .isEmpty();
+    assertThat(figures).containsKeys("writes", "reads", "crashes");
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    for (long seed = 0; seed < 5; seed++) {
+      assertThat(run(seed, 3, Faults.BOTH, Settings.TINY))
+          .isEqualTo(run(seed, 3, Faults.BOTH, Settings.TINY));
+    }
+  }
+
+  /** Each MicroRaft node adds a thread group to its caller's, which is slow once there are many. */
+  static Outcome run(long seed, int size, Faults faults, Settings settings) {
+    return CompletableFuture.supplyAsync(
+            () -> new Simulation(seed, size, faults, settings).run(),
+            task -> new Thread(new ThreadGroup("seed " + seed), task).start())
+        .join();
+  }
+}

@@ -1,0 +1,155 @@
+package dev.fermata.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.testkit.memory.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** One group on one thread in virtual time, and the checks that hold at every moment. */
+abstract class World {
+  static final boolean TRACE = Boolean.getBoolean("trace");
+
+  final Scheduler scheduler;
+  final RandomGenerator random;
+  final Settings settings;
+  final List<Server> servers = new ArrayList<>();
+  final List<String> founders;
+  final Set<String> failures = new TreeSet<>();
+  final Map<String, Long> figures = new TreeMap<>();
+  long highestAcked;
+  long highestSeen;
+  long digest;
+
+  private final Map<Long, Long> hashAtCount = new HashMap<>();
+  private final Map<Integer, Long> startOfLeader = new HashMap<>();
+  private final Set<Long> termsLed = new HashSet<>();
+  private boolean broken;
+
+  /** The servers are named A, B, C and so on, and the first {@code size} found the group. */
+  World(long seed, int size, int spares, Settings settings) {
+    scheduler = new Scheduler(seed);
+    random = scheduler.newRandom();
+    this.settings = settings;
+    for (int i = 0; i < size + spares; i++) {
+      servers.add(new Server(this, Character.toString('A' + i)));
+    }
+    founders = servers.stream().limit(size).map(server -> server.name).toList();
+    LibraryErrors.HANDLER.set(this::onError);
+  }
+
+  /** Delivers a message, or not. */
+  abstract void carry(Server from, Server to, Envelope envelope, Runnable deliver);
+
+  void onStopped(Server server) {}
+
+  final Server server(String name) {
+    return servers.get(name.charAt(0) - 'A');
+  }
+
+  final List<Server> leaders() {
+    return servers.stream().filter(Server::leads).toList();
+  }
+
+  final void transmit(Server from, Server to, ByteString message) {
+    Envelope envelope;
+    try {
+      envelope = Envelope.parseFrom(message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+    digest = 31 * digest + message.hashCode() + scheduler.micros();
+    count("messages");
+    if (envelope.hasFetch()) {
+      count(envelope.getFetch().getNumber() == 0 ? "first fetches" : "later fetches");
+    }
+    if (envelope.hasAppend()
+        && startOfLeader.computeIfAbsent(envelope.getTerm(), _ -> envelope.getStart())
+            != envelope.getStart()) {
+      fail("term led twice");
+    }
+    if (TRACE) {
+      String text = envelope.toString().replaceAll("(commands|chunk): .*", "").replaceAll("\\s+", " ");
+      System.out.printf("%d %s>%s %s%n", scheduler.millis(), from.name, to.name, text);
+    }
+    carry(from, to, envelope, () -> to.receive(from, message));
+  }
+
+  final void runFor(long millis) {
+    runUntil(() -> false, millis);
+  }
+
+  final boolean runUntil(BooleanSupplier condition, long limitMillis) {
+    try {
+      return !broken && scheduler.runUntil(condition, limitMillis);
+    } catch (RuntimeException | Error e) {
+      broken = true;
+      onError(e);
+      return false;
+    }
+  }
+
+  private void onError(Throwable error) {
+    if (TRACE) {
+      error.printStackTrace(System.out);
+    }
+    fail(error.getCause() == null ? error.toString() : error.getCause().toString());
+  }
+
+  final void onApplied(long count, long hash) {
+    if (hashAtCount.computeIfAbsent(count, _ -> hash) != hash) {
+      fail(count <= highestAcked ? "lost write" : "diverged");
+    }
+  }
+
+  final void onAcked(long count) {
+    count("writes");
+    highestAcked = Math.max(highestAcked, count);
+    highestSeen = Math.max(highestSeen, count);
+  }
+
+  final void onRead(long floor, long count) {
+    count("reads");
+    if (count < floor) {
+      fail("stale read");
+    }
+    highestSeen = Math.max(highestSeen, count);
+  }
+
+  final void onLead(long term) {
+    count("elections");
+    if (!termsLed.add(term)) {
+      fail("term led twice");
+    }
+  }
+
+  final void count(String what) {
+    figures.merge(what, 1L, Long::sum);
+  }
+
+  final long figure(String what) {
+    return figures.getOrDefault(what, 0L);
+  }
+
+  final void fail(String what) {
+    if (failures.add(what)) {
+      trace("FAILED: " + what);
+    }
+  }
+
+  final void trace(String what) {
+    if (TRACE) {
+      System.out.println(scheduler.millis() + " ## " + what);
+      servers.forEach(server -> System.out.println("    ## " + server));
+    }
+  }
+}
