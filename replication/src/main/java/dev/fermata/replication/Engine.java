@@ -84,7 +84,7 @@ final class Engine {
         .setLeaderElectionTimeoutMillis(EngineTasks.ELECTION_MILLIS)
         .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
         .setMaxPendingLogEntryCount(MAX_UNCOMMITTED + uncommitted)
-        .setAppendEntriesRequestBatchSize(1)
+        .setAppendEntriesRequestBatchSize(Feeder.MAX_ENTRIES)
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .build();

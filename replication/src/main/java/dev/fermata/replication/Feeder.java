@@ -5,6 +5,7 @@ import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Point;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +14,7 @@ import java.util.List;
  * the heap or the disk, and if neither has them the follower is told to copy the state.
  */
 final class Feeder {
-  private static final int MAX_ENTRIES = 512;
+  static final int MAX_ENTRIES = 512;
 
   /** An empty append this soon after another would only spread the commit index, which can wait. */
   private static final long HEARTBEAT_GAP_MILLIS = 75;
@@ -39,21 +40,31 @@ final class Feeder {
   void onAppend(Follower follower, AppendEntriesRequest request) {
     long flow = request.getFlowControlSequenceNumber();
     if (!request.getLogEntries().isEmpty()) {
-      feed(follower, request.getPreviousLogIndex(), flow);
+      int count = request.getLogEntries().size();
+      feed(follower, request.getPreviousLogIndex(), count, flow);
     } else if (flow != 0 || host.now() - follower.fedAt >= HEARTBEAT_GAP_MILLIS) {
       send(follower, after(request.getPreviousLogIndex(), request.getPreviousLogTerm(), flow));
     }
   }
 
-  /** Sends the entries above an index, which is 0 if the follower's place is not known yet. */
-  void feed(Follower follower, long index, long flow) {
+  /**
+   * MicroRaft offers a snapshot to a follower that is behind its own short memory. That gets only
+   * committed entries: the library counts a leader's own sync only for those that it sends itself.
+   */
+  void onOffer(Follower follower, InstallSnapshotRequest offer) {
+    int count = (int) Math.min(guard.engine.commit() - follower.matchIndex, MAX_ENTRIES);
+    feed(follower, follower.matchIndex, count, offer.getFlowControlSequenceNumber());
+  }
+
+  /** Sends entries above an index, which is 0 if the follower's place is not known yet. */
+  private void feed(Follower follower, long index, int count, long flow) {
     boolean inFlight = index == follower.largeAfterIndex && host.now() < follower.largeUntil;
     if (inFlight || follower.loading || follower.silentMillis(host.now()) >= Host.TIMEOUT_MILLIS) {
       return;
     }
     if (log.recent().has(index + 1)) {
       int maxBytes = host.settings.batchBytes();
-      sendEntries(follower, index, log.recent().from(index + 1, maxBytes, MAX_ENTRIES), flow);
+      sendEntries(follower, index, log.recent().from(index + 1, maxBytes, count), flow);
     } else if (index >= log.floor()) {
       load(follower, index, flow);
     } else {

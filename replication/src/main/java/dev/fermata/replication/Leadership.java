@@ -84,8 +84,7 @@ final class Leadership {
   }
 
   void feed(String to, InstallSnapshotRequest offer) {
-    Follower follower = follower(to);
-    feeder.feed(follower, follower.matchIndex, offer.getFlowControlSequenceNumber());
+    feeder.onOffer(follower(to), offer);
   }
 
   Envelope.Builder envelopeFor(Follower follower) {

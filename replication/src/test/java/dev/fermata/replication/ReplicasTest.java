@@ -129,6 +129,16 @@ class ReplicasTest {
   }
 
   @Test
+  void aNewLeaderCommitsWithOnlyAFollowerThatIsFarBehind() {
+    s = new Script(3, Settings.DEFAULT);
+    s.connect("AB");
+    s.keepWriting(10);
+    s.runFor(2000);
+    s.connect("BC");
+    assertThat(s.writeOn("BC")).isTrue();
+  }
+
+  @Test
   void theLeaderItselfCanBeReplacedAndComeBack() {
     s = new Script(3, Settings.TINY);
     s.keepWriting(10);

@@ -65,6 +65,7 @@ class RulesTest {
     s.b.restart(MemoryDisk::wipe);
     s.writeOn("BC");
     s.connectAll();
+    s.writeOn("ABC");
     s.expectWhole("ABC");
   }
 
@@ -151,7 +152,9 @@ class RulesTest {
     s.writeOn("AB");
   }
 
-  /** No disk is damaged. D is removed and taken back as a learner, but still thinks it can stand. */
+  /**
+   * No disk is damaged. D is removed and taken back as a learner, but still thinks it can stand.
+   */
   private static void formerVoterCampaigns(Script s) {
     s.a.ledger.log.moveTo(Script.names("ABC"));
     s.runFor(100);

@@ -37,7 +37,8 @@ final class Script extends World {
   void connect(String... sides) {
     links =
         (from, to, _) ->
-            Arrays.stream(sides).anyMatch(side -> side.contains(from.name) && side.contains(to.name));
+            Arrays.stream(sides)
+                .anyMatch(side -> side.contains(from.name) && side.contains(to.name));
   }
 
   void connectAll() {
@@ -72,7 +73,9 @@ final class Script extends World {
     scheduler.after(100, () -> keepMovingTo(voters));
   }
 
-  /** Demands that these are the voters, all proven and holding what has been acknowledged by now. */
+  /**
+   * Demands that these are the voters, all proven and holding what has been acknowledged by now.
+   */
   void expectWhole(String voters) {
     long goal = highestAcked;
     List<Server> members = names(voters).stream().map(this::server).toList();

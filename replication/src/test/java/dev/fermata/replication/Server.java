@@ -62,8 +62,7 @@ final class Server {
         world.founders,
         founding,
         BytesValue.parser(),
-        (Log<BytesValue, Long> log, Store store) ->
-            ledger = new Ledger(world, log, store));
+        (Log<BytesValue, Long> log, Store store) -> ledger = new Ledger(world, log, store));
   }
 
   void retire() {

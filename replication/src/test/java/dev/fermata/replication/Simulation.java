@@ -67,6 +67,9 @@ final class Simulation extends World {
     if (!isWhole(goal) && failures.isEmpty()) {
       fail(highestAcked < goal ? "no progress" : "never whole again");
     }
+    for (int round = 0; round < 3 && failures.isEmpty(); round++) {
+      demandProgressWithoutAMinority();
+    }
     return new Outcome(seed, digest, failures, figures);
   }
 
@@ -77,6 +80,22 @@ final class Simulation extends World {
       server.fuse = -1;
       server.slowness = 1;
       server.disk.setSyncMillis(1);
+    }
+  }
+
+  /** Those cut off in one round lag in the next, when the majority needs them. */
+  private void demandProgressWithoutAMinority() {
+    cutLinks.clear();
+    var rest = new ArrayList<>(wanted);
+    for (int i = 0; i < wanted.size() / 2; i++) {
+      String absent = rest.remove(random.nextInt(rest.size()));
+      servers.forEach(s -> cutLinks.addAll(List.of(absent + s.name, s.name + absent)));
+    }
+    trace("only " + rest);
+    runFor(random.nextInt(2000));
+    long goal = highestAcked + 5;
+    if (!runUntil(() -> highestAcked >= goal, 10_000)) {
+      fail("no progress with a majority");
     }
   }
 

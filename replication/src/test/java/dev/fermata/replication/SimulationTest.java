@@ -12,21 +12,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Run more with {@code -Dseeds=5000}, and one with {@code -DfirstSeed=N -Dseeds=1 -Dtrace=true}. */
+/**
+ * Run more with {@code -Dseeds=5000}, and one with {@code -DfirstSeed=N -Dseeds=1 -Dtrace=true}.
+ */
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
   private static final long SEEDS = Long.getLong("seeds", 40);
 
   @ParameterizedTest(name = "{0} replicas, {1}")
-  @CsvSource({
-    "1, NONE",
-    "3, DISKS",
-    "3, MEMBERS",
-    "3, BOTH",
-    "5, DISKS",
-    "5, MEMBERS",
-    "5, BOTH"
-  })
+  @CsvSource({"1, NONE", "3, DISKS", "3, MEMBERS", "3, BOTH", "5, DISKS", "5, MEMBERS", "5, BOTH"})
   void nothingIsLostAndTheGroupHeals(int size, Faults faults) {
     List<Outcome> outcomes =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)

@@ -78,7 +78,8 @@ abstract class World {
       fail("term led twice");
     }
     if (TRACE) {
-      String text = envelope.toString().replaceAll("(commands|chunk): .*", "").replaceAll("\\s+", " ");
+      String text =
+          envelope.toString().replaceAll("(commands|chunk): .*", "").replaceAll("\\s+", " ");
       System.out.printf("%d %s>%s %s%n", scheduler.millis(), from.name, to.name, text);
     }
     carry(from, to, envelope, () -> to.receive(from, message));
