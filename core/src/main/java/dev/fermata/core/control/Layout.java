@@ -1,10 +1,12 @@
 package dev.fermata.core.control;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.function.Predicate.not;
 
 import dev.fermata.core.route.Groups;
-import dev.fermata.core.schema.NodeInfo;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,9 +17,18 @@ final class Layout {
   private final Draft draft;
   private final Map<String, Integer> loads = new HashMap<>();
 
+  /** The nodes that could be given a replica now, the lightest first. */
+  private final Map<String, List<String>> candidatesByZone = new LinkedHashMap<>();
+
   Layout(Draft draft) {
     this.draft = draft;
     draft.groups().forEach(group -> count(group.getWantedList(), 1));
+    for (var node : draft.nodes()) {
+      if (node.getUp() && Draft.takesReplicas(node)) {
+        candidatesByZone.computeIfAbsent(node.getZone(), _ -> new ArrayList<>()).add(node.getId());
+      }
+    }
+    sortCandidates();
   }
 
   /** How many voters a group should have. */
@@ -43,12 +54,13 @@ final class Layout {
     return (int) others.stream().filter(other -> draft.node(other).getZone().equals(zone)).count();
   }
 
-  /** The best node to join these: zones come first, and then an even load. */
+  /**
+   * The best node to join these: zones come first, and then an even load. Positions wait while the
+   * leader plans, so this looks at each zone's lightest nodes and not at every node.
+   */
   Optional<String> bestBeside(List<String> others, Predicate<String> eligible) {
-    return draft.nodes().stream()
-        .filter(node -> node.getUp() && Draft.takesReplicas(node))
-        .map(NodeInfo::getId)
-        .filter(node -> !others.contains(node) && eligible.test(node))
+    return candidatesByZone.values().stream()
+        .flatMap(zone -> zone.stream().filter(eligible.and(not(others::contains))).limit(1))
         .min(comparingInt((String node) -> crowding(node, others)).thenComparingInt(this::load));
   }
 
@@ -56,6 +68,11 @@ final class Layout {
     count(draft.group(group).getWantedList(), -1);
     count(voters, 1);
     draft.want(group, voters);
+    sortCandidates();
+  }
+
+  private void sortCandidates() {
+    candidatesByZone.values().forEach(zone -> zone.sort(comparingInt(this::load)));
   }
 
   private void count(List<String> nodes, int change) {

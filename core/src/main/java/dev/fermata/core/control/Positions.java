@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  */
 public final class Positions {
   /** With one, a latecomer would wait out another's round trip before beginning its own. */
-  static final int MOST_IN_FLIGHT = 4;
+  static final int MOST_IN_FLIGHT = 16;
 
   private final Router router;
   private final Loop loop;

@@ -25,6 +25,9 @@ public final class Steward {
 
   private static final int TICKS_BETWEEN_OFFERS = 10;
 
+  /** Nobody is disturbed if the first elections of a new cluster are corrected at once. */
+  private static final int EAGER_TICKS = 20;
+
   /** What holds for one term as leader. */
   private static final class Term {
     @Nullable Asking asking;
@@ -36,13 +39,13 @@ public final class Steward {
 
   private final int group;
   private final Router router;
-  private boolean newlyFounded;
+  private int eagerTicks;
   private @Nullable Term term;
 
   public Steward(int group, Router router, boolean newlyFounded) {
     this.group = group;
     this.router = router;
-    this.newlyFounded = newlyFounded;
+    this.eagerTicks = newlyFounded ? EAGER_TICKS : 0;
   }
 
   /** The same machine, through which this steward learns when it leads. */
@@ -60,7 +63,7 @@ public final class Steward {
 
       @Override
       public void lead(long number) {
-        begin();
+        term = new Term();
         machine.lead(number);
       }
 
@@ -76,13 +79,6 @@ public final class Steward {
     return term != null;
   }
 
-  private void begin() {
-    term = new Term();
-    // Nobody is disturbed if the first election of a new cluster is corrected at once.
-    term.calmTicks = newlyFounded && router.view().getDeployedIn() == 0 ? TICKS_OF_CALM : 0;
-    newlyFounded = false;
-  }
-
   private void end() {
     if (term != null && term.asking != null) {
       term.asking.cancel();
@@ -91,6 +87,7 @@ public final class Steward {
   }
 
   public void tick(Log<?, ?> log, boolean stopping) {
+    eagerTicks = Math.max(0, eagerTicks - 1);
     var now = term;
     if (now == null) {
       return;
@@ -137,6 +134,8 @@ public final class Steward {
   private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
     if (!isWell(preferred)) {
       now.calmTicks = 0;
+    } else if (eagerTicks > 0) {
+      log.handOver(preferred);
     } else if (++now.calmTicks > TICKS_OF_CALM) {
       now.calmTicks -= TICKS_BETWEEN_OFFERS;
       log.handOver(preferred);

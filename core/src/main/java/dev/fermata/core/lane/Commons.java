@@ -7,6 +7,8 @@ import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.View;
+import java.util.List;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +38,7 @@ public final class Commons {
   private final Records records;
   private final Listener listener;
   private final ProgramCache programs = new ProgramCache();
-  private volatile View view;
+  private volatile NodeRecord saved;
   private volatile boolean inTouch;
   private volatile boolean stopping;
 
@@ -50,16 +52,16 @@ public final class Commons {
     this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
     this.records = records;
     this.listener = listener;
-    this.view = recall(records, self.getNode());
-    if (Views.isFounded(view)) {
-      listener.viewChanged(view);
+    this.saved = recall(records, self.getNode());
+    if (saved.hasView()) {
+      listener.viewChanged(saved.getView());
     }
   }
 
-  private static View recall(Records records, String node) {
+  private static NodeRecord recall(Records records, String node) {
     var stored = records.read(RECORD);
     if (stored == null) {
-      return View.getDefaultInstance();
+      return NodeRecord.getDefaultInstance();
     }
     try {
       var record = NodeRecord.parseFrom(stored);
@@ -69,16 +71,21 @@ public final class Commons {
                     + " changed. Start the node under that id, or give it an empty folder.")
                 .formatted(record.getNode(), record.getView().getCluster(), node));
       }
-      return record.getView();
+      return record;
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("The saved view is damaged, so this node will ask its seeds for one.", e);
-      return View.getDefaultInstance();
+      return NodeRecord.getDefaultInstance();
     }
   }
 
   /** The newest view that the node has saved; one with no groups until it has joined. */
   public View view() {
-    return view;
+    return saved.getView();
+  }
+
+  /** The groups that once had a replica here, and have none by the saved view. */
+  List<Integer> groupsLeft() {
+    return saved.getLeftList();
   }
 
   Settings settings() {
@@ -94,15 +101,19 @@ public final class Commons {
   }
 
   /** Blocks until the view is durable. */
-  View save(View newer) {
-    var record = NodeRecord.newBuilder().setNode(self.getNode()).setView(newer).build();
+  NodeRecord save(View newer) {
+    var node = self.getNode();
+    var left = new TreeSet<>(groupsLeft());
+    left.addAll(Views.groupsOn(view(), node));
+    Views.groupsOn(newer, node).forEach(left::remove);
+    var record = NodeRecord.newBuilder().setNode(node).setView(newer).addAllLeft(left).build();
     records.write(RECORD, record.toByteArray());
-    return newer;
+    return record;
   }
 
-  void adopt(View saved) {
-    listener.viewChanged(saved);
-    view = saved;
+  void adopt(NodeRecord record) {
+    listener.viewChanged(record.getView());
+    saved = record;
   }
 
   void refuse(String why) {

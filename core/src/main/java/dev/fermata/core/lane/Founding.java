@@ -126,6 +126,11 @@ final class Founding {
                   founded.getCluster(), Groups.shardCount(founded), founded.getReplicasPerShard()));
       return;
     }
+    var strangers = addresses.stream().filter(this::isInAnotherCluster).toList();
+    if (!strangers.isEmpty()) {
+      refuse(Why.CONFLICT, strangers + " are in another cluster than " + founded.getCluster());
+      return;
+    }
     var lacking = addresses.stream().filter(address -> !hasJoined(address)).toList();
     // Those that stay silent will have it from their seeds.
     if (lacking.isEmpty() || ++roundsSpread > ROUNDS_OF_SPREADING) {
@@ -136,8 +141,15 @@ final class Founding {
   }
 
   private boolean hasJoined(String address) {
-    var answer = answers.get(address);
-    return answer != null && answer.getCluster().equals(founded.getCluster());
+    return !clusterAt(address).isEmpty();
+  }
+
+  private boolean isInAnotherCluster(String address) {
+    return hasJoined(address) && !clusterAt(address).equals(founded.getCluster());
+  }
+
+  private String clusterAt(String address) {
+    return answers.getOrDefault(address, Gossip.getDefaultInstance()).getCluster();
   }
 
   private void send(String address, View gift) {

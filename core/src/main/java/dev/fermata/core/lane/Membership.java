@@ -9,6 +9,7 @@ import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.Heartbeat;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import org.slf4j.Logger;
@@ -131,12 +132,12 @@ final class Membership {
     loop.offload(() -> commons.save(view), this::adopt);
   }
 
-  private void adopt(View view) {
+  private void adopt(NodeRecord saved) {
     if (!Views.isFounded(commons.view())) {
-      LOG.info("Joined cluster {}", view.getCluster());
+      LOG.info("Joined cluster {}", saved.getView().getCluster());
     }
     saving = false;
-    commons.adopt(view);
+    commons.adopt(saved);
     for (int lane = 0; lane < commons.settings().lanes().count(); lane++) {
       var news = Packet.newBuilder().setLane(lane).setViewSaved(true).build();
       router.send(commons.self().getNode(), news);

@@ -1,5 +1,7 @@
 package dev.fermata.core.lane;
 
+import static java.util.function.Predicate.not;
+
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.control.Control;
@@ -53,14 +55,29 @@ final class Residents {
   void follow(View view) {
     var self = commons.self().getNode();
     var mine = Views.groupsOn(view, self);
-    List.copyOf(residents.keySet()).stream().filter(g -> !mine.contains(g)).forEach(this::retire);
+    List.copyOf(residents.keySet()).stream().filter(not(mine::contains)).forEach(this::retire);
     boolean founding = !hasSeenAView && isFounder(view);
-    hasSeenAView = true;
+    if (!hasSeenAView) {
+      hasSeenAView = true;
+      commons.groupsLeft().stream().filter(not(mine::contains)).forEach(g -> clearOut(g, view));
+    }
     for (int group : mine) {
-      if (commons.settings().lanes().ofGroup(group) == lane && !residents.containsKey(group)) {
+      if (belongsHere(group) && !residents.containsKey(group)) {
         var info = view.getGroups(group);
         open(group, info.getFoundersList(), founding && Views.isAsFounded(info));
       }
+    }
+  }
+
+  private boolean belongsHere(int group) {
+    return commons.settings().lanes().ofGroup(group) == lane;
+  }
+
+  /** Finishes a deletion that the last start of this node may not have lived to see through. */
+  private void clearOut(int group, View view) {
+    if (belongsHere(group)) {
+      open(group, view.getGroups(group).getFoundersList(), false);
+      retire(group);
     }
   }
 
@@ -108,7 +125,7 @@ final class Residents {
   private void retire(int group) {
     var resident = residents.remove(group);
     if (resident != null) {
-      LOG.info("Group {} has moved away, so its replica here is deleted", group);
+      LOG.info("Group {} has moved away; deleting what this node has of it", group);
       router.replicaClosed(group);
       resident.log().retire();
     }
