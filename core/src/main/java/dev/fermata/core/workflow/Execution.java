@@ -1,61 +1,269 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.core.schema.*;
+import static java.util.stream.Collectors.joining;
+
+import dev.fermata.continuations.codec.DamagedCheckpointException;
+import dev.fermata.continuations.codec.UnsavableException;
+import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Checkpoint;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Sequel;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.workflow.matching.Lookout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
+/**
+ * One workflow in a worker's memory. The worker calls {@link #run} until it pauses, gives it what
+ * the pause asks for, and {@linkplain #drain drains} its progress to the workflow's home.
+ */
 public final class Execution {
-  public static final class DamagedCheckpoint extends RuntimeException {}
+  /** A checkpoint is due after this many events, so no load replays more. */
+  private static final int CHECKPOINT_EVENTS = 1_000;
 
+  /** Bounds a slice in which few moves are events. */
+  private static final int SLICE_MOVES = 10 * CHECKPOINT_EVENTS;
+
+  private static final int MOST_CHECKPOINT_BYTES = 10 << 20;
+
+  /** Load a history that starts from an earlier checkpoint, or from the beginning. */
+  public static final class DamagedCheckpoint extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    DamagedCheckpoint(RuntimeException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  private final Program program;
+  private final Journal journal;
+  private final int replayed;
+  private CallTable calls;
+  private Scheduler scheduler;
+  private Checkpoint checkpoint;
+  private long checkpointDue;
+  private boolean started;
+  private @Nullable Pause end;
+
+  private Execution(
+      Program program, Start start, Checkpoint checkpoint, Journal journal, CallTable calls) {
+    this.program = program;
+    this.checkpoint = checkpoint;
+    this.journal = journal;
+    this.calls = calls;
+    replayed = (int) journal.sinceCheckpoint();
+    checkpointDue = checkpoint.getAt() + interval();
+    started = checkpoint.getAt() > 0;
+    scheduler = restore(start);
+  }
+
+  /**
+   * Restores the history's checkpoint; {@link #run} replays the rest. A new workflow's history has
+   * only a start.
+   *
+   * @throws DamagedCheckpoint if the checkpoint cannot be restored
+   */
   public static Execution resume(Program program, History history) {
-    throw new UnsupportedOperationException();
+    var calls = new CallTable();
+    history.getAnswersList().forEach(calls::answer);
+    history.getOpenCallsList().forEach(calls::open);
+    return new Execution(
+        program, history.getStart(), history.getCheckpoint(), Journal.of(history), calls);
   }
 
+  /** How many events this load re-executes. */
   public int replayed() {
-    throw new UnsupportedOperationException();
+    return replayed;
   }
 
+  /** Enters an answer in the call table, whether or not a branch waits for it. The first stands. */
   public void answer(Answer answer) {
-    throw new UnsupportedOperationException();
+    calls.answer(answer);
   }
 
+  /** Runs until it needs something, has used up a slice, or ends. A replay is never cut short. */
   public Pause run(long wallMillis) {
-    throw new UnsupportedOperationException();
+    if (end != null) {
+      return end;
+    }
+    try {
+      return slice(wallMillis);
+    } catch (Halt halt) {
+      end = Stop.of(halt).pause();
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      // The program's values met a limit between two of its steps, where it has no way to catch it.
+      end = new Stop(Stop.FAILED, e + "\nNothing was committed.").pause();
+    }
+    return end;
   }
 
+  /** The response to {@link Pause.Looking}. */
   public void found(Found found) {
-    throw new UnsupportedOperationException();
+    lookout().found(found);
   }
 
+  /** Has the branches that are blocked on the space look again. */
   public void lookAgain() {
-    throw new UnsupportedOperationException();
+    lookout().forget();
+    scheduler.queues().lookAgain();
   }
 
+  /** All that it has observed of the space, as claims on committed tuples. */
   public List<Claim> claims() {
-    throw new UnsupportedOperationException();
+    return scheduler.channels().claims().all();
   }
 
-  public boolean mustAppend() {
-    throw new UnsupportedOperationException();
-  }
-
+  /** Whether the next drain would send a call on claims that have not been {@link #checked}. */
   public boolean needsCheck() {
-    throw new UnsupportedOperationException();
+    return end == null && scheduler.channels().claims().haveNews() && calls.hasUnsentCall();
   }
 
   public void checked() {
-    throw new UnsupportedOperationException();
+    scheduler.channels().claims().checked();
   }
 
+  /** What it has done since the last drain. May be called after any pause but a look. */
   public Progress drain() {
-    throw new UnsupportedOperationException();
+    var progress = Progress.newBuilder();
+    journal.drainInto(progress);
+    if (end == null) {
+      progress.addAllIntents(calls.drainIntents()).addAllCancels(calls.drainCancels());
+      if (journal.length() >= checkpointDue && journal.expected() == null) {
+        takeCheckpoint(progress);
+      }
+    }
+    return progress.build();
   }
 
+  /** The earliest event that any of these, from {@link #claims}, rests on. */
   public long firstEventBehind(List<Claim> stale) {
-    throw new UnsupportedOperationException();
+    return scheduler.channels().claims().firstEventBehind(stale);
   }
 
+  /**
+   * A fresh execution whose journal ends before that event, with the same call table. Null if that
+   * is before its checkpoint: load the history up to the event instead.
+   */
   public @Nullable Execution rewind(long event) {
-    throw new UnsupportedOperationException();
+    if (event < checkpoint.getAt()) {
+      return null;
+    }
+    return new Execution(
+        program, scheduler.start(), checkpoint, journal.before(event), calls.detachedCopy());
+  }
+
+  private Pause slice(long wallMillis) {
+    if (!started) {
+      started = true;
+      scheduler.tree().fork(null, program.root(scheduler));
+    }
+    // A worker that runs on without draining gets another whole slice.
+    long lastEvent = journal.length() < checkpointDue ? checkpointDue : journal.length() + interval();
+    var moves = new Moves(scheduler, calls, journal);
+    for (int made = 0; ; made++) {
+      if (scheduler.returnedRoot() instanceof Branch root) {
+        end = returned(root, wallMillis);
+        return end;
+      }
+      if (lookout().wanted() instanceof Find find) {
+        return new Pause.Looking(find);
+      }
+      if (journal.expected() == null && (journal.length() >= lastEvent || made >= SLICE_MOVES)) {
+        return new Pause.Yielded();
+      }
+      try {
+        if (!moves.next(wallMillis)) {
+          return waiting();
+        }
+      } catch (Lookout.PageWanted _) {
+        // The lookout now says which.
+      }
+    }
+  }
+
+  private Pause waiting() {
+    if (!calls.anyAwaited() && !scheduler.queues().anyOnSpace()) {
+      throw new Stop(
+          Stop.DEADLOCK,
+          "Every branch waits for another, so none can go on. Nothing was committed.\n"
+              + scheduler.tree().branches().stream().limit(20).map(Execution::plight).collect(joining("\n")));
+    }
+    lookout().forget();
+    return new Pause.Waiting(scheduler.queues().blockedOn());
+  }
+
+  private static String plight(Branch branch) {
+    return switch (branch.outcome) {
+      case null -> branch + " waits at " + branch.location();
+      case Reply.Failure failure ->
+          branch + " failed at " + failure.where() + ": " + failure.exception().getClass().getName();
+      default -> branch + " has ended";
+    };
+  }
+
+  private Pause returned(Branch root, long wallMillis) {
+    if (journal.expected() instanceof Event recorded) {
+      throw journal.diverged(recorded, "the program returns", Location.UNKNOWN);
+    }
+    var result = root.outcome instanceof Reply.Value(var value) ? value : null;
+    var ending =
+        Ending.newBuilder().setCommitted(true).setResult(Frames.metered(() -> Requests.message(result)));
+    if (root.sequel != Sequel.getDefaultInstance()) {
+      ending.setSequel(Sequels.startingAt(root.sequel, wallMillis));
+    }
+    return new Pause.Returned(ending.build(), scheduler.channels().deltas());
+  }
+
+  /** The journal stays the truth, so a refused save costs only a longer replay. */
+  private void takeCheckpoint(Progress.Builder progress) {
+    checkpointDue = journal.length() + interval();
+    try {
+      var state = Frames.metered(() -> Checkpoints.save(scheduler));
+      if (state.size() > MOST_CHECKPOINT_BYTES) {
+        progress.setWarning(
+            "No checkpoint was taken, since the branches hold %d bytes. Keep less across waits."
+                .formatted(state.size()));
+        return;
+      }
+      checkpoint = Checkpoint.newBuilder().setAt(journal.length()).setState(state).build();
+    } catch (UnsavableException | Halt e) {
+      progress.setWarning(String.valueOf(e.getMessage()));
+      return;
+    }
+    progress.setCheckpoint(checkpoint);
+    journal.checkpointed();
+    if (program.resumesAtEveryWait()) {
+      calls = calls.detachedCopy();
+      scheduler = restore(scheduler.start());
+    }
+  }
+
+  private Scheduler restore(Start start) {
+    var restored = new Scheduler(program, start, calls);
+    if (checkpoint.getAt() > 0) {
+      try {
+        Checkpoints.restore(restored, checkpoint.getState());
+      } catch (DamagedCheckpointException | IllegalArgumentException e) {
+        throw new DamagedCheckpoint(e);
+      }
+    }
+    return restored;
+  }
+
+  private int interval() {
+    return program.resumesAtEveryWait() ? 1 : CHECKPOINT_EVENTS;
+  }
+
+  private Lookout lookout() {
+    return scheduler.channels().lookout();
   }
 }

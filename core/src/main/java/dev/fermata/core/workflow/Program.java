@@ -1,33 +1,204 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Fork;
+import dev.fermata.api.Waits;
+import dev.fermata.api.Workflow;
+import dev.fermata.continuations.loader.ClassFiles;
+import dev.fermata.continuations.loader.Host;
+import dev.fermata.continuations.loader.Problem;
+import dev.fermata.continuations.loader.ProgramRefusedException;
+import dev.fermata.continuations.runtime.Entry;
+import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Misfit;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
+/** A JAR's types of workflow, checked and ready to run. Immutable, and shared by all threads. */
 public final class Program {
   public static final String TRANSACTION = "transaction";
-  public static final Program TRANSACTIONS = new Program();
 
+  /** Built in. Its one type takes the body of a transaction as its input. */
+  public static final Program TRANSACTIONS = new Program(ByteString.EMPTY, null, new TreeMap<>(), false);
+
+  private static final Host HOST =
+      new Host(
+          Flow.class.getClassLoader(),
+          Set.of(Flow.class.getPackageName()),
+          method -> method.isAnnotationPresent(Waits.class));
+
+  /** A JAR that cannot be deployed. */
   public static final class Refused extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private final transient List<String> errors;
+
+    Refused(List<String> errors) {
+      super(String.join("\n", errors));
+      this.errors = List.copyOf(errors);
+    }
+
+    /** Each says where, what is wrong, and what to do instead. */
     public List<String> errors() {
-      throw new UnsupportedOperationException();
+      return errors;
+    }
+  }
+
+  private final ByteString hash;
+  private final dev.fermata.continuations.@Nullable Program code;
+  private final SortedMap<String, Entry> workflows;
+  private final Map<Class<?>, Entry> tasks = new HashMap<>();
+  private final boolean resumesAtEveryWait;
+
+  private Program(
+      ByteString hash,
+      dev.fermata.continuations.@Nullable Program code,
+      SortedMap<String, Entry> workflows,
+      boolean resumesAtEveryWait) {
+    this.hash = hash;
+    this.code = code;
+    this.workflows = workflows;
+    this.resumesAtEveryWait = resumesAtEveryWait;
+    if (code != null) {
+      for (var kind : List.of(Fork.Task.class, Fork.Action.class, Fork.Each.class)) {
+        tasks.put(kind, code.entry(kind.getMethods()[0]));
+      }
     }
   }
 
   public static Program load(ByteString jar) throws Refused {
-    throw new UnsupportedOperationException();
+    try {
+      var code = dev.fermata.continuations.Program.load(ClassFiles.ofJar(jar.toByteArray()), HOST);
+      var workflows = new TreeMap<String, Entry>();
+      workflowsIn(code.classes()).forEach((type, method) -> workflows.put(type, code.entry(method)));
+      return new Program(Keys.hash(jar), code, workflows, false);
+    } catch (ProgramRefusedException e) {
+      throw new Refused(e.problems().stream().map(Problem::toString).toList());
+    } catch (LinkageError | TypeNotPresentException e) {
+      throw new Refused(List.of("The JAR is incomplete: " + e + ". Pack all the classes it uses."));
+    }
   }
 
+  /** A JAR of these classes from the class path, with all that they use. For tests. */
+  public static ByteString pack(Collection<? extends Class<?>> classes) {
+    return ByteString.copyFrom(ClassFiles.reachableFrom(classes, HOST).toJar());
+  }
+
+  /**
+   * The same program, but after every event its executions take a checkpoint, forget all else, and
+   * go on from that. For tests: it finds what cannot be saved long before a real run would.
+   */
+  public Program resumingAtEveryWait() {
+    return new Program(hash, code, workflows, code != null);
+  }
+
+  /** The SHA-256 of its JAR. */
   public ByteString hash() {
-    return ByteString.EMPTY;
+    return hash;
   }
 
   public Set<String> types() {
-    return Set.of(TRANSACTION);
+    return code == null ? Set.of(TRANSACTION) : Collections.unmodifiableSet(workflows.keySet());
   }
 
+  /** Why a workflow of this type could not start with this input. */
   public Optional<String> problemWith(String type, ByteString canonicalInput) {
-    throw new UnsupportedOperationException();
+    try {
+      var _ = input(type, canonicalInput);
+      return Optional.empty();
+    } catch (IllegalArgumentException | Halt e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  Routine root(Scheduler scheduler) {
+    var start = scheduler.start();
+    var input = input(start.getType(), start.getInput());
+    if (input instanceof Transaction transaction) {
+      return transaction.runOn(scheduler);
+    }
+    var entry = Objects.requireNonNull(workflows.get(start.getType()));
+    return new Routine.Code(entry.start(new RunningFlow(scheduler), input));
+  }
+
+  dev.fermata.continuations.Program code() {
+    return Objects.requireNonNull(code, "a transaction has no code");
+  }
+
+  Entry entryOf(Class<?> kindOfTask) {
+    return Objects.requireNonNull(tasks.get(kindOfTask));
+  }
+
+  boolean resumesAtEveryWait() {
+    return resumesAtEveryWait;
+  }
+
+  private Object input(String type, ByteString json) {
+    if (code == null && type.equals(TRANSACTION)) {
+      return Transaction.parse(json);
+    }
+    if (!(workflows.get(type) instanceof Entry entry)) {
+      throw new IllegalArgumentException(
+          "The program has no workflow \"%s\". It has %s.".formatted(type, types()));
+    }
+    try {
+      return Decoder.INPUT.decode(json, entry.method().getParameterTypes()[1]);
+    } catch (Misfit misfit) {
+      throw new IllegalArgumentException(misfit.describe("input"), misfit);
+    }
+  }
+
+  private static Map<String, Method> workflowsIn(List<Class<?>> classes) throws Refused {
+    var methods = new TreeMap<String, Method>();
+    var errors = new ArrayList<String>();
+    for (var type : classes) {
+      for (var method : type.getDeclaredMethods()) {
+        if (method.isAnnotationPresent(Workflow.class)) {
+          boolean taken = methods.put(method.getName(), method) != null;
+          problemWith(method, taken || method.getName().equals(TRANSACTION))
+              .ifPresent(why -> errors.add(type.getName() + "." + method.getName() + ": " + why));
+        }
+      }
+    }
+    if (methods.isEmpty()) {
+      errors.add("The JAR has no workflow. Mark a static method with @Workflow.");
+    }
+    if (!errors.isEmpty()) {
+      throw new Refused(errors.stream().sorted().toList());
+    }
+    return methods;
+  }
+
+  private static Optional<String> problemWith(Method workflow, boolean nameTaken) {
+    var parameters = workflow.getParameterTypes();
+    if (nameTaken) {
+      return Optional.of("another workflow has this name. Rename one of them.");
+    }
+    if (!Modifier.isStatic(workflow.getModifiers())
+        || parameters.length != 2
+        || parameters[0] != Flow.class
+        || !parameters[1].isRecord()) {
+      return Optional.of("a workflow must be static, and take a Flow and a record.");
+    }
+    try {
+      Decoder.checkSupported(parameters[1]);
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of("in its input, " + e.getMessage());
+    }
   }
 }

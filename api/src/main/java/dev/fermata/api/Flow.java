@@ -1,0 +1,129 @@
+package dev.fermata.api;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that a branch can do beyond computing.
+ *
+ * <p>Puts and takes on the space are <em>staged</em>: the workflow's own branches see them, nobody
+ * else does, and they lock nothing. If something that the workflow saw is no longer so when it
+ * commits, it runs again from that point, with the outside answers that it already has.
+ */
+public interface Flow {
+  /** The workflow's id. */
+  String id();
+
+  // Tuples.
+
+  /** A new channel that only this workflow has. Its branches use it to talk to one another. */
+  <T extends Record> Channel<T> privateChannel(Class<T> type);
+
+  <T extends Record> void put(Channel<T> channel, T tuple);
+
+  <T extends Record> void put(Channel<T> channel, T tuple, long copies);
+
+  /** Takes one tuple, waiting for as long as there is none. */
+  @Waits
+  <T extends Record> T take(Pattern<T> pattern);
+
+  @Waits
+  <T extends Record> Optional<T> take(Pattern<T> pattern, Duration timeout);
+
+  /** Takes one tuple if there is one now. */
+  @Waits
+  <T extends Record> Optional<T> tryTake(Pattern<T> pattern);
+
+  /** Takes so many copies at once, of one tuple or of several, waiting until there are enough. */
+  @Waits
+  <T extends Record> List<Copies<T>> take(Pattern<T> pattern, long copies);
+
+  /** Takes so many copies, or none if there are too few now. */
+  @Waits
+  boolean tryTake(Pattern<?> pattern, long copies);
+
+  @Waits
+  <T extends Record> List<Copies<T>> takeAll(Pattern<T> pattern);
+
+  /** Like {@link #take(Pattern)}, but leaves the tuple where it is. */
+  @Waits
+  <T extends Record> T read(Pattern<T> pattern);
+
+  @Waits
+  <T extends Record> Optional<T> read(Pattern<T> pattern, Duration timeout);
+
+  @Waits
+  <T extends Record> Optional<T> tryRead(Pattern<T> pattern);
+
+  @Waits
+  <T extends Record> List<Copies<T>> read(Pattern<T> pattern, long copies);
+
+  @Waits
+  boolean tryRead(Pattern<?> pattern, long copies);
+
+  @Waits
+  <T extends Record> List<Copies<T>> readAll(Pattern<T> pattern);
+
+  /** How many copies match. Any change to that number is a conflict, so prefer a counted read. */
+  @Waits
+  long count(Pattern<?> pattern);
+
+  /** Waits for a join or a choice. */
+  @Waits
+  Matched await(Match match);
+
+  @Waits
+  Optional<Matched> await(Match match, Duration timeout);
+
+  @Waits
+  Optional<Matched> tryMatch(Match match);
+
+  // Branches. One that returns first waits for those of its own that nobody has joined, and fails
+  // if one of them has failed.
+
+  <T> Fork<T> fork(Fork.Task<T> task);
+
+  Fork<Void> spawn(Fork.Action action);
+
+  <I, T> Forks<T> forkEach(Iterable<I> items, Fork.Each<I, T> task);
+
+  // The outside world.
+
+  /**
+   * Calls a service and waits for its answer, on no thread.
+   *
+   * @throws CallFailed if there is no usable answer
+   */
+  @Waits
+  <Q extends Record, A extends Record> A call(Operation<Q, A> operation, Q request);
+
+  @Waits
+  void sleep(Duration duration);
+
+  /** The time when this line first ran. */
+  @Waits
+  Instant now();
+
+  /** An unguessable number from 0 to below {@code bound}, the same whenever this line runs again. */
+  long random(long bound);
+
+  // The end.
+
+  /** Stages a keyed call, which is made if and when the workflow commits. Its answer is dropped. */
+  <Q extends Record> void callAfterCommit(Operation<Q, ?> operation, Q request);
+
+  /**
+   * Stages the start of another workflow of this program.
+   *
+   * @return the id that it will have
+   */
+  String startAfterCommit(String type, Record input);
+
+  /**
+   * Ends the whole workflow at once, from any branch, and leaves nothing. It never returns: write
+   * {@code throw flow.abort("sold-out")}, so that the compiler knows.
+   */
+  RuntimeException abort(String reason);
+}

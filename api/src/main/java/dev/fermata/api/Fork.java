@@ -1,0 +1,32 @@
+package dev.fermata.api;
+
+/** A branch, as whoever forked it sees it. */
+public interface Fork<T> {
+  /** What a branch does. It gets a copy of all that the lambda captures. */
+  @FunctionalInterface
+  interface Task<T> {
+    T run(Flow branch);
+  }
+
+  /** A task without a result. */
+  @FunctionalInterface
+  interface Action {
+    void run(Flow branch);
+  }
+
+  /** A task for each of several items. */
+  @FunctionalInterface
+  interface Each<I, T> {
+    T run(Flow branch, I item);
+  }
+
+  /** Waits for the branch to end, and returns its result or throws what it threw. */
+  @Waits
+  T join();
+
+  /**
+   * Stops the branch and its own branches where they are, without running their {@code finally}
+   * blocks, and drops what they staged. Does nothing once the branch has been joined.
+   */
+  void cancel();
+}

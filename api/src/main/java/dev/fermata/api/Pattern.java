@@ -1,0 +1,73 @@
+package dev.fermata.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Some of the tuples of one channel. Fields that it does not mention are wildcards.
+ *
+ * <pre>{@code
+ * JOBS.at("print").where(Job::colour, true).where("paper.grams", Is.between(80, 120))
+ * }</pre>
+ *
+ * <p>Matching an exact tuple or a field's value does not scan the channel.
+ */
+public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exactly, Pattern.Where {
+  /** A test of one field, which is named from the tuple inwards, with dots between the names. */
+  record Condition(String field, Is test) {}
+
+  record Exactly<T extends Record>(Channel<T> channel, T tuple) implements Pattern<T> {
+    @Override
+    public List<Condition> conditions() {
+      throw new IllegalArgumentException("An exact tuple leaves no field to put a condition on.");
+    }
+  }
+
+  record Where<T extends Record>(Channel<T> channel, List<Condition> conditions)
+      implements Pattern<T> {}
+
+  Channel<T> channel();
+
+  List<Condition> conditions();
+
+  /**
+   * Those whose field equals {@code value}, or passes it if it is an {@link Is}.
+   *
+   * @param field a reference to an accessor, such as {@code Order::buyer}
+   */
+  default Pattern<T> where(Function<T, ?> field, Object value) {
+    // The loader gives each method reference a text that names its method.
+    var text = field.toString();
+    if (!text.contains("::")) {
+      throw new IllegalArgumentException(
+          "Name the field with a method reference, such as Order::buyer, or with a string.");
+    }
+    return where(text.substring(text.indexOf("::") + 2), value);
+  }
+
+  /** The same, for a field given by name. A nested one is written {@code "address.city"}. */
+  default Pattern<T> where(String field, Object value) {
+    var conditions = new ArrayList<>(conditions());
+    conditions.add(new Condition(field, value instanceof Is test ? test : new Is.Equal(value)));
+    return new Where<>(channel(), List.copyOf(conditions));
+  }
+
+  /** A take of one copy, as part of a join or a choice. */
+  default Match.Want<T> take() {
+    return take(1);
+  }
+
+  default Match.Want<T> take(long copies) {
+    return new Match.Want<>(this, copies, true);
+  }
+
+  /** A read of one copy, as part of a join or a choice. */
+  default Match.Want<T> read() {
+    return read(1);
+  }
+
+  default Match.Want<T> read(long copies) {
+    return new Match.Want<>(this, copies, false);
+  }
+}

@@ -1,0 +1,183 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Sequel;
+import dev.fermata.core.workflow.matching.Channels;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One line of execution. It stays in its {@link Tree} until it is joined or cancelled. */
+final class Branch implements Channels.Observer {
+  static final int NO_PARENT = -1;
+
+  /** A branch in a checkpoint. It names its parent by number, so that the graph has no cycle. */
+  record Saved(
+      int number,
+      int parentNumber,
+      long path,
+      int forks,
+      long[] occurrences,
+      Sequel sequel,
+      @Nullable Routine routine,
+      @Nullable Wait waitingFor,
+      @Nullable Reply outcome,
+      long endedAs) {}
+
+  private final int number;
+  final int parentNumber;
+  final long path;
+
+  /** Null for the root, and once it has left the tree. */
+  @Nullable Branch parent;
+
+  /** Null once it has ended. */
+  @Nullable Routine routine;
+
+  /** Null before its first step, while it runs, and once it has ended. */
+  @Nullable Wait waitingFor;
+
+  /** Null until it has ended. */
+  @Nullable Reply outcome;
+
+  /** Its place among the workflow's branches in the order of their ends. */
+  long endedAs;
+
+  /** Its place in the order of parking; 0 unless it is parked. */
+  long parkedAs;
+
+  /** Set while the last look at the space is known to be in vain. Neither journaled nor saved. */
+  @Nullable List<Claim> blockedOn;
+
+  Sequel sequel = Sequel.getDefaultInstance();
+
+  private int forks;
+  private @Nullable Set<Branch> children;
+
+  // Most branches ask for just one thing, and a map would be a good part of their size.
+  private long firstAsked;
+  private int timesFirstAsked;
+  private @Nullable Map<Long, Integer> timesAsked;
+
+  Branch(int number, int parentNumber, long path, @Nullable Routine routine) {
+    this.number = number;
+    this.parentNumber = parentNumber;
+    this.path = path;
+    this.routine = routine;
+  }
+
+  @Override
+  public int number() {
+    return number;
+  }
+
+  @Override
+  public boolean isWithin(int branch) {
+    var ancestor = this;
+    while (ancestor != null && ancestor.number > branch) {
+      ancestor = ancestor.parent;
+    }
+    return ancestor != null && ancestor.number == branch;
+  }
+
+  long nextChildPath() {
+    return Keys.childPath(path, forks++);
+  }
+
+  /** Those that are not yet joined, oldest first. */
+  Set<Branch> children() {
+    return children == null ? Set.of() : children;
+  }
+
+  void adopt(Branch child) {
+    if (children == null) {
+      children = new LinkedHashSet<>();
+    }
+    children.add(child);
+    child.parent = this;
+  }
+
+  void leaveParent() {
+    if (parent != null) {
+      parent.children().remove(this);
+      parent = null;
+    }
+  }
+
+  /** How often it has asked this before. */
+  int occurrenceOf(long asked) {
+    return count(asked, 1) - 1;
+  }
+
+  void end(Reply outcome, long endedAs) {
+    this.outcome = outcome;
+    this.endedAs = endedAs;
+    routine = null;
+    waitingFor = null;
+    timesAsked = null;
+  }
+
+  Location location() {
+    return routine == null ? Location.UNKNOWN : routine.location();
+  }
+
+  Saved save() {
+    var others = timesAsked == null ? Map.<Long, Integer>of() : timesAsked;
+    long[] occurrences = new long[2 + 2 * others.size()];
+    int i = 0;
+    occurrences[i++] = firstAsked;
+    occurrences[i++] = timesFirstAsked;
+    for (var asked : others.entrySet()) {
+      occurrences[i++] = asked.getKey();
+      occurrences[i++] = asked.getValue();
+    }
+    return new Saved(
+        number, parentNumber, path, forks, occurrences, sequel, routine, waitingFor, outcome, endedAs);
+  }
+
+  static Branch restore(Saved saved) {
+    var branch = new Branch(saved.number(), saved.parentNumber(), saved.path(), saved.routine());
+    branch.forks = saved.forks();
+    branch.sequel = saved.sequel();
+    branch.waitingFor = saved.waitingFor();
+    branch.outcome = saved.outcome();
+    branch.endedAs = saved.endedAs();
+    for (int i = 0; i < saved.occurrences().length; i += 2) {
+      branch.count(saved.occurrences()[i], (int) saved.occurrences()[i + 1]);
+    }
+    return branch;
+  }
+
+  // Through a handle, a program can see these, so they must be the same in every JVM.
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
+  @Override
+  public int hashCode() {
+    return number;
+  }
+
+  @Override
+  public String toString() {
+    return "branch " + number;
+  }
+
+  private int count(long asked, int times) {
+    if (timesFirstAsked == 0 || asked == firstAsked) {
+      firstAsked = asked;
+      timesFirstAsked += times;
+      return timesFirstAsked;
+    }
+    if (timesAsked == null) {
+      timesAsked = new LinkedHashMap<>();
+    }
+    return timesAsked.merge(asked, times, Integer::sum);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.continuations.runtime.Location;
+import java.util.function.Supplier;
+
+/** What one workflow may use up, so that a runaway stops alone. It is counted, never timed. */
+enum Budget {
+  EVENTS(2_000_000, "waits", "Look for an endless loop, or go on in another workflow."),
+  BRANCHES(10_000, "branches that are not joined", "Fork them in batches."),
+  CALLS(20_000, "calls, timers and readings of the clock", "Go on in another workflow."),
+  SEQUEL(1_000, "calls and starts that wait for its commit", "Let those workflows start the rest."),
+  SEQUEL_BYTES(4 << 20, "bytes of calls and starts that wait for its commit", "Send less."),
+  UNSENT_BYTES(8 << 20, "bytes of requests that are open at once", "Call in batches."),
+  TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),
+  MESSAGE_BYTES(1 << 20, "bytes in one request, input or result", "Send a reference instead.");
+
+  private final long most;
+  private final String what;
+  private final String advice;
+
+  Budget(long most, String what, String advice) {
+    this.most = most;
+    this.what = what;
+    this.advice = advice;
+  }
+
+  /** For use while the program runs, when the stack tells where it is. */
+  void check(long used) {
+    check(used, Location::here);
+  }
+
+  void check(long used, Supplier<Location> where) {
+    if (used > most) {
+      throw new Stop(
+          Stop.HALTED,
+          "%s: a workflow may have %d %s at most. %s".formatted(where.get(), most, what, advice));
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Intent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's copy of what has been asked of the outside, and what came back. It lies outside the
+ * journal and outlives a rewind: a call that is made again attaches to its entry, in whatever state
+ * that is, and answers are fed in their first order.
+ */
+final class CallTable {
+  private static final class Entry {
+    final ByteString key;
+
+    /** The home has it, or is about to get it. */
+    boolean recorded;
+
+    @Nullable Answer answer;
+    int answeredAs;
+    @Nullable Branch waiter;
+
+    /** What the waiter asked. */
+    @Nullable Intent intent;
+
+    Entry(ByteString key) {
+      this.key = key;
+    }
+
+    /** A timer that was cancelled has done nothing that starting it again could repeat. */
+    boolean isCancelledTimer() {
+      return answer != null
+          && answer.getKind() == Answer.Kind.CANCELLED
+          && intent != null
+          && intent.getKind() == Intent.Kind.TIMER;
+    }
+
+    boolean needsIntent() {
+      return waiter != null && (!recorded || isCancelledTimer());
+    }
+  }
+
+  private final Map<ByteString, Entry> entries = new LinkedHashMap<>();
+  private final PriorityQueue<Entry> feedable =
+      new PriorityQueue<>(Comparator.comparingInt(entry -> entry.answeredAs));
+  private final List<Entry> unrecorded = new ArrayList<>();
+  private final List<Entry> abandoned = new ArrayList<>();
+  private final List<Intent> memos = new ArrayList<>();
+  private int answers;
+  private int waiters;
+  private long awaitedBytes;
+
+  /** The same calls and answers, with no branch attached. */
+  CallTable detachedCopy() {
+    var copy = new CallTable();
+    for (var entry : entries.values()) {
+      var same = copy.entry(entry.key);
+      same.recorded = entry.recorded;
+      same.answer = entry.answer;
+      same.answeredAs = entry.answeredAs;
+    }
+    copy.memos.addAll(memos);
+    copy.answers = answers;
+    return copy;
+  }
+
+  void open(ByteString key) {
+    entry(key).recorded = true;
+  }
+
+  void answer(Answer answer) {
+    if (answer.getKind() == Answer.Kind.ACCEPTED) {
+      return;
+    }
+    var entry = entry(answer.getCall());
+    // The news that a timer was cancelled may be repeated after it has been started again.
+    boolean outdated =
+        entry.answer != null
+            && entry.answer.getKind() == Answer.Kind.CANCELLED
+            && answer.getKind() == Answer.Kind.TIMED_OUT
+            && (entry.intent == null || entry.isCancelledTimer());
+    if (entry.answer == null || outdated) {
+      entry.recorded = true;
+      entry.answer = answer;
+      entry.answeredAs = ++answers;
+      enqueue(entry);
+    }
+  }
+
+  @Nullable Answer answerTo(ByteString key) {
+    return entries.get(key) instanceof Entry entry ? entry.answer : null;
+  }
+
+  /** The value that is remembered under this key, which is {@code fresh} the first time. */
+  ByteString memo(ByteString key, ByteString fresh) {
+    if (answerTo(key) instanceof Answer known) {
+      return known.getBody();
+    }
+    memos.add(Intent.newBuilder().setCall(key).setKind(Intent.Kind.MEMO).setRequest(fresh).build());
+    answer(Answer.newBuilder().setCall(key).setBody(fresh).build());
+    return fresh;
+  }
+
+  void attach(Intent intent, Branch waiter) {
+    var entry = entry(intent.getCall());
+    entry.waiter = waiter;
+    entry.intent = intent;
+    waiters++;
+    awaitedBytes += intent.getRequest().size();
+    enqueue(entry);
+  }
+
+  void detach(ByteString key) {
+    var entry = entry(key);
+    waiters--;
+    awaitedBytes -= entry.intent == null ? 0 : entry.intent.getRequest().size();
+    entry.waiter = null;
+    entry.intent = null;
+    if (!entry.recorded) {
+      entries.remove(key);
+    } else if (entry.answer == null) {
+      abandoned.add(entry);
+    }
+  }
+
+  /** The branch that waits for the earliest answer. */
+  @Nullable Branch nextAnswered() {
+    while (!feedable.isEmpty() && feedable.peek().waiter == null) {
+      feedable.poll();
+    }
+    return feedable.isEmpty() ? null : feedable.peek().waiter;
+  }
+
+  boolean anyAwaited() {
+    return waiters > 0;
+  }
+
+  void checkBudget(Branch latest) {
+    Budget.CALLS.check(entries.size(), latest::location);
+    Budget.UNSENT_BYTES.check(awaitedBytes, latest::location);
+  }
+
+  boolean hasUnsentCall() {
+    return unrecorded.stream()
+        .anyMatch(
+            entry ->
+                entry.needsIntent()
+                    && entry.intent instanceof Intent intent
+                    && intent.getKind() != Intent.Kind.TIMER);
+  }
+
+  List<Intent> drainIntents() {
+    var intents = new ArrayList<>(memos);
+    memos.clear();
+    for (var entry : unrecorded) {
+      if (entry.needsIntent() && entry.intent instanceof Intent intent) {
+        intents.add(intent);
+        entry.recorded = true;
+        entry.answer = null;
+      }
+    }
+    unrecorded.clear();
+    return intents;
+  }
+
+  List<ByteString> drainCancels() {
+    var cancels =
+        abandoned.stream().filter(entry -> entry.answer == null).map(entry -> entry.key).toList();
+    abandoned.clear();
+    return cancels;
+  }
+
+  private void enqueue(Entry entry) {
+    if (entry.needsIntent()) {
+      unrecorded.add(entry);
+    } else if (entry.waiter != null && entry.answer != null) {
+      feedable.add(entry);
+    }
+  }
+
+  private Entry entry(ByteString key) {
+    return entries.computeIfAbsent(key, Entry::new);
+  }
+}

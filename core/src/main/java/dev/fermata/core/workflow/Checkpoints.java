@@ -1,0 +1,92 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.api.CallFailed;
+import dev.fermata.continuations.codec.HostObjects;
+import dev.fermata.continuations.codec.UnsavableException;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Sequel;
+import dev.fermata.core.schema.journal.SavedChannels;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Teaches the continuations' codec the interpreter's own objects. Records need no teaching. */
+final class Checkpoints implements HostObjects {
+  /** A message's place here is its tag in checkpoints, so add only at the end. */
+  private static final List<MessageLite> MESSAGES =
+      List.of(
+          SavedChannels.getDefaultInstance(),
+          Pattern.getDefaultInstance(),
+          ChannelId.getDefaultInstance(),
+          Intent.getDefaultInstance(),
+          Sequel.getDefaultInstance());
+
+  private final Scheduler scheduler;
+
+  private Checkpoints(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Throws an {@link UnsavableException} if a branch holds something that cannot be saved. */
+  static ByteString save(Scheduler scheduler) {
+    var state = scheduler.program().code().save(scheduler.save(), new Checkpoints(scheduler));
+    return UnsafeByteOperations.unsafeWrap(state);
+  }
+
+  static void restore(Scheduler blank, ByteString state) {
+    var saved = blank.program().code().restore(state.toByteArray(), new Checkpoints(blank));
+    if (!(saved instanceof Scheduler.Saved whole)) {
+      throw new IllegalArgumentException("it is not a workflow's");
+    }
+    blank.restore(whole);
+  }
+
+  /** A copy of a program's value that shares nothing mutable with it but the handles. */
+  static <T extends @Nullable Object> T copy(Scheduler scheduler, T value) {
+    try {
+      return scheduler.program().code().copy(value, new Checkpoints(scheduler));
+    } catch (UnsavableException e) {
+      throw new Stop(Stop.HALTED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public @Nullable List<?> takeApart(Object object) {
+    return switch (object) {
+      case Scheduler _ -> List.of();
+      case Branch branch -> List.of(branch.save());
+      case ByteString bytes -> List.of(bytes.toByteArray());
+      case CallFailed failed -> List.of(failed.kind(), failed.status(), String.valueOf(failed.getMessage()));
+      case MessageLite message ->
+          List.of(MESSAGES.indexOf(message.getDefaultInstanceForType()), message.toByteArray());
+      default -> null;
+    };
+  }
+
+  @Override
+  public Object rebuild(List<?> parts) {
+    if (parts.isEmpty()) {
+      return scheduler;
+    }
+    return switch (parts.getFirst()) {
+      case Branch.Saved saved -> Branch.restore(saved);
+      case byte[] bytes -> ByteString.copyFrom(bytes);
+      case CallFailed.Kind kind -> new CallFailed(kind, (int) parts.get(1), (String) parts.get(2));
+      case Integer tag -> message(MESSAGES.get(tag), (byte[]) parts.get(1));
+      default -> throw new IllegalArgumentException("it holds an unknown kind of object");
+    };
+  }
+
+  private static MessageLite message(MessageLite blank, byte[] bytes) {
+    try {
+      return bytes.length == 0 ? blank : blank.getParserForType().parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.api.Fork;
+import dev.fermata.api.Forks;
+import dev.fermata.core.workflow.Wait.Joining.Quorum;
+import java.util.List;
+
+/** What a program holds of its branches. A joined branch's result lives as long as its handle. */
+final class Handles {
+  private Handles() {}
+
+  record One<T>(Scheduler scheduler, Branch branch) implements Fork<T> {
+    @Override
+    public T join() {
+      return scheduler.suspend(new Wait.Joining(List.of(branch), Quorum.ONE, 1));
+    }
+
+    @Override
+    public void cancel() {
+      scheduler.tree().cancel(List.of(branch));
+    }
+  }
+
+  record Many<T>(Scheduler scheduler, List<Branch> members) implements Forks<T> {
+    @Override
+    public List<T> join() {
+      return scheduler.suspend(new Wait.Joining(members, Quorum.ALL, members.size()));
+    }
+
+    @Override
+    public List<T> first(int enough) {
+      if (enough < 0) {
+        throw new IllegalArgumentException("Cannot wait for the first " + enough + " branches.");
+      }
+      return scheduler.suspend(new Wait.Joining(members, Quorum.FIRST, enough));
+    }
+
+    @Override
+    public void cancel() {
+      scheduler.tree().cancel(members);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.port.Invariants;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.EventOrBuilder;
+import dev.fermata.core.schema.journal.Events;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workflow's events since its last checkpoint. While some are still to be replayed, each new one
+ * must equal the next of those; after that, new ones are appended.
+ */
+final class Journal {
+  private long checkpointAt;
+
+  /** From the checkpoint up to what has been drained, as bytes, since it is seldom needed again. */
+  private ByteString stored = ByteString.EMPTY;
+
+  private final ArrayList<Event> fresh = new ArrayList<>();
+  private ArrayDeque<Event> toReplay;
+  private long length;
+
+  /**
+   * @param events all from the checkpoint on, which are to be replayed
+   * @param drained how many of them the home already has
+   */
+  private Journal(long checkpointAt, List<Event> events, int drained) {
+    this.checkpointAt = checkpointAt;
+    stored = bytesOf(events.subList(0, drained));
+    fresh.addAll(events.subList(drained, events.size()));
+    toReplay = new ArrayDeque<>(events);
+    length = checkpointAt + events.size();
+  }
+
+  static Journal of(History history) {
+    long from = history.getCheckpoint().getAt();
+    var events = new ArrayList<Event>();
+    for (var segment : history.getSegmentsList()) {
+      long number = segment.getFrom();
+      for (var event : parse(segment.getEvents())) {
+        if (number == from + events.size() && number < history.getUntil()) {
+          events.add(event);
+        }
+        number++;
+      }
+    }
+    Invariants.invariant(
+        from + events.size() == history.getUntil(),
+        "the journal of %s should run from %s to %s, but has %s events",
+        history.getStart().getWorkflow(),
+        from,
+        history.getUntil(),
+        events.size());
+    return new Journal(from, events, events.size());
+  }
+
+  /** This journal, cut before an event that is not before the checkpoint. */
+  Journal before(long event) {
+    var events = new ArrayList<>(parse(stored));
+    int drained = events.size();
+    events.addAll(fresh);
+    int kept = (int) Math.min(event - checkpointAt, events.size());
+    return new Journal(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
+  }
+
+  long length() {
+    return length;
+  }
+
+  long sinceCheckpoint() {
+    return length - checkpointAt;
+  }
+
+  /** The number of the next event. */
+  long position() {
+    return length - toReplay.size();
+  }
+
+  /** The event that is to be replayed next, if any. */
+  @Nullable Event expected() {
+    return toReplay.peek();
+  }
+
+  void record(Branch branch, Event.Builder builder) {
+    var event = builder.setBranch(branch.number()).build();
+    var expected = toReplay.peek();
+    if (expected == null) {
+      Budget.EVENTS.check(length + 1, branch::location);
+      fresh.add(event);
+      length++;
+    } else if (!expected.equals(event)) {
+      throw diverged(expected, describe(event, expected), branch.location());
+    } else if (toReplay.remove() != null && toReplay.isEmpty()) {
+      toReplay = new ArrayDeque<>(0);
+    }
+  }
+
+  Stop diverged(Event recorded, String asked, Location where) {
+    return new Stop(
+        Stop.DIVERGED,
+        """
+        Cannot replay event %d: it recorded %s, but now %s (%s). Nothing was committed. Look for \
+        something in the program that differs from run to run, and submit it again."""
+            .formatted(position(), describe(recorded), asked, where));
+  }
+
+  void drainInto(Progress.Builder progress) {
+    var bytes = bytesOf(fresh);
+    progress
+        .setSegment(
+            Segment.newBuilder().setFrom(length - fresh.size()).setCount(fresh.size()).setEvents(bytes))
+        .setObserved(fresh.stream().anyMatch(Event::hasFinding));
+    stored = stored.concat(bytes);
+    fresh.clear();
+    fresh.trimToSize();
+  }
+
+  /** All that has been drained is now behind a checkpoint. */
+  void checkpointed() {
+    checkpointAt = length;
+    stored = ByteString.EMPTY;
+  }
+
+  private static String describe(Event asked, Event recorded) {
+    boolean looksAlike = describe(asked).equals(describe(recorded));
+    return "the program asks for " + describe(asked) + (looksAlike ? " with other values" : "");
+  }
+
+  static String describe(EventOrBuilder event) {
+    return "%s(%s) in branch %d"
+        .formatted(event.getVerb().name().toLowerCase(Locale.ROOT), event.getSubject(), event.getBranch());
+  }
+
+  private static ByteString bytesOf(List<Event> events) {
+    return Events.newBuilder().addAllEvents(events).build().toByteString();
+  }
+
+  private static List<Event> parse(ByteString bytes) {
+    try {
+      return Events.parseFrom(bytes).getEventsList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new Invariants.Broken("a journal's segment cannot be read: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * Derives call keys, ids and random numbers from a workflow's secret. They depend on the branch's
+ * place in the tree and on what it asks, but not on how branches interleave, so a rewind finds the
+ * same ones again.
+ */
+final class Keys {
+  private static final int KEY_BYTES = 16;
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Keys::sha256);
+
+  private Keys() {}
+
+  /** The key for the next time that this branch asks this. */
+  static ByteString next(ByteString secret, Branch branch, String purpose, ByteString request) {
+    var first = derive(secret, branch.path, purpose, request);
+    int occurrence = branch.occurrenceOf(number(first));
+    return occurrence == 0 ? first : derive(first, occurrence, "again", ByteString.EMPTY);
+  }
+
+  static ByteString derive(ByteString secret, long number, String purpose, ByteString request) {
+    var name = ByteString.copyFromUtf8(purpose);
+    var text = ByteBuffer.allocate(secret.size() + 12 + name.size() + request.size());
+    secret.copyTo(text);
+    text.putLong(number).putInt(name.size());
+    name.copyTo(text);
+    request.copyTo(text);
+    return ByteString.copyFrom(SHA_256.get().digest(text.array()), 0, KEY_BYTES);
+  }
+
+  static long number(ByteString key) {
+    return key.asReadOnlyByteBuffer().getLong();
+  }
+
+  /** Stands for the whole path from the root, in constant space however deep forks nest. */
+  static long childPath(long parentPath, int ordinal) {
+    long mixed = (parentPath + ordinal + 1) * 0x9e3779b97f4a7c15L;
+    mixed = (mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L;
+    return mixed ^ (mixed >>> 32);
+  }
+
+  static ByteString hash(ByteString bytes) {
+    return ByteString.copyFrom(SHA_256.get().digest(bytes.toByteArray()));
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

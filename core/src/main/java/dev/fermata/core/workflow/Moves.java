@@ -1,0 +1,200 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.workflow.matching.Channels;
+import dev.fermata.core.workflow.matching.Lookout.PageWanted;
+import java.time.Instant;
+import java.util.Objects;
+
+/**
+ * Decides whose wait ends next, and journals it. A move adds one event at most.
+ *
+ * <p><em>Inner</em> moves (private matches, joins) follow from the program alone, and always come
+ * first. Only when there is none does the world get an <em>outer</em> move: a look at the space, or
+ * an answer. So a replay needs to be told only which outer move came next, and a look that found
+ * nothing and left its branch blocked needs no event at all.
+ */
+final class Moves {
+  /**
+   * Looks go before answers, so that after a rewind every branch gets back to its call before the
+   * first is fed. But a branch that polls the space must not keep an answer from its sibling.
+   */
+  private static final int MOST_LOOKS_IN_A_ROW = 64;
+
+  private final Scheduler scheduler;
+  private final Queues queues;
+  private final Channels channels;
+  private final CallTable calls;
+  private final Journal journal;
+
+  Moves(Scheduler scheduler, CallTable calls, Journal journal) {
+    this.scheduler = scheduler;
+    this.calls = calls;
+    this.journal = journal;
+    queues = scheduler.queues();
+    channels = scheduler.channels();
+  }
+
+  /** Makes a move, or says that there is none. */
+  boolean next(long wallMillis) throws PageWanted {
+    if (queues.firstStirred() instanceof Queues.Signal signal) {
+      wakeOne(signal, wallMillis);
+    } else if (queues.nextReady() instanceof Branch ready) {
+      attend(ready, wallMillis);
+    } else if (journal.expected() instanceof Event recorded) {
+      replay(recorded);
+    } else {
+      return outer();
+    }
+    return true;
+  }
+
+  private void wakeOne(Queues.Signal signal, long wallMillis) throws PageWanted {
+    boolean drained =
+        signal instanceof Queues.Signal.PrivatePut(var channel) && !channels.holdsPrivately(channel);
+    if (!drained) {
+      for (var listener : queues.listenersOf(signal)) {
+        if (listener.waitingFor instanceof Wait wait && tryInner(listener, wait, wallMillis)) {
+          return;
+        }
+      }
+    }
+    queues.calm(signal);
+  }
+
+  private void attend(Branch branch, long wallMillis) throws PageWanted {
+    if (!(branch.waitingFor instanceof Wait wait)) {
+      scheduler.run(branch, null);
+    } else if (!tryInner(branch, wait, wallMillis)) {
+      queues.park(branch, wait);
+      calls.checkBudget(branch);
+    }
+  }
+
+  private boolean tryInner(Branch branch, Wait wait, long wallMillis) throws PageWanted {
+    switch (wait) {
+      case Wait.Matching matching when !matching.involvesSpace() -> {
+        var finding = channels.match(matching.wants());
+        if (blocks(matching, finding)) {
+          return false;
+        }
+        var event = matching.event();
+        observe(branch, matching, finding, event.setDigest(event.getDigest() + digest(finding)));
+      }
+      case Wait.Joining joining -> {
+        if (!(scheduler.tree().join(joining, scheduler::copy) instanceof Reply reply)) {
+          return false;
+        }
+        finish(branch, joining.event(), reply);
+      }
+      case Wait.Closing(var result) -> {
+        if (!(scheduler.tree().close(branch, result) instanceof Reply outcome)) {
+          return false;
+        }
+        queues.remove(branch);
+        scheduler.end(branch, outcome);
+      }
+      case Wait.ReadingClock clock -> {
+        long now = journal.expected() instanceof Event e ? e.getWallMillis() : memo(clock, wallMillis);
+        calls.checkBudget(branch);
+        finish(branch, clock.event().setWallMillis(now), new Reply.Value(Instant.ofEpochMilli(now)));
+      }
+      case Wait.Matching _, Wait.Calling _, Wait.Sleeping _ -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean outer() throws PageWanted {
+    var looker = queues.nextToLook();
+    var answered = calls.nextAnswered();
+    if (answered != null && (looker == null || scheduler.looksInARow >= MOST_LOOKS_IN_A_ROW)) {
+      feed(answered);
+    } else if (looker != null && looker.waitingFor instanceof Wait.Matching matching) {
+      var finding = channels.match(matching.wants());
+      if (blocks(matching, finding)) {
+        looker.blockedOn = channels.blockedOn(finding, matching.wants());
+      } else {
+        look(looker, matching, finding);
+      }
+    }
+    return looker != null || answered != null;
+  }
+
+  private void replay(Event recorded) {
+    var branch = scheduler.tree().find(recorded.getBranch());
+    if (branch == null || branch.waitingFor == null) {
+      throw journal.diverged(recorded, "that branch is not waiting", Location.UNKNOWN);
+    }
+    var wait = branch.waitingFor;
+    if (recorded.hasFinding() && wait instanceof Wait.Matching matching) {
+      look(branch, matching, recorded.getFinding());
+    } else if (wait.awaitedCall() instanceof Intent call && calls.answerTo(call.getCall()) != null) {
+      feed(branch);
+    } else {
+      var asked = Journal.describe(wait.event().setBranch(branch.number()));
+      throw journal.diverged(recorded, "the program waits for another " + asked, branch.location());
+    }
+  }
+
+  private void look(Branch branch, Wait.Matching matching, Finding finding) {
+    scheduler.looksInARow++;
+    observe(branch, matching, finding, matching.event().setFinding(finding));
+  }
+
+  private void observe(Branch branch, Wait.Matching matching, Finding finding, Event.Builder event) {
+    long number = journal.position();
+    journal.record(branch, event);
+    queues.remove(branch);
+    channels.apply(finding, matching.wants(), branch, number);
+    Budget.TUPLE_BYTES.check(channels.weightBytes(), branch::location);
+    scheduler.run(branch, Replies.to(matching, finding, branch.location()));
+  }
+
+  private void feed(Branch branch) {
+    scheduler.looksInARow = 0;
+    switch (branch.waitingFor) {
+      case Wait.Calling calling -> {
+        var answer = Objects.requireNonNull(calls.answerTo(calling.intent().getCall()));
+        finish(branch, calling.event(), Replies.to(calling, answer, branch.location()));
+      }
+      case Wait.Matching matching -> {
+        journal.record(branch, matching.event().setVerb(Event.Verb.EXPIRE));
+        queues.remove(branch);
+        branch.waitingFor = matching.expired();
+        queues.makeReady(branch);
+      }
+      case Wait.Sleeping sleeping -> finish(branch, sleeping.event(), Reply.NOTHING);
+      case null, default -> throw new IllegalStateException(branch + " awaits no answer");
+    }
+  }
+
+  private void finish(Branch branch, Event.Builder event, Reply reply) {
+    journal.record(branch, event);
+    queues.remove(branch);
+    scheduler.run(branch, reply);
+  }
+
+  private long memo(Wait.ReadingClock clock, long wallMillis) {
+    var fresh = ByteString.copyFromUtf8(Long.toString(wallMillis));
+    return Long.parseLong(calls.memo(clock.memo(), fresh).toStringUtf8());
+  }
+
+  private static boolean blocks(Wait.Matching matching, Finding finding) {
+    return finding.getAlternative() == 0 && matching.blocking();
+  }
+
+  /** What a private match chose can be computed again, so the journal keeps only a trace of it. */
+  private static int digest(Finding finding) {
+    int digest = finding.getAlternative() + Long.hashCode(finding.getCount());
+    for (var pick : finding.getPicksList()) {
+      digest = 31 * digest + pick.getTuple().hashCode();
+    }
+    return digest;
+  }
+}

@@ -1,0 +1,184 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Intent;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who is next. A branch is ready, or else parked: on a call, on the space, or on signals that its
+ * siblings stir. Every order here is first come, first served, and survives a checkpoint.
+ */
+final class Queues {
+  /** Something within the workflow that a parked branch cares about. */
+  sealed interface Signal {
+    record PrivatePut(ChannelId channel) implements Signal {}
+
+    record Staged(ChannelId channel) implements Signal {}
+
+    record ChildEnded(int parent) implements Signal {}
+  }
+
+  record Saved(List<Branch> ready, List<Branch> parked, List<Signal> stirred) {}
+
+  private final CallTable calls;
+  private final ArrayDeque<Branch> ready = new ArrayDeque<>();
+  private final Map<Signal, Set<Branch>> listeners = new HashMap<>();
+  private final SequencedSet<Signal> stirred = new LinkedHashSet<>();
+  private final Set<Branch> onSpace = new LinkedHashSet<>();
+  private long parkings;
+
+  Queues(CallTable calls) {
+    this.calls = calls;
+  }
+
+  void makeReady(Branch branch) {
+    ready.add(branch);
+  }
+
+  /** A cancelled branch is not searched for in the queue, but skipped when its turn comes. */
+  @Nullable Branch nextReady() {
+    Branch next;
+    do {
+      next = ready.poll();
+    } while (next != null && next.outcome != null);
+    return next;
+  }
+
+  void park(Branch branch, Wait wait) {
+    branch.parkedAs = ++parkings;
+    for (var signal : signals(branch, wait)) {
+      listeners.computeIfAbsent(signal, _ -> new LinkedHashSet<>(2)).add(branch);
+    }
+    if (wait instanceof Wait.Matching matching && matching.involvesSpace()) {
+      onSpace.add(branch);
+    }
+    if (wait.awaitedCall() instanceof Intent intent) {
+      calls.attach(intent, branch);
+    }
+  }
+
+  /** Unparks a branch, if it is parked. */
+  void remove(Branch branch) {
+    if (branch.parkedAs == 0 || !(branch.waitingFor instanceof Wait wait)) {
+      return;
+    }
+    branch.parkedAs = 0;
+    branch.blockedOn = null;
+    for (var signal : signals(branch, wait)) {
+      listeners.computeIfPresent(signal, (_, all) -> all.remove(branch) && all.isEmpty() ? null : all);
+    }
+    onSpace.remove(branch);
+    if (wait.awaitedCall() instanceof Intent intent) {
+      calls.detach(intent.getCall());
+    }
+  }
+
+  void stirPrivate(ChannelId channel) {
+    stir(new Signal.PrivatePut(channel));
+  }
+
+  void stirShared(ChannelId channel) {
+    stir(new Signal.Staged(channel));
+  }
+
+  void stirJoinersOf(Branch ended) {
+    stir(new Signal.ChildEnded(ended.parentNumber));
+  }
+
+  /** A signal stays stirred until none of its listeners can go on, so no wake-up is ever lost. */
+  @Nullable Signal firstStirred() {
+    return stirred.isEmpty() ? null : stirred.getFirst();
+  }
+
+  void calm(Signal signal) {
+    stirred.remove(signal);
+  }
+
+  Collection<Branch> listenersOf(Signal signal) {
+    return listeners.getOrDefault(signal, Set.of());
+  }
+
+  /** The first branch for which a look at the space is not known to be in vain. */
+  @Nullable Branch nextToLook() {
+    for (var branch : onSpace) {
+      if (branch.blockedOn == null) {
+        return branch;
+      }
+    }
+    return null;
+  }
+
+  void lookAgain() {
+    onSpace.forEach(branch -> branch.blockedOn = null);
+  }
+
+  boolean anyOnSpace() {
+    return !onSpace.isEmpty();
+  }
+
+  List<Claim> blockedOn() {
+    var claims = new LinkedHashSet<Claim>();
+    for (var branch : onSpace) {
+      claims.addAll(branch.blockedOn == null ? List.of() : branch.blockedOn);
+    }
+    return List.copyOf(claims);
+  }
+
+  Saved save(Collection<Branch> branches) {
+    return new Saved(
+        ready.stream().filter(branch -> branch.outcome == null).toList(),
+        branches.stream()
+            .filter(branch -> branch.parkedAs > 0)
+            .sorted(Comparator.comparingLong(branch -> branch.parkedAs))
+            .toList(),
+        List.copyOf(stirred));
+  }
+
+  void restore(Saved saved) {
+    ready.addAll(saved.ready());
+    for (var branch : saved.parked()) {
+      if (branch.waitingFor instanceof Wait wait) {
+        park(branch, wait);
+      }
+    }
+    stirred.addAll(saved.stirred());
+  }
+
+  private void stir(Signal signal) {
+    var affected = listeners.get(signal);
+    if (affected != null) {
+      stirred.add(signal);
+      if (!onSpace.isEmpty()) {
+        affected.forEach(branch -> branch.blockedOn = null);
+      }
+    }
+  }
+
+  private static List<Signal> signals(Branch branch, Wait wait) {
+    return switch (wait) {
+      case Wait.Matching matching -> {
+        var signals = new ArrayList<Signal>(1);
+        for (var want : matching.wants()) {
+          signals.add(
+              want.shared() ? new Signal.Staged(want.channel()) : new Signal.PrivatePut(want.channel()));
+        }
+        yield signals;
+      }
+      case Wait.Joining joining ->
+          List.of(new Signal.ChildEnded(joining.members().getFirst().parentNumber));
+      case Wait.Closing _ -> List.of(new Signal.ChildEnded(branch.number()));
+      case Wait.Calling _, Wait.Sleeping _, Wait.ReadingClock _ -> List.of();
+    };
+  }
+}

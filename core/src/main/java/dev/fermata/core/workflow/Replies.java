@@ -1,0 +1,98 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.api.CallFailed;
+import dev.fermata.api.Copies;
+import dev.fermata.api.Match;
+import dev.fermata.api.Matched;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Misfit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Turns findings and answers into what the program's waiting call returns or throws. */
+final class Replies {
+  private Replies() {}
+
+  static Reply to(Wait.Matching matching, Finding finding, Location where) {
+    try {
+      return new Reply.Value(value(matching, finding));
+    } catch (Misfit misfit) {
+      var channel = matching.wants().getFirst().channel().getName();
+      var problem =
+          "A tuple on %s does not fit its record: %s.".formatted(channel, misfit.describe("tuple"));
+      return new Reply.Failure(new IllegalArgumentException(problem), where.toString());
+    }
+  }
+
+  static Reply to(Wait.Calling calling, Answer answer, Location where) {
+    var kind = CallFailed.Kind.LOST;
+    var problem = "was lost, and may or may not have arrived";
+    switch (answer.getKind()) {
+      case VALUE -> {
+        try {
+          return new Reply.Value(Decoder.ANSWER.decode(answer.getBody(), calling.answerType()));
+        } catch (Misfit misfit) {
+          kind = CallFailed.Kind.UNREADABLE;
+          problem = "was answered, but " + misfit.describe("answer");
+        }
+      }
+      case FAILED -> {
+        kind = CallFailed.Kind.REFUSED;
+        problem = "was answered with status " + answer.getStatus();
+      }
+      case TIMED_OUT -> {
+        kind = CallFailed.Kind.TIMED_OUT;
+        problem = "timed out";
+      }
+      case LOST, CANCELLED, ACCEPTED, UNRECOGNIZED -> {}
+    }
+    var intent = calling.intent();
+    var message = "The call of " + intent.getService() + "/" + intent.getOperation() + " " + problem;
+    int status = kind == CallFailed.Kind.REFUSED ? answer.getStatus() : 0;
+    return new Reply.Failure(new CallFailed(kind, status, message), where.toString());
+  }
+
+  private static Object value(Wait.Matching matching, Finding finding) {
+    boolean matched = finding.getAlternative() > 0;
+    return switch (matching.form()) {
+      case TUPLE -> tuple(matching, finding);
+      case OPTIONAL_TUPLE -> matched ? Optional.of(tuple(matching, finding)) : Optional.empty();
+      case COPIES -> part(matching.asked().getFirst(), 0, finding).found();
+      case WHETHER -> matched;
+      case COUNT -> finding.getCount();
+      case MATCHED -> matched(matching, finding);
+      case OPTIONAL_MATCHED -> matched ? Optional.of(matched(matching, finding)) : Optional.empty();
+    };
+  }
+
+  private static Record tuple(Wait.Matching matching, Finding finding) {
+    var type = matching.asked().getFirst().pattern().channel().type();
+    return Decoder.TUPLE.decode(finding.getPicks(0).getTuple(), type);
+  }
+
+  private static Matched matched(Wait.Matching matching, Finding finding) {
+    var parts = new ArrayList<Matched.Part<?>>();
+    for (int i = 0; i < matching.wants().size(); i++) {
+      if (matching.wants().get(i).alternative() == finding.getAlternative()) {
+        parts.add(part(matching.asked().get(i), i, finding));
+      }
+    }
+    return new Matched(List.copyOf(parts));
+  }
+
+  private static <T extends Record> Matched.Part<T> part(
+      Match.Want<T> want, int index, Finding finding) {
+    var found = new ArrayList<Copies<T>>();
+    for (var pick : finding.getPicksList()) {
+      if (pick.getWant() == index) {
+        var tuple = Decoder.TUPLE.decode(pick.getTuple(), want.pattern().channel().type());
+        found.add(new Copies<>(tuple, pick.getCopies()));
+      }
+    }
+    return new Matched.Part<>(want, List.copyOf(found));
+  }
+}

@@ -1,0 +1,264 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.api.Channel;
+import dev.fermata.api.Copies;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Fork;
+import dev.fermata.api.Forks;
+import dev.fermata.api.Match;
+import dev.fermata.api.Matched;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Pattern;
+import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Sequel;
+import dev.fermata.core.workflow.Wait.Form;
+import dev.fermata.core.workflow.matching.Want;
+import dev.fermata.core.workflow.matching.Want.Verb;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The API as programs get it. It always acts for the branch that is running, so it does no harm if
+ * a lambda uses its parent's flow. A method that waits only says what for: the {@link Scheduler}
+ * gives the program its result.
+ */
+@SuppressWarnings("TypeParameterUnusedInFormals") // The program never sees what a wait returns here.
+record RunningFlow(Scheduler scheduler) implements Flow {
+  /** What a call that does not wait costs of the budget between waits, besides its bytes. */
+  private static final int FUEL_FOR_A_CALL = 500;
+
+  private static final @Nullable Duration FOR_EVER = null;
+  private static final Duration NO_TIME = Duration.ZERO;
+
+  @Override
+  public String id() {
+    return scheduler.start().getWorkflow();
+  }
+
+  @Override
+  public <T extends Record> Channel<T> privateChannel(Class<T> type) {
+    return new Channel<>("private", Long.toString(scheduler.nextPrivateChannel()), type, false);
+  }
+
+  @Override
+  public <T extends Record> void put(Channel<T> channel, T tuple) {
+    put(channel, tuple, 1);
+  }
+
+  @Override
+  public <T extends Record> void put(Channel<T> channel, T tuple, long copies) {
+    var bytes = Requests.tuple(tuple);
+    burn(bytes.size());
+    if (Requests.copies(copies) > 0) {
+      scheduler.put(Requests.channel(channel), channel.shared(), bytes, copies);
+    }
+  }
+
+  @Override
+  public <T extends Record> T take(Pattern<T> pattern) {
+    return match(pattern.take(), Form.TUPLE, FOR_EVER);
+  }
+
+  @Override
+  public <T extends Record> Optional<T> take(Pattern<T> pattern, Duration timeout) {
+    return match(pattern.take(), Form.OPTIONAL_TUPLE, Objects.requireNonNull(timeout));
+  }
+
+  @Override
+  public <T extends Record> Optional<T> tryTake(Pattern<T> pattern) {
+    return take(pattern, NO_TIME);
+  }
+
+  @Override
+  public <T extends Record> List<Copies<T>> take(Pattern<T> pattern, long copies) {
+    return match(pattern.take(copies), Form.COPIES, FOR_EVER);
+  }
+
+  @Override
+  public boolean tryTake(Pattern<?> pattern, long copies) {
+    match(pattern.take(copies), Form.WHETHER, NO_TIME);
+    return false;
+  }
+
+  @Override
+  public <T extends Record> List<Copies<T>> takeAll(Pattern<T> pattern) {
+    return survey(Verb.TAKE_ALL, pattern, Form.COPIES);
+  }
+
+  @Override
+  public <T extends Record> T read(Pattern<T> pattern) {
+    return match(pattern.read(), Form.TUPLE, FOR_EVER);
+  }
+
+  @Override
+  public <T extends Record> Optional<T> read(Pattern<T> pattern, Duration timeout) {
+    return match(pattern.read(), Form.OPTIONAL_TUPLE, Objects.requireNonNull(timeout));
+  }
+
+  @Override
+  public <T extends Record> Optional<T> tryRead(Pattern<T> pattern) {
+    return read(pattern, NO_TIME);
+  }
+
+  @Override
+  public <T extends Record> List<Copies<T>> read(Pattern<T> pattern, long copies) {
+    return match(pattern.read(copies), Form.COPIES, FOR_EVER);
+  }
+
+  @Override
+  public boolean tryRead(Pattern<?> pattern, long copies) {
+    match(pattern.read(copies), Form.WHETHER, NO_TIME);
+    return false;
+  }
+
+  @Override
+  public <T extends Record> List<Copies<T>> readAll(Pattern<T> pattern) {
+    return survey(Verb.READ_ALL, pattern, Form.COPIES);
+  }
+
+  @Override
+  public long count(Pattern<?> pattern) {
+    survey(Verb.COUNT, pattern, Form.COUNT);
+    return 0;
+  }
+
+  @Override
+  public Matched await(Match match) {
+    return match(match, Form.MATCHED, FOR_EVER);
+  }
+
+  @Override
+  public Optional<Matched> await(Match match, Duration timeout) {
+    return match(match, Form.OPTIONAL_MATCHED, Objects.requireNonNull(timeout));
+  }
+
+  @Override
+  public Optional<Matched> tryMatch(Match match) {
+    return await(match, NO_TIME);
+  }
+
+  @Override
+  public <T> Fork<T> fork(Fork.Task<T> task) {
+    burn(0);
+    return new Handles.One<>(scheduler, scheduler.fork(Fork.Task.class, scheduler.copy(task), this));
+  }
+
+  @Override
+  public Fork<Void> spawn(Fork.Action action) {
+    burn(0);
+    return new Handles.One<>(scheduler, scheduler.fork(Fork.Action.class, scheduler.copy(action), this));
+  }
+
+  @Override
+  public <I, T> Forks<T> forkEach(Iterable<I> items, Fork.Each<I, T> task) {
+    var members = new ArrayList<Branch>();
+    for (I item : items) {
+      burn(0);
+      members.add(scheduler.fork(Fork.Each.class, scheduler.copy(task), this, scheduler.copy(item)));
+    }
+    return new Handles.Many<>(scheduler, List.copyOf(members));
+  }
+
+  @Override
+  public <Q extends Record, A extends Record> A call(Operation<Q, A> operation, Q request) {
+    var intent = withKey("call", Requests.call(operation, request));
+    return scheduler.suspend(new Wait.Calling(intent, operation.answer()));
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    scheduler.suspend(new Wait.Sleeping(timer(Math.max(1, Requests.millis(duration)))));
+  }
+
+  @Override
+  public Instant now() {
+    return scheduler.suspend(new Wait.ReadingClock(scheduler.nextKey("now", ByteString.EMPTY)));
+  }
+
+  @Override
+  public long random(long bound) {
+    if (bound <= 0) {
+      throw new IllegalArgumentException("The bound must be positive, but is " + bound + ".");
+    }
+    burn(0);
+    return Math.unsignedMultiplyHigh(Keys.number(scheduler.nextKey("random", ByteString.EMPTY)), bound);
+  }
+
+  @Override
+  public <Q extends Record> void callAfterCommit(Operation<Q, ?> operation, Q request) {
+    var intent = withKey("call after commit", Requests.call(operation.keyed(), request));
+    stage(Sequel.newBuilder().addCalls(intent));
+  }
+
+  @Override
+  public String startAfterCommit(String type, Record input) {
+    var json = Requests.message(input);
+    var problem = scheduler.program().problemWith(type, json);
+    if (problem.isPresent()) {
+      throw new IllegalArgumentException(problem.get());
+    }
+    var secret = scheduler.nextKey("start " + type, json);
+    var id = HexFormat.of().formatHex(Keys.derive(secret, 0, "id", ByteString.EMPTY).toByteArray());
+    var start = scheduler.start().toBuilder().setWorkflow(id).setType(type).setInput(json);
+    stage(Sequel.newBuilder().addWorkflows(start.setSecret(secret)));
+    return id;
+  }
+
+  @Override
+  public RuntimeException abort(String reason) {
+    throw new Stop(Objects.requireNonNull(reason, "an abort needs a reason"), "");
+  }
+
+  private <T> T match(Match match, Form form, @Nullable Duration timeout) {
+    var wants = new ArrayList<Want>(1);
+    var asked = new ArrayList<Match.Want<?>>(1);
+    int alternative = 0;
+    for (var join : match.alternatives()) {
+      alternative++;
+      for (var want : join) {
+        wants.add(Requests.want(alternative, want.taking() ? Verb.TAKE : Verb.READ, want));
+        asked.add(want);
+      }
+    }
+    if (wants.isEmpty()) {
+      throw new IllegalArgumentException("A match needs at least one take or read.");
+    }
+    long millis = timeout == null ? 0 : Requests.millis(timeout);
+    var timer = millis > 0 ? timer(millis) : null;
+    return scheduler.suspend(
+        new Wait.Matching(wants, asked, form, timeout == null || millis > 0, timer));
+  }
+
+  private <T> T survey(Verb verb, Pattern<?> pattern, Form form) {
+    var asked = pattern.read();
+    var wants = List.of(Requests.want(1, verb, asked));
+    return scheduler.suspend(new Wait.Matching(wants, List.of(asked), form, false, null));
+  }
+
+  private Intent timer(long millis) {
+    var key = scheduler.nextKey("timer " + millis, ByteString.EMPTY);
+    return Intent.newBuilder().setCall(key).setKind(Intent.Kind.TIMER).setTimeoutMillis(millis).build();
+  }
+
+  private Intent withKey(String purpose, Intent.Builder call) {
+    var name = purpose + " " + call.getService() + " " + call.getOperation();
+    return call.setCall(scheduler.nextKey(name, call.getRequest())).build();
+  }
+
+  private void stage(Sequel.Builder more) {
+    Sequels.add(scheduler.running(), more.build(), Location::here);
+  }
+
+  private static void burn(int bytes) {
+    Frames.current().burn(FUEL_FOR_A_CALL + 4L * bytes);
+  }
+}

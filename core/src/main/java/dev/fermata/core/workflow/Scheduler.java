@@ -1,0 +1,187 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.runtime.Continuation;
+import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.continuations.runtime.Step;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.journal.SavedChannels;
+import dev.fermata.core.workflow.matching.Channels;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one branch at a time, from one wait to the next, and holds all the state that a checkpoint
+ * saves. {@link RunningFlow} calls in from the program's side, and {@link Moves} decides whose wait
+ * ends next.
+ */
+final class Scheduler {
+  record Saved(
+      Tree.Saved tree, Queues.Saved queues, SavedChannels channels, long privateChannels, int looks) {}
+
+  private final Program program;
+  private final Start start;
+  private final Channels channels;
+  private final Queues queues;
+  private final Tree tree;
+  private long privateChannels;
+  private @Nullable Branch running;
+  private @Nullable Branch returnedRoot;
+
+  /** How many looks at the space have been journaled since an answer last was. */
+  int looksInARow;
+
+  Scheduler(Program program, Start start, CallTable calls) {
+    this.program = program;
+    this.start = start;
+    channels = new Channels(start.getWorkflow());
+    queues = new Queues(calls);
+    tree = new Tree(channels, queues);
+  }
+
+  Program program() {
+    return program;
+  }
+
+  Start start() {
+    return start;
+  }
+
+  Channels channels() {
+    return channels;
+  }
+
+  Queues queues() {
+    return queues;
+  }
+
+  Tree tree() {
+    return tree;
+  }
+
+  /** The root, once it has returned and all its branches are joined. */
+  @Nullable Branch returnedRoot() {
+    return returnedRoot;
+  }
+
+  /** Runs a branch until it waits again or ends: from its start if there is no reply. */
+  void run(Branch branch, @Nullable Reply reply) {
+    var routine = Objects.requireNonNull(branch.routine);
+    branch.waitingFor = null;
+    running = branch;
+    var step = reply == null ? routine.start() : routine.resume(reply);
+    running = null;
+    switch (step) {
+      case Step.Suspended _ -> queues.makeReady(branch);
+      case Step.Returned(var value) when branch.children().isEmpty() -> end(branch, new Reply.Value(value));
+      case Step.Returned(var value) -> {
+        branch.waitingFor = new Wait.Closing(new Reply.Value(value));
+        queues.makeReady(branch);
+      }
+      case Step.Threw(var exception)
+          when reply instanceof Reply.Failure given && given.exception() == exception ->
+          end(branch, given);
+      case Step.Threw(var exception) ->
+          end(branch, new Reply.Failure(exception, Location.of(exception).toString()));
+      case Step.Halted(var halt) -> throw Stop.of(halt);
+    }
+  }
+
+  void end(Branch branch, Reply outcome) {
+    boolean root = branch.parentNumber == Branch.NO_PARENT;
+    switch (outcome) {
+      case Reply.Value result -> {
+        tree.succeed(branch, result);
+        returnedRoot = root ? branch : null;
+      }
+      case Reply.Failure(var exception, var where) when root ->
+          throw new Stop(
+              Stop.FAILED,
+              where + ": " + Frames.metered(exception::toString) + "\nNothing was committed.");
+      case Reply.Failure failure -> tree.fail(branch, failure);
+      case Reply.Cancelled _ -> throw new IllegalStateException("only others cancel a branch");
+    }
+  }
+
+  // What the running branch asks for.
+
+  Branch running() {
+    if (running == null) {
+      throw new IllegalStateException("A flow can be used only by a branch that is running.");
+    }
+    return running;
+  }
+
+  /** Has the running branch wait, as soon as the method of the API that it called returns. */
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The program never sees it.
+  <T> T suspend(Wait wait) {
+    await(wait);
+    return Continuation.suspend();
+  }
+
+  void await(Wait wait) {
+    running().waitingFor = wait;
+  }
+
+  void put(ChannelId channel, boolean shared, ByteString tuple, long copies) {
+    channels.put(running().number(), channel, shared, tuple, copies);
+    Budget.TUPLE_BYTES.check(channels.weightBytes());
+    if (shared) {
+      queues.stirShared(channel);
+    } else {
+      queues.stirPrivate(channel);
+    }
+  }
+
+  /**
+   * @param kind the interface that {@code task} implements
+   */
+  Branch fork(Class<?> kind, Object task, @Nullable Object... arguments) {
+    var continuation = program.entryOf(kind).startOn(Objects.requireNonNull(task), arguments);
+    return tree.fork(running(), new Routine.Code(continuation));
+  }
+
+  <T extends @Nullable Object> T copy(T value) {
+    return Checkpoints.copy(this, value);
+  }
+
+  ByteString nextKey(String purpose, ByteString request) {
+    return Keys.next(start.getSecret(), running(), purpose, request);
+  }
+
+  long nextPrivateChannel() {
+    return ++privateChannels;
+  }
+
+  Saved save() {
+    return new Saved(
+        tree.save(), queues.save(tree.branches()), channels.save(), privateChannels, looksInARow);
+  }
+
+  void restore(Saved saved) {
+    tree.restore(saved.tree());
+    queues.restore(saved.queues());
+    channels.restore(saved.channels());
+    privateChannels = saved.privateChannels();
+    looksInARow = saved.looks();
+  }
+
+  // Through its flow, a program can see these, so they must be the same in every JVM.
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
+  @Override
+  public int hashCode() {
+    return start.getWorkflow().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return start.getWorkflow();
+  }
+}

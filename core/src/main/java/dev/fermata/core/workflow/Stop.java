@@ -1,0 +1,48 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.core.schema.Ending;
+
+/** Aborts the whole workflow, past any {@code catch} or {@code finally} of its program. */
+final class Stop extends Halt {
+  private static final long serialVersionUID = 1;
+  private static final int MOST_REASON_CHARS = 200;
+  private static final int MOST_DETAIL_CHARS = 4_000;
+
+  /** An exception was not handled. */
+  static final String FAILED = "failed";
+
+  /** The program ran out of its budget, or broke a rule that only shows when it runs. */
+  static final String HALTED = "halted";
+
+  static final String DEADLOCK = "deadlock";
+  static final String DIVERGED = "diverged";
+
+  /** A branch was dropped whose staged effects a sibling had relied on. */
+  static final String ENTANGLED = "entangled";
+
+  private final String reason;
+  private final String detail;
+
+  Stop(String reason, String detail) {
+    super(detail);
+    this.reason = reason;
+    this.detail = detail;
+  }
+
+  static Stop of(Halt halt) {
+    return halt instanceof Stop stop ? stop : new Stop(HALTED, String.valueOf(halt.getMessage()));
+  }
+
+  Pause.Aborted pause() {
+    return new Pause.Aborted(
+        Ending.newBuilder()
+            .setReason(clip(reason, MOST_REASON_CHARS))
+            .setDetail(clip(detail, MOST_DETAIL_CHARS))
+            .build());
+  }
+
+  private static String clip(String text, int most) {
+    return text.length() <= most ? text : text.substring(0, most) + "...";
+  }
+}

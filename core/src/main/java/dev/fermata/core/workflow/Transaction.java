@@ -1,0 +1,124 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.continuations.runtime.Step;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.matching.Want;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The one built-in program: a join of all its takes that never blocks, and then its puts. */
+record Transaction(List<Want> takes, List<Delta> puts) {
+  private static final String NO_MATCH = "no-match";
+  private static final Json ANY_TUPLE = new Json.Fields(Collections.emptySortedMap());
+
+  /** Throws an {@link IllegalArgumentException} that says what is wrong, and where. */
+  static Transaction parse(ByteString input) {
+    var body = fields(Json.parse(input), "take", "put");
+    var transaction = new Transaction(new ArrayList<>(), new ArrayList<>());
+    forEach(body, "take", op -> transaction.takes.add(take(op)));
+    var sums = new HashMap<Delta, Long>();
+    forEach(
+        body,
+        "put",
+        op -> {
+          var put = put(op);
+          Limits.copies(sums.merge(put.toBuilder().clearChange().build(), put.getChange(), Long::sum));
+          transaction.puts.add(put);
+        });
+    return transaction;
+  }
+
+  Routine runOn(Scheduler scheduler) {
+    return new Routine() {
+      @Override
+      public Step start() {
+        if (takes.isEmpty()) {
+          return resume(new Reply.Value(true));
+        }
+        scheduler.await(new Wait.Matching(takes, List.of(), Wait.Form.WHETHER, false, null));
+        return new Step.Suspended();
+      }
+
+      @Override
+      public Step resume(Reply matched) {
+        if (!matched.equals(new Reply.Value(true))) {
+          throw new Stop(NO_MATCH, "");
+        }
+        puts.forEach(put -> scheduler.put(put.getChannel(), true, put.getTuple(), put.getChange()));
+        return new Step.Returned(null);
+      }
+
+      @Override
+      public Location location() {
+        return new Location("the transaction", 0);
+      }
+    };
+  }
+
+  private static Want take(Json json) {
+    var op = fields(json, "channel", "key", "match", "count");
+    var pattern = Patterns.ofMatch(channel(op), op.getOrDefault("match", ANY_TUPLE));
+    return new Want(1, Want.Verb.TAKE, pattern, true, count(op));
+  }
+
+  private static Delta put(Json json) {
+    var op = fields(json, "channel", "key", "tuple", "count");
+    return Delta.newBuilder()
+        .setChannel(channel(op))
+        .setTuple(Limits.tuple(op.getOrDefault("tuple", Json.Literal.NULL)))
+        .setChange(count(op))
+        .build();
+  }
+
+  private static void forEach(Map<String, Json> body, String name, Consumer<Json> action) {
+    if (!(body.getOrDefault(name, new Json.Items(List.of())) instanceof Json.Items(var ops))) {
+      throw new IllegalArgumentException("\"" + name + "\" must be an array.");
+    }
+    for (int i = 0; i < ops.size(); i++) {
+      try {
+        action.accept(ops.get(i));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(name + "[" + i + "]: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  private static Map<String, Json> fields(Json json, String... known) {
+    if (!(json instanceof Json.Fields(var fields))) {
+      throw new IllegalArgumentException("Expected an object with the fields " + List.of(known) + ".");
+    }
+    for (var name : fields.keySet()) {
+      if (!List.of(known).contains(name)) {
+        throw new IllegalArgumentException("\"" + name + "\" is not one of " + List.of(known) + ".");
+      }
+    }
+    return fields;
+  }
+
+  private static ChannelId channel(Map<String, Json> op) {
+    if (op.get("channel") instanceof Json.Text(var name) && op.get("key") instanceof Json.Text(var key)) {
+      return Limits.channel(name, key);
+    }
+    throw new IllegalArgumentException("\"channel\" and \"key\" must both be strings.");
+  }
+
+  private static long count(Map<String, Json> op) {
+    if (op.getOrDefault("count", new Json.Decimal(BigDecimal.ONE)) instanceof Json.Decimal(var count)
+        && count.scale() <= 0
+        && count.abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0) {
+      return Limits.copies(count.longValue());
+    }
+    throw new IllegalArgumentException("A count must be a whole number from 1 to 2^53.");
+  }
+}

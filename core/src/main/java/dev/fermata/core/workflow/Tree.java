@@ -1,0 +1,192 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.Sequel;
+import dev.fermata.core.workflow.matching.Channels;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workflow's branches, and the rules of fork, join and cancel. What a branch staged passes to its
+ * parent when it is joined, and is dropped, with all beneath it, if it fails or is cancelled.
+ */
+final class Tree {
+  record Saved(List<Branch> branches, int forked, long ended) {}
+
+  private final Channels channels;
+  private final Queues queues;
+  private final Map<Integer, Branch> branches = new LinkedHashMap<>();
+  private int forked;
+  private long ended;
+
+  Tree(Channels channels, Queues queues) {
+    this.channels = channels;
+    this.queues = queues;
+  }
+
+  Collection<Branch> branches() {
+    return branches.values();
+  }
+
+  @Nullable Branch find(int number) {
+    return branches.get(number);
+  }
+
+  /** Makes the root, if there is no parent. */
+  Branch fork(@Nullable Branch parent, Routine routine) {
+    Budget.BRANCHES.check(branches.size());
+    var branch =
+        parent == null
+            ? new Branch(forked++, Branch.NO_PARENT, 0, routine)
+            : new Branch(forked++, parent.number(), parent.nextChildPath(), routine);
+    plant(branch);
+    queues.makeReady(branch);
+    return branch;
+  }
+
+  void succeed(Branch branch, Reply.Value result) {
+    branch.end(result, ++ended);
+    queues.stirJoinersOf(branch);
+  }
+
+  /** It stays in the tree, so that its failure is passed on even if nobody joins it. */
+  void fail(Branch branch, Reply.Failure failure) {
+    drop(List.of(branch), "failed at " + failure.where());
+    branch.end(failure, ++ended);
+  }
+
+  void cancel(List<Branch> members) {
+    var unjoined = members.stream().filter(member -> member.parent != null).toList();
+    if (!unjoined.isEmpty()) {
+      drop(unjoined, "was cancelled");
+      unjoined.forEach(this::uproot);
+    }
+  }
+
+  /**
+   * Ends a join if it can.
+   *
+   * @param copier keeps a result's mutable parts from being shared between joiners
+   */
+  @Nullable Reply join(Wait.Joining joining, UnaryOperator<@Nullable Object> copier) {
+    var members = joining.members();
+    boolean race = joining.quorum() == Wait.Joining.Quorum.FIRST;
+    int successes = 0;
+    int running = 0;
+    for (var member : members) {
+      switch (member.outcome) {
+        case null -> running++;
+        case Reply.Value _ -> successes++;
+        case Reply.Failure _, Reply.Cancelled _ -> {
+          if (!race) {
+            cancel(members);
+            return member.outcome;
+          }
+        }
+      }
+    }
+    if (running > 0 && successes < joining.enough()) {
+      return null;
+    }
+    var results = new ArrayList<@Nullable Object>();
+    for (var winner : race ? winners(members, joining.enough()) : members) {
+      results.add(winner.outcome instanceof Reply.Value(var value) ? value : null);
+      merge(winner);
+    }
+    cancel(members);
+    boolean one = joining.quorum() == Wait.Joining.Quorum.ONE;
+    return new Reply.Value(copier.apply(one ? results.getFirst() : results));
+  }
+
+  /** How a branch that has returned ends, once its children allow it to. */
+  @Nullable Reply close(Branch branch, Reply.Value result) {
+    boolean running = false;
+    for (var child : branch.children()) {
+      if (child.outcome instanceof Reply.Failure failure) {
+        return failure;
+      }
+      running |= child.outcome == null;
+    }
+    if (running) {
+      return null;
+    }
+    List.copyOf(branch.children()).forEach(this::merge);
+    return result;
+  }
+
+  Saved save() {
+    return new Saved(new ArrayList<>(branches.values()), forked, ended);
+  }
+
+  void restore(Saved saved) {
+    saved.branches().forEach(this::plant);
+    forked = saved.forked();
+    ended = saved.ended();
+  }
+
+  private static List<Branch> winners(List<Branch> members, int enough) {
+    return members.stream()
+        .filter(member -> member.outcome instanceof Reply.Value)
+        .sorted(Comparator.comparingLong(member -> member.endedAs))
+        .limit(enough)
+        .toList();
+  }
+
+  private void merge(Branch branch) {
+    if (branch.parent instanceof Branch parent) {
+      channels.merge(branch.number(), parent.number());
+      if (branch.sequel != Sequel.getDefaultInstance()) {
+        Sequels.add(parent, branch.sequel, parent::location);
+        branch.sequel = Sequel.getDefaultInstance();
+      }
+      uproot(branch);
+    }
+  }
+
+  private void drop(List<Branch> tops, String why) {
+    var numbers = new LinkedHashSet<Integer>();
+    var beneath = new ArrayList<Branch>();
+    var pending = new ArrayDeque<>(tops);
+    for (Branch branch; (branch = pending.poll()) != null; ) {
+      numbers.add(branch.number());
+      pending.addAll(branch.children());
+      beneath.addAll(branch.children());
+      queues.remove(branch);
+      queues.stirJoinersOf(branch);
+      branch.sequel = Sequel.getDefaultInstance();
+      if (!(branch.outcome instanceof Reply.Failure)) {
+        branch.end(Reply.CANCELLED, ++ended);
+      }
+    }
+    beneath.forEach(this::uproot);
+    var survivor = channels.drop(numbers, queues::stirShared).map(branches::get);
+    if (survivor.isPresent()) {
+      throw new Stop(
+          Stop.ENTANGLED,
+          """
+          Branch %d %s, but branch %d (now at %s) has had an answer that depended on what it put \
+          or took. Nothing was committed. Let branches that may be dropped talk over a private \
+          channel."""
+              .formatted(tops.getFirst().number(), why, survivor.get().number(), survivor.get().location()));
+    }
+  }
+
+  private void plant(Branch branch) {
+    branches.put(branch.number(), branch);
+    if (branches.get(branch.parentNumber) instanceof Branch parent) {
+      parent.adopt(branch);
+    }
+  }
+
+  private void uproot(Branch branch) {
+    branches.remove(branch.number());
+    branch.leaveParent();
+  }
+}

@@ -1,0 +1,125 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.api.Match;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.workflow.matching.Want;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a branch has stopped for. */
+sealed interface Wait {
+  /** What a match returns to the program. */
+  enum Form {
+    TUPLE,
+    OPTIONAL_TUPLE,
+    COPIES,
+    WHETHER,
+    COUNT,
+    MATCHED,
+    OPTIONAL_MATCHED
+  }
+
+  /**
+   * @param asked the wants in the program's own terms
+   * @param blocking whether it waits for tuples that are not there
+   * @param timer ends the blocking
+   */
+  record Matching(
+      List<Want> wants, List<Match.Want<?>> asked, Form form, boolean blocking, @Nullable Intent timer)
+      implements Wait {
+
+    boolean involvesSpace() {
+      return firstShared() != null;
+    }
+
+    /** Once its time is up, it looks once more, and that look is what it observes. */
+    Matching expired() {
+      return new Matching(wants, asked, form, false, null);
+    }
+
+    @Override
+    public Event.Builder event() {
+      int digest = 0;
+      for (var want : wants) {
+        digest = 31 * digest + want.digest();
+      }
+      var subject = firstShared() instanceof Want want ? want.channel().getName() : "";
+      return Event.newBuilder().setVerb(Event.Verb.MATCH).setDigest(digest).setSubject(subject);
+    }
+
+    private @Nullable Want firstShared() {
+      for (var want : wants) {
+        if (want.shared()) {
+          return want;
+        }
+      }
+      return null;
+    }
+  }
+
+  record Calling(Intent intent, Class<?> answerType) implements Wait {
+    @Override
+    public Event.Builder event() {
+      return keyed(Event.Verb.CALL, intent.getCall()).setSubject(intent.getOperation());
+    }
+  }
+
+  record Sleeping(Intent timer) implements Wait {
+    @Override
+    public Event.Builder event() {
+      return keyed(Event.Verb.SLEEP, timer.getCall());
+    }
+  }
+
+  record ReadingClock(ByteString memo) implements Wait {
+    @Override
+    public Event.Builder event() {
+      return keyed(Event.Verb.NOW, memo);
+    }
+  }
+
+  /**
+   * @param members siblings
+   * @param enough how many successes end a wait for the {@link Quorum#FIRST}
+   */
+  record Joining(List<Branch> members, Quorum quorum, int enough) implements Wait {
+    enum Quorum {
+      ONE,
+      ALL,
+      FIRST
+    }
+
+    @Override
+    public Event.Builder event() {
+      int digest = members.isEmpty() ? 0 : members.getFirst().number();
+      return Event.newBuilder().setVerb(Event.Verb.JOIN).setDigest(31 * digest + enough);
+    }
+  }
+
+  /** It has returned, but has branches of its own that nobody has joined. */
+  record Closing(Reply.Value result) implements Wait {
+    @Override
+    public Event.Builder event() {
+      return Event.newBuilder().setVerb(Event.Verb.JOIN);
+    }
+  }
+
+  /** The journal's note of what was asked. */
+  Event.Builder event();
+
+  /** The call or timer whose answer ends this wait, or its blocking. */
+  default @Nullable Intent awaitedCall() {
+    return switch (this) {
+      case Calling calling -> calling.intent();
+      case Sleeping sleeping -> sleeping.timer();
+      case Matching matching -> matching.timer();
+      case ReadingClock _, Joining _, Closing _ -> null;
+    };
+  }
+
+  private static Event.Builder keyed(Event.Verb verb, ByteString key) {
+    return Event.newBuilder().setVerb(verb).setDigest(key.hashCode());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A multiset of tuples, oldest first. A field is indexed when it is first matched on, which changes
+ * the cost of a match but never its result, so indexes need not be saved.
+ */
+final class Bag {
+  /** Up to this many tuples, a scan is cheaper than an index. */
+  private static final int FEW = 4;
+
+  private final Map<ByteString, Long> counts = new LinkedHashMap<>(2);
+  private final Weight weight;
+  private final int channelBytes;
+  private @Nullable Map<List<String>, Map<ByteString, Set<ByteString>>> indexes;
+  private long total;
+
+  Bag(ChannelId channel, Weight weight) {
+    this.weight = weight;
+    channelBytes = channel.getSerializedSize();
+  }
+
+  boolean isEmpty() {
+    return counts.isEmpty();
+  }
+
+  long count(ByteString tuple) {
+    return counts.getOrDefault(tuple, 0L);
+  }
+
+  long count(Pattern pattern) {
+    if (Patterns.isWildcard(pattern)) {
+      return total;
+    }
+    return Patterns.isExact(pattern)
+        ? count(pattern.getExact())
+        : gather(pattern, Long.MAX_VALUE).total();
+  }
+
+  void add(ByteString tuple, long change) {
+    long before = count(tuple);
+    long after = before + change;
+    if (after != 0) {
+      Limits.copies(after);
+    }
+    total = Math.addExact(total, change);
+    if (after == 0 && counts.remove(tuple) != null) {
+      weight.remove(channelBytes + tuple.size());
+      reindex(tuple, false);
+    } else if (after != 0 && counts.put(tuple, after) == null) {
+      weight.add(channelBytes + tuple.size());
+      reindex(tuple, true);
+    }
+  }
+
+  /** The oldest tuples that match, up to the one that makes {@code enough} copies. */
+  Candidates gather(Pattern pattern, long enough) {
+    var found = new Candidates();
+    if (isEmpty()) {
+      return found;
+    }
+    var matches = Patterns.matcher(pattern);
+    for (var tuple : narrowest(pattern)) {
+      if (found.total() >= enough) {
+        break;
+      }
+      if (matches.test(tuple)) {
+        found.add(tuple, count(tuple));
+      }
+    }
+    return found;
+  }
+
+  void forEach(ObjLongConsumer<ByteString> action) {
+    counts.forEach(action::accept);
+  }
+
+  private Collection<ByteString> narrowest(Pattern pattern) {
+    if (Patterns.isExact(pattern)) {
+      return List.of(pattern.getExact());
+    }
+    Collection<ByteString> narrowest = counts.keySet();
+    for (var condition : pattern.getConditionsList()) {
+      if (condition.hasEqual() && narrowest.size() > FEW) {
+        var equal = index(condition.getPathList()).getOrDefault(condition.getEqual(), Set.of());
+        narrowest = equal.size() < narrowest.size() ? equal : narrowest;
+      }
+    }
+    return narrowest;
+  }
+
+  private Map<ByteString, Set<ByteString>> index(List<String> path) {
+    if (indexes == null) {
+      indexes = new HashMap<>();
+    }
+    return indexes.computeIfAbsent(
+        path,
+        _ -> {
+          var index = new HashMap<ByteString, Set<ByteString>>();
+          counts.keySet().forEach(tuple -> enter(index, path, tuple, true));
+          return index;
+        });
+  }
+
+  private void reindex(ByteString tuple, boolean present) {
+    if (indexes != null) {
+      indexes.forEach((path, index) -> enter(index, path, tuple, present));
+    }
+  }
+
+  private static void enter(
+      Map<ByteString, Set<ByteString>> index, List<String> path, ByteString tuple, boolean present) {
+    var value = Patterns.field(tuple, path);
+    if (value == null) {
+      return;
+    }
+    var equal = index.computeIfAbsent(value, _ -> new LinkedHashSet<>(2));
+    if (present) {
+      equal.add(tuple);
+    } else if (equal.remove(tuple) && equal.isEmpty()) {
+      index.remove(value);
+    }
+  }
+}

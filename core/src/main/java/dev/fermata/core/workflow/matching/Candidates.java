@@ -1,0 +1,27 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Tuples that could serve a want, in order of preference, and how many copies each has. */
+final class Candidates {
+  private final Map<ByteString, Long> counts = new LinkedHashMap<>(2);
+  private long total;
+
+  /** A later count for the same tuple is better informed, and replaces the earlier one. */
+  void add(ByteString tuple, long count) {
+    if (count > 0) {
+      var earlier = counts.put(tuple, count);
+      total = Math.addExact(total, earlier == null ? count : count - earlier);
+    }
+  }
+
+  Map<ByteString, Long> counts() {
+    return counts;
+  }
+
+  long total() {
+    return total;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.SavedChannels;
+import dev.fermata.core.schema.journal.Sighting;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.matching.Lookout.PageWanted;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** One workflow's tuples: those on its private channels, those it has staged, and its claims. */
+public final class Channels {
+  /** The branch that makes a match. */
+  public interface Observer {
+    int number();
+
+    /** Whether it is that branch, or descends from it. */
+    boolean isWithin(int branch);
+  }
+
+  private final Weight weight = new Weight();
+  private final Deltas privateTuples = new Deltas(weight);
+  private final Staging staging = new Staging(weight);
+  private final Claims claims = new Claims(weight);
+  private final Lookout lookout;
+
+  public Channels(String workflow) {
+    lookout = new Lookout(workflow, staging);
+  }
+
+  public Claims claims() {
+    return claims;
+  }
+
+  public Lookout lookout() {
+    return lookout;
+  }
+
+  public long weightBytes() {
+    return weight.bytes();
+  }
+
+  public boolean holdsPrivately(ChannelId channel) {
+    return privateTuples.addsTo(channel);
+  }
+
+  public void put(int branch, ChannelId channel, boolean shared, ByteString tuple, long change) {
+    if (shared) {
+      staging.stage(branch, channel, tuple, change);
+    } else {
+      privateTuples.change(channel, tuple, change);
+    }
+  }
+
+  /** What these wants would find now. It is no observation until it is applied. */
+  public Finding match(List<Want> wants) throws PageWanted {
+    return new Matcher(privateTuples, lookout, wants).match();
+  }
+
+  /** Makes the claims that a finding rests on, and then takes what it picked. */
+  public void apply(Finding finding, List<Want> wants, Observer observer, long event) {
+    IntPredicate inseparable = observer::isWithin;
+    Margins margins =
+        (pattern, sign, slack) -> staging.margin(observer.number(), inseparable, pattern, sign, slack);
+    claimsBehind(finding, wants, margins).forEach(claim -> claims.add(claim, event));
+    for (var pick : finding.getPicksList()) {
+      var want = wants.get(pick.getWant());
+      if (want.takes()) {
+        put(observer.number(), want.channel(), want.shared(), pick.getTuple(), -pick.getCopies());
+      }
+    }
+  }
+
+  /** Claims on the space under which a match that has failed would fail again. */
+  public List<Claim> blockedOn(Finding failed, List<Want> wants) {
+    return claimsBehind(failed, wants, (_, _, _) -> 0);
+  }
+
+  public void merge(int branch, int parent) {
+    staging.merge(branch, parent);
+  }
+
+  /** Drops what these branches staged. Returns a survivor whose answer that would change, if any. */
+  public Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
+    return staging.drop(branches, changed);
+  }
+
+  public List<Delta> deltas() {
+    var deltas = new ArrayList<Delta>();
+    staging.net.forEach(
+        (channel, tuple, change) ->
+            deltas.add(Delta.newBuilder().setChannel(channel).setTuple(tuple).setChange(change).build()));
+    return deltas;
+  }
+
+  public SavedChannels save() {
+    var saved = SavedChannels.newBuilder().addAllPrivateChannels(privateTuples.save());
+    staging.save(saved);
+    return saved.addAllClaims(claims.save()).build();
+  }
+
+  public void restore(SavedChannels saved) {
+    privateTuples.restore(saved.getPrivateChannelsList());
+    staging.restore(saved);
+    saved.getClaimsList().forEach(each -> claims.add(each.getClaim(), each.getFirstEvent()));
+  }
+
+  private interface Margins {
+    long of(Pattern pattern, int sign, long slack);
+  }
+
+  /** A finding speaks of the workflow's own view, and a claim of committed tuples alone. */
+  private List<Claim> claimsBehind(Finding finding, List<Want> wants, Margins margins) {
+    var behind = new ArrayList<Claim>();
+    var picked = new HashMap<Pattern, Long>();
+    for (var pick : finding.getPicksList()) {
+      if (wants.get(pick.getWant()).shared()) {
+        var tuple = patternOf(pick, wants);
+        long least = picked.merge(tuple, pick.getCopies(), Long::sum);
+        behind.add(atLeast(tuple, least, pick.getSeen(), margins));
+      }
+    }
+    for (var floor : finding.getFloorsList()) {
+      if (wants.get(floor.getWant()).shared()) {
+        behind.add(atLeast(patternOf(floor, wants), floor.getCopies(), floor.getSeen(), margins));
+      }
+    }
+    for (var ceiling : finding.getCeilingsList()) {
+      if (wants.get(ceiling.getWant()).shared()) {
+        behind.add(atMost(patternOf(ceiling, wants), ceiling.getCopies(), ceiling.getSeen(), margins));
+      }
+    }
+    return behind;
+  }
+
+  private Claim atLeast(Pattern pattern, long least, long seen, Margins margins) {
+    long margin = least == 0 ? 0 : margins.of(pattern, 1, Math.max(0, seen - least));
+    long min = least - staging.net.of(pattern) + margin;
+    return Claim.newBuilder().setPattern(pattern).setMin(Math.max(0, min)).build();
+  }
+
+  private Claim atMost(Pattern pattern, long most, long seen, Margins margins) {
+    long max = most - staging.net.of(pattern) - margins.of(pattern, -1, most - seen);
+    return Claim.newBuilder().setPattern(pattern).setMax(max).build();
+  }
+
+  private static Pattern patternOf(Sighting sighting, List<Want> wants) {
+    var pattern = wants.get(sighting.getWant()).pattern();
+    return sighting.getTuple().isEmpty() || Patterns.isExact(pattern)
+        ? pattern
+        : Patterns.exactly(pattern.getChannel(), sighting.getTuple());
+  }
+}

@@ -1,0 +1,72 @@
+package dev.fermata.core.workflow.matching;
+
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.journal.SavedChannels.Grounded;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a workflow relies on, merged to one claim for each pattern, so that looking at the same
+ * tuples a million times costs no more than looking once.
+ */
+public final class Claims {
+  private final Map<Pattern, Grounded> byPattern = new LinkedHashMap<>(2);
+  private final Weight weight;
+  private boolean unchecked;
+
+  Claims(Weight weight) {
+    this.weight = weight;
+  }
+
+  public List<Claim> all() {
+    return byPattern.values().stream().map(Grounded::getClaim).toList();
+  }
+
+  public boolean haveNews() {
+    return unchecked;
+  }
+
+  public void checked() {
+    unchecked = false;
+  }
+
+  /** The earliest event behind any of these. One that is unknown here could rest on any. */
+  public long firstEventBehind(List<Claim> claims) {
+    return claims.stream()
+        .map(claim -> byPattern.getOrDefault(claim.getPattern(), Grounded.getDefaultInstance()))
+        .mapToLong(Grounded::getFirstEvent)
+        .min()
+        .orElse(0);
+  }
+
+  void add(Claim claim, long event) {
+    var known = byPattern.get(claim.getPattern());
+    if (known == null) {
+      if (claim.getMin() > 0 || claim.hasMax()) {
+        weight.add(claim.getPattern().getSerializedSize());
+        keep(claim, event);
+      }
+      return;
+    }
+    var earlier = known.getClaim();
+    boolean raises = claim.getMin() > earlier.getMin();
+    boolean lowers = claim.hasMax() && (!earlier.hasMax() || claim.getMax() < earlier.getMax());
+    if (raises || lowers) {
+      var merged = earlier.toBuilder().setMin(Math.max(claim.getMin(), earlier.getMin()));
+      keep((lowers ? merged.setMax(claim.getMax()) : merged).build(), known.getFirstEvent());
+    }
+  }
+
+  Collection<Grounded> save() {
+    return byPattern.values();
+  }
+
+  private void keep(Claim claim, long firstEvent) {
+    var grounded = Grounded.newBuilder().setClaim(claim).setFirstEvent(firstEvent).build();
+    byPattern.put(claim.getPattern(), grounded);
+    unchecked = true;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.journal.Contents;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Net changes to the counts of tuples. Those of private channels start from nothing. */
+final class Deltas {
+  interface Visitor {
+    void visit(ChannelId channel, ByteString tuple, long change);
+  }
+
+  // Kept apart, so that a search for what was put never wades through what was taken.
+  private final Map<ChannelId, Bag> added = new LinkedHashMap<>(2);
+  private final Map<ChannelId, Bag> removed = new LinkedHashMap<>(2);
+  private final Weight weight;
+
+  Deltas(Weight weight) {
+    this.weight = weight;
+  }
+
+  void change(ChannelId channel, ByteString tuple, long change) {
+    long before = of(channel, tuple);
+    long after = before + change;
+    adjust(added, channel, tuple, Math.max(after, 0) - Math.max(before, 0));
+    adjust(removed, channel, tuple, Math.min(before, 0) - Math.min(after, 0));
+  }
+
+  long of(ChannelId channel, ByteString tuple) {
+    return (added.get(channel) instanceof Bag more ? more.count(tuple) : 0)
+        - (removed.get(channel) instanceof Bag fewer ? fewer.count(tuple) : 0);
+  }
+
+  long of(Pattern pattern) {
+    return (added.get(pattern.getChannel()) instanceof Bag more ? more.count(pattern) : 0)
+        - (removed.get(pattern.getChannel()) instanceof Bag fewer ? fewer.count(pattern) : 0);
+  }
+
+  boolean addsTo(ChannelId channel) {
+    return added.containsKey(channel);
+  }
+
+  Candidates gatherAdded(Pattern pattern, long enough) {
+    var bag = added.get(pattern.getChannel());
+    return bag == null ? new Candidates() : bag.gather(pattern, enough);
+  }
+
+  void forEach(Visitor visitor) {
+    removed.forEach((channel, bag) -> bag.forEach((tuple, n) -> visitor.visit(channel, tuple, -n)));
+    added.forEach((channel, bag) -> bag.forEach((tuple, n) -> visitor.visit(channel, tuple, n)));
+  }
+
+  /** Gives up these deltas' weight, after which they must not be used. */
+  void discard() {
+    forEach((channel, tuple, _) -> weight.remove(channel.getSerializedSize() + tuple.size()));
+  }
+
+  List<Contents> save() {
+    var saved = new ArrayList<Contents>();
+    removed.forEach((channel, bag) -> saved.add(save(channel, bag, -1)));
+    added.forEach((channel, bag) -> saved.add(save(channel, bag, 1)));
+    return saved;
+  }
+
+  void restore(List<Contents> saved) {
+    for (var contents : saved) {
+      for (int i = 0; i < contents.getTuplesCount(); i++) {
+        change(contents.getChannel(), contents.getTuples(i), contents.getCounts(i));
+      }
+    }
+  }
+
+  private static Contents save(ChannelId channel, Bag bag, int sign) {
+    var contents = Contents.newBuilder().setChannel(channel);
+    bag.forEach((tuple, count) -> contents.addTuples(tuple).addCounts(sign * count));
+    return contents.build();
+  }
+
+  private void adjust(Map<ChannelId, Bag> bags, ChannelId channel, ByteString tuple, long change) {
+    if (change != 0) {
+      var bag = bags.computeIfAbsent(channel, _ -> new Bag(channel, weight));
+      bag.add(tuple, change);
+      if (bag.isEmpty()) {
+        bags.remove(channel);
+      }
+    }
+  }
+}

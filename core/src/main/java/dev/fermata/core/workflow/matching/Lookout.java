@@ -1,0 +1,150 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pages of committed tuples that a workflow has fetched, so that a run of matches on one channel is
+ * not a run of hops. None of this is journaled or trusted: what a match makes of it becomes a
+ * claim. It is forgotten whenever the workflow waits, and a rewind starts without it.
+ */
+public final class Lookout {
+  /** A match cannot be decided without the page that {@link #wanted} now asks for. */
+  public static final class PageWanted extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private PageWanted() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** How far the tuples that match one pattern have been fetched. */
+  private static final class Cursor {
+    final List<Row> rows = new ArrayList<>();
+    ByteString next = ByteString.EMPTY;
+    long copies;
+    boolean ended;
+    boolean steered;
+    boolean refusesSteering;
+
+    /** The workflow had taken all of the rows before this one, as of so many returns. */
+    int firstLeft;
+
+    long asOfReturns;
+
+    void add(Found page) {
+      for (var row : page.getRowsList()) {
+        rows.add(row);
+        copies = Math.min(copies + row.getCount(), Limits.MOST_COPIES);
+      }
+      next = page.getNext();
+      ended = next.isEmpty();
+      steered |= page.getSteered();
+    }
+  }
+
+  private record Request(Find find, Consumer<Found> then) {}
+
+  private final String workflow;
+  private final Staging staging;
+  private Map<Pattern, Cursor> cursors = new HashMap<>();
+  private Map<Pattern, Long> totals = new HashMap<>();
+  private @Nullable Request request;
+
+  Lookout(String workflow, Staging staging) {
+    this.workflow = workflow;
+    this.staging = staging;
+  }
+
+  public @Nullable Find wanted() {
+    return request == null ? null : request.find();
+  }
+
+  public void found(Found found) {
+    if (request != null) {
+      request.then().accept(found);
+      request = null;
+    }
+  }
+
+  public void forget() {
+    cursors = new HashMap<>();
+    totals = new HashMap<>();
+  }
+
+  /** How many copies match, staged effects included. */
+  long count(Pattern pattern) throws PageWanted {
+    var committed = totals.get(pattern);
+    if (committed == null) {
+      throw ask(
+          Find.newBuilder().setPattern(pattern).setCountOnly(true).build(),
+          found -> totals.put(pattern, found.getTotal()));
+    }
+    // Below zero, an earlier claim is already stale, and will be found out.
+    return Math.max(0, Math.addExact(committed, staging.net.of(pattern)));
+  }
+
+  /** At least {@code enough} copies, staged ones first; or else all that there are. */
+  Candidates gather(Want want, long enough) throws PageWanted {
+    var pattern = want.pattern();
+    var found = staging.net.gatherAdded(pattern, enough);
+    if (found.total() >= enough) {
+      return found;
+    }
+    var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
+    scan(cursor, want, enough, found);
+    if (found.total() >= enough || (cursor.ended && !cursor.steered)) {
+      return found;
+    }
+    if (cursor.ended) { // Steering hid some, and only the whole truth can show an absence.
+      cursor = new Cursor();
+      cursor.refusesSteering = true;
+      cursors.put(pattern, cursor);
+    }
+    throw ask(nextPage(cursor, want, enough - found.total()), cursor::add);
+  }
+
+  private void scan(Cursor cursor, Want want, long enough, Candidates found) {
+    if (cursor.asOfReturns != staging.returns()) {
+      cursor.asOfReturns = staging.returns();
+      cursor.firstLeft = 0;
+    }
+    for (int i = cursor.firstLeft; i < cursor.rows.size() && found.total() < enough; i++) {
+      var row = cursor.rows.get(i);
+      long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
+      found.add(row.getTuple(), left);
+      if (left <= 0 && i == cursor.firstLeft) {
+        cursor.firstLeft++;
+      }
+    }
+  }
+
+  /** Each page is as large as all before it: few hops for a glutton, no hoarding by a nibbler. */
+  private Find nextPage(Cursor cursor, Want want, long missing) {
+    long copies = Math.max(missing, cursor.copies);
+    boolean steer =
+        want.verb() == Want.Verb.TAKE && !cursor.refusesSteering && !Patterns.isExact(want.pattern());
+    return Find.newBuilder()
+        .setPattern(want.pattern())
+        .setAfter(cursor.next)
+        .setCopies(copies > Limits.MOST_COPIES ? 0 : copies)
+        .setTaker(steer ? workflow : "")
+        .build();
+  }
+
+  private PageWanted ask(Find find, Consumer<Found> then) {
+    request = new Request(find, then);
+    return new PageWanted();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.Sighting;
+import dev.fermata.core.workflow.matching.Lookout.PageWanted;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides one match, and changes nothing. Besides the copies that it picks, it gives the reason why
+ * each alternative that it passed over could not be had.
+ */
+final class Matcher {
+  private final Deltas privateTuples;
+  private final Lookout lookout;
+  private final List<Want> wants;
+  private final Finding.Builder finding = Finding.newBuilder();
+
+  Matcher(Deltas privateTuples, Lookout lookout, List<Want> wants) {
+    this.privateTuples = privateTuples;
+    this.lookout = lookout;
+    this.wants = wants;
+  }
+
+  Finding match() throws PageWanted {
+    var first = wants.getFirst();
+    switch (first.verb()) {
+      case COUNT -> count(first);
+      case TAKE_ALL, READ_ALL -> pickAll(first);
+      case TAKE, READ -> choose();
+    }
+    return finding.build();
+  }
+
+  private void count(Want want) throws PageWanted {
+    long count = want.shared() ? lookout.count(want.pattern()) : privateTuples.of(want.pattern());
+    var exactly = sighting(0, ByteString.EMPTY, count, count);
+    finding.setAlternative(1).setCount(count).addFloors(exactly).addCeilings(exactly);
+  }
+
+  private void pickAll(Want want) throws PageWanted {
+    var all = gather(want, Long.MAX_VALUE);
+    all.counts().forEach((tuple, count) -> finding.addPicks(sighting(0, tuple, count, count)));
+    finding.setAlternative(1).addCeilings(sighting(0, ByteString.EMPTY, all.total(), all.total()));
+  }
+
+  private void choose() throws PageWanted {
+    for (int from = 0, to = 0; from < wants.size(); from = to) {
+      int alternative = wants.get(from).alternative();
+      while (to < wants.size() && wants.get(to).alternative() == alternative) {
+        to++;
+      }
+      // Private channels come first: a shortage there needs neither a hop nor a claim.
+      if (to - from == 1 ? pick(from) : join(from, to, false) && join(from, to, true)) {
+        finding.setAlternative(alternative);
+        return;
+      }
+      finding.clearPicks();
+    }
+  }
+
+  private boolean join(int from, int to, boolean shared) throws PageWanted {
+    var byChannel = new LinkedHashMap<ChannelId, List<Integer>>();
+    for (int i = from; i < to; i++) {
+      if (wants.get(i).shared() == shared) {
+        byChannel.computeIfAbsent(wants.get(i).channel(), _ -> new ArrayList<>()).add(i);
+      }
+    }
+    for (var rivals : byChannel.values()) {
+      if (!(rivals.size() == 1 ? pick(rivals.getFirst()) : shareOut(rivals))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean pick(int index) throws PageWanted {
+    long missing = wants.get(index).copies();
+    var candidates = gather(wants.get(index), missing);
+    if (candidates.total() < missing) {
+      return tooFew(index, missing, candidates);
+    }
+    for (var candidate : candidates.counts().entrySet()) {
+      long copies = Math.min(missing, candidate.getValue());
+      if (copies > 0) {
+        finding.addPicks(sighting(index, candidate.getKey(), copies, candidate.getValue()));
+        missing -= copies;
+      }
+    }
+    return true;
+  }
+
+  private boolean shareOut(List<Integer> rivals) throws PageWanted {
+    // A want with enough candidates for all of them can never be the one that is short.
+    long together = copiesFor(rivals);
+    var candidates = new LinkedHashMap<Integer, Candidates>();
+    for (int index : rivals) {
+      var among = gather(wants.get(index), together);
+      if (among.total() < wants.get(index).copies()) {
+        return tooFew(index, wants.get(index).copies(), among);
+      }
+      candidates.put(index, among);
+    }
+    var allotment = new Allotment();
+    for (var rival : candidates.entrySet()) {
+      var crowd = allotment.serve(rival.getKey(), wants.get(rival.getKey()).copies(), rival.getValue());
+      if (!crowd.isEmpty()) {
+        return tooFewForAll(crowd, candidates);
+      }
+    }
+    candidates.forEach((index, among) -> pickAllotted(index, among, allotment));
+    return true;
+  }
+
+  private void pickAllotted(int index, Candidates among, Allotment allotment) {
+    for (var candidate : among.counts().entrySet()) {
+      long copies = allotment.held(index, candidate.getKey());
+      if (copies > 0) {
+        finding.addPicks(sighting(index, candidate.getKey(), copies, candidate.getValue()));
+      }
+    }
+  }
+
+  private boolean tooFew(int index, long needed, Candidates all) {
+    finding.addCeilings(sighting(index, ByteString.EMPTY, needed - 1, all.total()));
+    return false;
+  }
+
+  /** A claim cannot speak of a union of patterns, so each pattern's tuples are pinned as they are. */
+  private boolean tooFewForAll(Set<Integer> crowd, Map<Integer, Candidates> candidates) {
+    boolean alike = crowd.stream().map(index -> wants.get(index).pattern()).distinct().count() == 1;
+    for (var rival : candidates.entrySet()) {
+      int index = rival.getKey();
+      var all = rival.getValue();
+      if (crowd.contains(index)) {
+        if (alike) {
+          return tooFew(index, copiesFor(crowd), all);
+        }
+        tooFew(index, all.total() + 1, all);
+        all.counts().forEach((tuple, n) -> finding.addFloors(sighting(index, tuple, n, n)));
+      }
+    }
+    return false;
+  }
+
+  private long copiesFor(Iterable<Integer> indexes) {
+    long copies = 0;
+    for (int index : indexes) {
+      copies = Math.addExact(copies, wants.get(index).copies());
+    }
+    return copies;
+  }
+
+  private Candidates gather(Want want, long enough) throws PageWanted {
+    return want.shared()
+        ? lookout.gather(want, enough)
+        : privateTuples.gatherAdded(want.pattern(), enough);
+  }
+
+  private static Sighting sighting(int want, ByteString tuple, long copies, long seen) {
+    return Sighting.newBuilder().setWant(want).setTuple(tuple).setCopies(copies).setSeen(seen).build();
+  }
+}

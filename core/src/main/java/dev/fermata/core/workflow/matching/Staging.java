@@ -1,0 +1,148 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.journal.SavedChannels;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * A workflow's staged effects, and whose they are, so that a branch's share can be dropped.
+ *
+ * <p>An observation may lean on a sibling's share. If committed tuples would do as well, its claim
+ * is made strong enough to stand without that share. If not, the observer is noted as relying on
+ * the sibling, which from then on can be dropped only together with it.
+ */
+final class Staging {
+  /** The root is never dropped, so its share need not be known. */
+  private static final int ROOT = 0;
+
+  private record Reliance(int observer, int contributor) {}
+
+  final Deltas net;
+  private final SequencedMap<Integer, Deltas> shares = new LinkedHashMap<>();
+  private final Weight weight;
+  private Set<Reliance> reliances = new LinkedHashSet<>();
+  private long returns;
+
+  Staging(Weight weight) {
+    this.weight = weight;
+    net = new Deltas(weight);
+  }
+
+  void stage(int branch, ChannelId channel, ByteString tuple, long change) {
+    changeNet(channel, tuple, change);
+    changeShare(branch, channel, tuple, change);
+  }
+
+  /** Changes whenever copies that had been taken are there again. */
+  long returns() {
+    return returns;
+  }
+
+  /**
+   * By how much a bound on {@code pattern} must be tightened to survive the dropping of shares.
+   *
+   * @param sign 1 for a floor, which puts prop up; -1 for a ceiling, which takes hold down
+   * @param slack how far what was seen lay within the bound
+   * @param inseparable the branches that cannot be dropped without the observer
+   */
+  long margin(int observer, IntPredicate inseparable, Pattern pattern, int sign, long slack) {
+    long margin = 0;
+    for (var share : shares.reversed().entrySet()) {
+      long help = sign * share.getValue().of(pattern);
+      if (help <= 0 || inseparable.test(share.getKey())) {
+        continue;
+      }
+      if (help <= slack - margin) {
+        margin += help;
+      } else {
+        reliances.add(new Reliance(observer, share.getKey()));
+      }
+    }
+    return margin;
+  }
+
+  /** A joined branch's effects and observations are its parent's from now on. */
+  void merge(int branch, int parent) {
+    if (shares.remove(branch) instanceof Deltas share) {
+      share.forEach((channel, tuple, change) -> changeShare(parent, channel, tuple, change));
+      share.discard();
+    }
+    if (!reliances.isEmpty()) {
+      var renamed = new LinkedHashSet<Reliance>();
+      for (var reliance : reliances) {
+        int observer = reliance.observer() == branch ? parent : reliance.observer();
+        int contributor = reliance.contributor() == branch ? parent : reliance.contributor();
+        if (observer != contributor && contributor != ROOT) {
+          renamed.add(new Reliance(observer, contributor));
+        }
+      }
+      reliances = renamed;
+    }
+  }
+
+  /** Drops these branches' shares, and returns a survivor that relied on one, if there is any. */
+  Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
+    for (int branch : branches) {
+      if (shares.remove(branch) instanceof Deltas share) {
+        share.forEach(
+            (channel, tuple, change) -> {
+              changeNet(channel, tuple, -change);
+              changed.accept(channel);
+            });
+        share.discard();
+      }
+    }
+    reliances.removeIf(reliance -> branches.contains(reliance.observer()));
+    return reliances.stream()
+        .filter(reliance -> branches.contains(reliance.contributor()))
+        .map(Reliance::observer)
+        .findFirst();
+  }
+
+  void save(SavedChannels.Builder saved) {
+    saved.addAllStaged(net.save());
+    shares.forEach(
+        (branch, share) -> saved.addSharesBuilder().setBranch(branch).addAllChannels(share.save()));
+    for (var reliance : reliances) {
+      saved
+          .addReliancesBuilder()
+          .setObserver(reliance.observer())
+          .setContributor(reliance.contributor());
+    }
+  }
+
+  void restore(SavedChannels saved) {
+    net.restore(saved.getStagedList());
+    for (var share : saved.getSharesList()) {
+      shareOf(share.getBranch()).restore(share.getChannelsList());
+    }
+    for (var reliance : saved.getReliancesList()) {
+      reliances.add(new Reliance(reliance.getObserver(), reliance.getContributor()));
+    }
+  }
+
+  private void changeNet(ChannelId channel, ByteString tuple, long change) {
+    if (change > 0 && net.of(channel, tuple) < 0) {
+      returns++;
+    }
+    net.change(channel, tuple, change);
+  }
+
+  private void changeShare(int branch, ChannelId channel, ByteString tuple, long change) {
+    if (branch != ROOT) {
+      shareOf(branch).change(channel, tuple, change);
+    }
+  }
+
+  private Deltas shareOf(int branch) {
+    return shares.computeIfAbsent(branch, _ -> new Deltas(weight));
+  }
+}
