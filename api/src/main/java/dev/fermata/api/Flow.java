@@ -106,7 +106,9 @@ public interface Flow {
   @Waits
   Instant now();
 
-  /** An unguessable number from 0 to below {@code bound}, the same whenever this line runs again. */
+  /**
+   * An unguessable number from 0 to below {@code bound}, the same whenever this line runs again.
+   */
   long random(long bound);
 
   // The end.

@@ -7,7 +7,8 @@ public sealed interface Is {
   record Equal(@Nullable Object value) implements Is {}
 
   /** A null bound is no bound. */
-  record Within(@Nullable Object low, boolean lowExcluded, @Nullable Object high, boolean highExcluded)
+  record Within(
+      @Nullable Object low, boolean lowExcluded, @Nullable Object high, boolean highExcluded)
       implements Is {}
 
   static Is atLeast(Object low) {

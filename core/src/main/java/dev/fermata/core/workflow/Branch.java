@@ -136,7 +136,16 @@ final class Branch implements Channels.Observer {
       occurrences[i++] = asked.getValue();
     }
     return new Saved(
-        number, parentNumber, path, forks, occurrences, sequel, routine, waitingFor, outcome, endedAs);
+        number,
+        parentNumber,
+        path,
+        forks,
+        occurrences,
+        sequel,
+        routine,
+        waitingFor,
+        outcome,
+        endedAs);
   }
 
   static Branch restore(Saved saved) {

@@ -156,6 +156,11 @@ final class CallTable {
                     && intent.getKind() != Intent.Kind.TIMER);
   }
 
+  boolean hasUrgentNews() {
+    return unrecorded.stream().anyMatch(Entry::needsIntent)
+        || abandoned.stream().anyMatch(entry -> entry.answer == null);
+  }
+
   List<Intent> drainIntents() {
     var intents = new ArrayList<>(memos);
     memos.clear();

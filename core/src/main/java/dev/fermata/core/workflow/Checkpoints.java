@@ -61,7 +61,8 @@ final class Checkpoints implements HostObjects {
       case Scheduler _ -> List.of();
       case Branch branch -> List.of(branch.save());
       case ByteString bytes -> List.of(bytes.toByteArray());
-      case CallFailed failed -> List.of(failed.kind(), failed.status(), String.valueOf(failed.getMessage()));
+      case CallFailed failed ->
+          List.of(failed.kind(), failed.status(), String.valueOf(failed.getMessage()));
       case MessageLite message ->
           List.of(MESSAGES.indexOf(message.getDefaultInstanceForType()), message.toByteArray());
       default -> null;

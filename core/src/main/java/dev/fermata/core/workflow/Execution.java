@@ -131,6 +131,11 @@ public final class Execution {
     scheduler.channels().claims().checked();
   }
 
+  /** Whether the next drain holds something that cannot wait: a call, a timer or a checkpoint. */
+  public boolean mustAppend() {
+    return calls.hasUrgentNews() || journal.length() >= checkpointDue;
+  }
+
   /** What it has done since the last drain. May be called after any pause but a look. */
   public Progress drain() {
     var progress = Progress.newBuilder();
@@ -167,7 +172,8 @@ public final class Execution {
       scheduler.tree().fork(null, program.root(scheduler));
     }
     // A worker that runs on without draining gets another whole slice.
-    long lastEvent = journal.length() < checkpointDue ? checkpointDue : journal.length() + interval();
+    long lastEvent =
+        journal.length() < checkpointDue ? checkpointDue : journal.length() + interval();
     var moves = new Moves(scheduler, calls, journal);
     for (int made = 0; ; made++) {
       if (scheduler.returnedRoot() instanceof Branch root) {
@@ -195,7 +201,10 @@ public final class Execution {
       throw new Stop(
           Stop.DEADLOCK,
           "Every branch waits for another, so none can go on. Nothing was committed.\n"
-              + scheduler.tree().branches().stream().limit(20).map(Execution::plight).collect(joining("\n")));
+              + scheduler.tree().branches().stream()
+                  .limit(20)
+                  .map(Execution::plight)
+                  .collect(joining("\n")));
     }
     lookout().forget();
     return new Pause.Waiting(scheduler.queues().blockedOn());
@@ -205,7 +214,11 @@ public final class Execution {
     return switch (branch.outcome) {
       case null -> branch + " waits at " + branch.location();
       case Reply.Failure failure ->
-          branch + " failed at " + failure.where() + ": " + failure.exception().getClass().getName();
+          branch
+              + " failed at "
+              + failure.where()
+              + ": "
+              + failure.exception().getClass().getName();
       default -> branch + " has ended";
     };
   }
@@ -216,7 +229,9 @@ public final class Execution {
     }
     var result = root.outcome instanceof Reply.Value(var value) ? value : null;
     var ending =
-        Ending.newBuilder().setCommitted(true).setResult(Frames.metered(() -> Requests.message(result)));
+        Ending.newBuilder()
+            .setCommitted(true)
+            .setResult(Frames.metered(() -> Requests.message(result)));
     if (root.sequel != Sequel.getDefaultInstance()) {
       ending.setSequel(Sequels.startingAt(root.sequel, wallMillis));
     }

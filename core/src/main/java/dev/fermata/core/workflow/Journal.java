@@ -47,8 +47,10 @@ final class Journal {
     var events = new ArrayList<Event>();
     for (var segment : history.getSegmentsList()) {
       long number = segment.getFrom();
+      // A rewind cuts a segment by lowering its count, and leaves its bytes alone.
+      long end = Math.min(number + segment.getCount(), history.getUntil());
       for (var event : parse(segment.getEvents())) {
-        if (number == from + events.size() && number < history.getUntil()) {
+        if (number == from + events.size() && number < end) {
           events.add(event);
         }
         number++;
@@ -118,7 +120,10 @@ final class Journal {
     var bytes = bytesOf(fresh);
     progress
         .setSegment(
-            Segment.newBuilder().setFrom(length - fresh.size()).setCount(fresh.size()).setEvents(bytes))
+            Segment.newBuilder()
+                .setFrom(length - fresh.size())
+                .setCount(fresh.size())
+                .setEvents(bytes))
         .setObserved(fresh.stream().anyMatch(Event::hasFinding));
     stored = stored.concat(bytes);
     fresh.clear();
@@ -138,7 +143,8 @@ final class Journal {
 
   static String describe(EventOrBuilder event) {
     return "%s(%s) in branch %d"
-        .formatted(event.getVerb().name().toLowerCase(Locale.ROOT), event.getSubject(), event.getBranch());
+        .formatted(
+            event.getVerb().name().toLowerCase(Locale.ROOT), event.getSubject(), event.getBranch());
   }
 
   private static ByteString bytesOf(List<Event> events) {

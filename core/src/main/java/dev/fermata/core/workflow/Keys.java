@@ -44,10 +44,6 @@ final class Keys {
     return mixed ^ (mixed >>> 32);
   }
 
-  static ByteString hash(ByteString bytes) {
-    return ByteString.copyFrom(SHA_256.get().digest(bytes.toByteArray()));
-  }
-
   private static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");

@@ -55,7 +55,8 @@ final class Moves {
 
   private void wakeOne(Queues.Signal signal, long wallMillis) throws PageWanted {
     boolean drained =
-        signal instanceof Queues.Signal.PrivatePut(var channel) && !channels.holdsPrivately(channel);
+        signal instanceof Queues.Signal.PrivatePut(var channel)
+            && !channels.holdsPrivately(channel);
     if (!drained) {
       for (var listener : queues.listenersOf(signal)) {
         if (listener.waitingFor instanceof Wait wait && tryInner(listener, wait, wallMillis)) {
@@ -99,9 +100,11 @@ final class Moves {
         scheduler.end(branch, outcome);
       }
       case Wait.ReadingClock clock -> {
-        long now = journal.expected() instanceof Event e ? e.getWallMillis() : memo(clock, wallMillis);
+        long now =
+            journal.expected() instanceof Event e ? e.getWallMillis() : memo(clock, wallMillis);
         calls.checkBudget(branch);
-        finish(branch, clock.event().setWallMillis(now), new Reply.Value(Instant.ofEpochMilli(now)));
+        finish(
+            branch, clock.event().setWallMillis(now), new Reply.Value(Instant.ofEpochMilli(now)));
       }
       case Wait.Matching _, Wait.Calling _, Wait.Sleeping _ -> {
         return false;
@@ -134,7 +137,8 @@ final class Moves {
     var wait = branch.waitingFor;
     if (recorded.hasFinding() && wait instanceof Wait.Matching matching) {
       look(branch, matching, recorded.getFinding());
-    } else if (wait.awaitedCall() instanceof Intent call && calls.answerTo(call.getCall()) != null) {
+    } else if (wait.awaitedCall() instanceof Intent call
+        && calls.answerTo(call.getCall()) != null) {
       feed(branch);
     } else {
       var asked = Journal.describe(wait.event().setBranch(branch.number()));
@@ -147,7 +151,8 @@ final class Moves {
     observe(branch, matching, finding, matching.event().setFinding(finding));
   }
 
-  private void observe(Branch branch, Wait.Matching matching, Finding finding, Event.Builder event) {
+  private void observe(
+      Branch branch, Wait.Matching matching, Finding finding, Event.Builder event) {
     long number = journal.position();
     journal.record(branch, event);
     queues.remove(branch);

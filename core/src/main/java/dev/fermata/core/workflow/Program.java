@@ -11,6 +11,7 @@ import dev.fermata.continuations.loader.Problem;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Misfit;
 import java.lang.reflect.Method;
@@ -33,7 +34,8 @@ public final class Program {
   public static final String TRANSACTION = "transaction";
 
   /** Built in. Its one type takes the body of a transaction as its input. */
-  public static final Program TRANSACTIONS = new Program(ByteString.EMPTY, null, new TreeMap<>(), false);
+  public static final Program TRANSACTIONS =
+      new Program(ByteString.EMPTY, null, new TreeMap<>(), false);
 
   private static final Host HOST =
       new Host(
@@ -84,8 +86,9 @@ public final class Program {
     try {
       var code = dev.fermata.continuations.Program.load(ClassFiles.ofJar(jar.toByteArray()), HOST);
       var workflows = new TreeMap<String, Entry>();
-      workflowsIn(code.classes()).forEach((type, method) -> workflows.put(type, code.entry(method)));
-      return new Program(Keys.hash(jar), code, workflows, false);
+      workflowsIn(code.classes())
+          .forEach((type, method) -> workflows.put(type, code.entry(method)));
+      return new Program(Digests.sha256(jar), code, workflows, false);
     } catch (ProgramRefusedException e) {
       throw new Refused(e.problems().stream().map(Problem::toString).toList());
     } catch (LinkageError | TypeNotPresentException e) {

@@ -76,7 +76,8 @@ final class Queues {
     branch.parkedAs = 0;
     branch.blockedOn = null;
     for (var signal : signals(branch, wait)) {
-      listeners.computeIfPresent(signal, (_, all) -> all.remove(branch) && all.isEmpty() ? null : all);
+      listeners.computeIfPresent(
+          signal, (_, all) -> all.remove(branch) && all.isEmpty() ? null : all);
     }
     onSpace.remove(branch);
     if (wait.awaitedCall() instanceof Intent intent) {
@@ -171,7 +172,9 @@ final class Queues {
         var signals = new ArrayList<Signal>(1);
         for (var want : matching.wants()) {
           signals.add(
-              want.shared() ? new Signal.Staged(want.channel()) : new Signal.PrivatePut(want.channel()));
+              want.shared()
+                  ? new Signal.Staged(want.channel())
+                  : new Signal.PrivatePut(want.channel()));
         }
         yield signals;
       }

@@ -51,7 +51,8 @@ final class Replies {
       case LOST, CANCELLED, ACCEPTED, UNRECOGNIZED -> {}
     }
     var intent = calling.intent();
-    var message = "The call of " + intent.getService() + "/" + intent.getOperation() + " " + problem;
+    var message =
+        "The call of " + intent.getService() + "/" + intent.getOperation() + " " + problem;
     int status = kind == CallFailed.Kind.REFUSED ? answer.getStatus() : 0;
     return new Reply.Failure(new CallFailed(kind, status, message), where.toString());
   }

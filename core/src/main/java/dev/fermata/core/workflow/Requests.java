@@ -53,7 +53,8 @@ final class Requests {
 
   static Want want(int alternative, Want.Verb verb, Match.Want<?> asked) {
     var channel = asked.pattern().channel();
-    return new Want(alternative, verb, pattern(asked.pattern()), channel.shared(), copies(asked.copies()));
+    return new Want(
+        alternative, verb, pattern(asked.pattern()), channel.shared(), copies(asked.copies()));
   }
 
   /** All of an intent but its key. */

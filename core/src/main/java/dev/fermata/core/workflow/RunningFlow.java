@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * a lambda uses its parent's flow. A method that waits only says what for: the {@link Scheduler}
  * gives the program its result.
  */
-@SuppressWarnings("TypeParameterUnusedInFormals") // The program never sees what a wait returns here.
+@SuppressWarnings(
+    "TypeParameterUnusedInFormals") // The program never sees what a wait returns here.
 record RunningFlow(Scheduler scheduler) implements Flow {
   /** What a call that does not wait costs of the budget between waits, besides its bytes. */
   private static final int FUEL_FOR_A_CALL = 500;
@@ -149,13 +150,15 @@ record RunningFlow(Scheduler scheduler) implements Flow {
   @Override
   public <T> Fork<T> fork(Fork.Task<T> task) {
     burn(0);
-    return new Handles.One<>(scheduler, scheduler.fork(Fork.Task.class, scheduler.copy(task), this));
+    return new Handles.One<>(
+        scheduler, scheduler.fork(Fork.Task.class, scheduler.copy(task), this));
   }
 
   @Override
   public Fork<Void> spawn(Fork.Action action) {
     burn(0);
-    return new Handles.One<>(scheduler, scheduler.fork(Fork.Action.class, scheduler.copy(action), this));
+    return new Handles.One<>(
+        scheduler, scheduler.fork(Fork.Action.class, scheduler.copy(action), this));
   }
 
   @Override
@@ -163,7 +166,8 @@ record RunningFlow(Scheduler scheduler) implements Flow {
     var members = new ArrayList<Branch>();
     for (I item : items) {
       burn(0);
-      members.add(scheduler.fork(Fork.Each.class, scheduler.copy(task), this, scheduler.copy(item)));
+      members.add(
+          scheduler.fork(Fork.Each.class, scheduler.copy(task), this, scheduler.copy(item)));
     }
     return new Handles.Many<>(scheduler, List.copyOf(members));
   }
@@ -190,7 +194,8 @@ record RunningFlow(Scheduler scheduler) implements Flow {
       throw new IllegalArgumentException("The bound must be positive, but is " + bound + ".");
     }
     burn(0);
-    return Math.unsignedMultiplyHigh(Keys.number(scheduler.nextKey("random", ByteString.EMPTY)), bound);
+    return Math.unsignedMultiplyHigh(
+        Keys.number(scheduler.nextKey("random", ByteString.EMPTY)), bound);
   }
 
   @Override
@@ -246,7 +251,11 @@ record RunningFlow(Scheduler scheduler) implements Flow {
 
   private Intent timer(long millis) {
     var key = scheduler.nextKey("timer " + millis, ByteString.EMPTY);
-    return Intent.newBuilder().setCall(key).setKind(Intent.Kind.TIMER).setTimeoutMillis(millis).build();
+    return Intent.newBuilder()
+        .setCall(key)
+        .setKind(Intent.Kind.TIMER)
+        .setTimeoutMillis(millis)
+        .build();
   }
 
   private Intent withKey(String purpose, Intent.Builder call) {

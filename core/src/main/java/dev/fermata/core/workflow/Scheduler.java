@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler {
   record Saved(
-      Tree.Saved tree, Queues.Saved queues, SavedChannels channels, long privateChannels, int looks) {}
+      Tree.Saved tree,
+      Queues.Saved queues,
+      SavedChannels channels,
+      long privateChannels,
+      int looks) {}
 
   private final Program program;
   private final Start start;
@@ -75,7 +79,8 @@ final class Scheduler {
     running = null;
     switch (step) {
       case Step.Suspended _ -> queues.makeReady(branch);
-      case Step.Returned(var value) when branch.children().isEmpty() -> end(branch, new Reply.Value(value));
+      case Step.Returned(var value) when branch.children().isEmpty() ->
+          end(branch, new Reply.Value(value));
       case Step.Returned(var value) -> {
         branch.waitingFor = new Wait.Closing(new Reply.Value(value));
         queues.makeReady(branch);

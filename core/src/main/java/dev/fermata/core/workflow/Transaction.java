@@ -33,7 +33,8 @@ record Transaction(List<Want> takes, List<Delta> puts) {
         "put",
         op -> {
           var put = put(op);
-          Limits.copies(sums.merge(put.toBuilder().clearChange().build(), put.getChange(), Long::sum));
+          Limits.copies(
+              sums.merge(put.toBuilder().clearChange().build(), put.getChange(), Long::sum));
           transaction.puts.add(put);
         });
     return transaction;
@@ -96,25 +97,29 @@ record Transaction(List<Want> takes, List<Delta> puts) {
 
   private static Map<String, Json> fields(Json json, String... known) {
     if (!(json instanceof Json.Fields(var fields))) {
-      throw new IllegalArgumentException("Expected an object with the fields " + List.of(known) + ".");
+      throw new IllegalArgumentException(
+          "Expected an object with the fields " + List.of(known) + ".");
     }
     for (var name : fields.keySet()) {
       if (!List.of(known).contains(name)) {
-        throw new IllegalArgumentException("\"" + name + "\" is not one of " + List.of(known) + ".");
+        throw new IllegalArgumentException(
+            "\"" + name + "\" is not one of " + List.of(known) + ".");
       }
     }
     return fields;
   }
 
   private static ChannelId channel(Map<String, Json> op) {
-    if (op.get("channel") instanceof Json.Text(var name) && op.get("key") instanceof Json.Text(var key)) {
+    if (op.get("channel") instanceof Json.Text(var name)
+        && op.get("key") instanceof Json.Text(var key)) {
       return Limits.channel(name, key);
     }
     throw new IllegalArgumentException("\"channel\" and \"key\" must both be strings.");
   }
 
   private static long count(Map<String, Json> op) {
-    if (op.getOrDefault("count", new Json.Decimal(BigDecimal.ONE)) instanceof Json.Decimal(var count)
+    if (op.getOrDefault("count", new Json.Decimal(BigDecimal.ONE))
+            instanceof Json.Decimal(var count)
         && count.scale() <= 0
         && count.abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0) {
       return Limits.copies(count.longValue());

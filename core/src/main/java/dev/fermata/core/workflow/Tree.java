@@ -174,7 +174,11 @@ final class Tree {
           Branch %d %s, but branch %d (now at %s) has had an answer that depended on what it put \
           or took. Nothing was committed. Let branches that may be dropped talk over a private \
           channel."""
-              .formatted(tops.getFirst().number(), why, survivor.get().number(), survivor.get().location()));
+              .formatted(
+                  tops.getFirst().number(),
+                  why,
+                  survivor.get().number(),
+                  survivor.get().location()));
     }
   }
 

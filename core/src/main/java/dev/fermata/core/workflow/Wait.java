@@ -27,7 +27,11 @@ sealed interface Wait {
    * @param timer ends the blocking
    */
   record Matching(
-      List<Want> wants, List<Match.Want<?>> asked, Form form, boolean blocking, @Nullable Intent timer)
+      List<Want> wants,
+      List<Match.Want<?>> asked,
+      Form form,
+      boolean blocking,
+      @Nullable Intent timer)
       implements Wait {
 
     boolean involvesSpace() {

@@ -69,7 +69,8 @@ public enum Decoder {
       if (checked.add(type)) {
         Shape.of(plain).components.forEach(component -> checkSupported(component.type(), checked));
       }
-    } else if (!(type instanceof Class<?> plain && (plain.isEnum() || SCALARS.containsKey(plain)))) {
+    } else if (!(type instanceof Class<?> plain
+        && (plain.isEnum() || SCALARS.containsKey(plain)))) {
       checkSupported(elementOf(type), checked);
     }
   }

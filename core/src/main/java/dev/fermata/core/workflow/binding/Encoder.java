@@ -44,7 +44,8 @@ public final class Encoder {
       case Enum<?> constant -> new Json.Text(constant.name());
       case BigDecimal number -> new Json.Decimal(number);
       case BigInteger number -> new Json.Decimal(new BigDecimal(number));
-      case Double number when Double.isFinite(number) -> new Json.Decimal(BigDecimal.valueOf(number));
+      case Double number when Double.isFinite(number) ->
+          new Json.Decimal(BigDecimal.valueOf(number));
       case Double number -> throw new IllegalArgumentException("JSON has no " + number + ".");
       case Instant _, Duration _ -> new Json.Text(value.toString());
       default -> throw new IllegalArgumentException(Decoder.unsupported(value.getClass()));

@@ -66,7 +66,8 @@ public final class Shape {
       var component = of(type).component(name);
       if (component == null) {
         throw new IllegalArgumentException(
-            "%s has no field \"%s\". It has %s.".formatted(type.getSimpleName(), name, of(type).names()));
+            "%s has no field \"%s\". It has %s."
+                .formatted(type.getSimpleName(), name, of(type).names()));
       }
       type = component.field().getType();
     }

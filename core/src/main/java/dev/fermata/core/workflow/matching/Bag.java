@@ -123,7 +123,10 @@ final class Bag {
   }
 
   private static void enter(
-      Map<ByteString, Set<ByteString>> index, List<String> path, ByteString tuple, boolean present) {
+      Map<ByteString, Set<ByteString>> index,
+      List<String> path,
+      ByteString tuple,
+      boolean present) {
     var value = Patterns.field(tuple, path);
     if (value == null) {
       return;

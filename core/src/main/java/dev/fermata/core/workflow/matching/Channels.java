@@ -71,7 +71,8 @@ public final class Channels {
   public void apply(Finding finding, List<Want> wants, Observer observer, long event) {
     IntPredicate inseparable = observer::isWithin;
     Margins margins =
-        (pattern, sign, slack) -> staging.margin(observer.number(), inseparable, pattern, sign, slack);
+        (pattern, sign, slack) ->
+            staging.margin(observer.number(), inseparable, pattern, sign, slack);
     claimsBehind(finding, wants, margins).forEach(claim -> claims.add(claim, event));
     for (var pick : finding.getPicksList()) {
       var want = wants.get(pick.getWant());
@@ -90,7 +91,9 @@ public final class Channels {
     staging.merge(branch, parent);
   }
 
-  /** Drops what these branches staged. Returns a survivor whose answer that would change, if any. */
+  /**
+   * Drops what these branches staged. Returns a survivor whose answer that would change, if any.
+   */
   public Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
     return staging.drop(branches, changed);
   }
@@ -99,7 +102,8 @@ public final class Channels {
     var deltas = new ArrayList<Delta>();
     staging.net.forEach(
         (channel, tuple, change) ->
-            deltas.add(Delta.newBuilder().setChannel(channel).setTuple(tuple).setChange(change).build()));
+            deltas.add(
+                Delta.newBuilder().setChannel(channel).setTuple(tuple).setChange(change).build()));
     return deltas;
   }
 
@@ -137,7 +141,8 @@ public final class Channels {
     }
     for (var ceiling : finding.getCeilingsList()) {
       if (wants.get(ceiling.getWant()).shared()) {
-        behind.add(atMost(patternOf(ceiling, wants), ceiling.getCopies(), ceiling.getSeen(), margins));
+        behind.add(
+            atMost(patternOf(ceiling, wants), ceiling.getCopies(), ceiling.getSeen(), margins));
       }
     }
     return behind;

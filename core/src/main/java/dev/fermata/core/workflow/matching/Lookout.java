@@ -134,7 +134,9 @@ public final class Lookout {
   private Find nextPage(Cursor cursor, Want want, long missing) {
     long copies = Math.max(missing, cursor.copies);
     boolean steer =
-        want.verb() == Want.Verb.TAKE && !cursor.refusesSteering && !Patterns.isExact(want.pattern());
+        want.verb() == Want.Verb.TAKE
+            && !cursor.refusesSteering
+            && !Patterns.isExact(want.pattern());
     return Find.newBuilder()
         .setPattern(want.pattern())
         .setAfter(cursor.next)

@@ -108,7 +108,8 @@ final class Matcher {
     }
     var allotment = new Allotment();
     for (var rival : candidates.entrySet()) {
-      var crowd = allotment.serve(rival.getKey(), wants.get(rival.getKey()).copies(), rival.getValue());
+      var crowd =
+          allotment.serve(rival.getKey(), wants.get(rival.getKey()).copies(), rival.getValue());
       if (!crowd.isEmpty()) {
         return tooFewForAll(crowd, candidates);
       }
@@ -131,7 +132,9 @@ final class Matcher {
     return false;
   }
 
-  /** A claim cannot speak of a union of patterns, so each pattern's tuples are pinned as they are. */
+  /**
+   * A claim cannot speak of a union of patterns, so each pattern's tuples are pinned as they are.
+   */
   private boolean tooFewForAll(Set<Integer> crowd, Map<Integer, Candidates> candidates) {
     boolean alike = crowd.stream().map(index -> wants.get(index).pattern()).distinct().count() == 1;
     for (var rival : candidates.entrySet()) {
@@ -163,6 +166,11 @@ final class Matcher {
   }
 
   private static Sighting sighting(int want, ByteString tuple, long copies, long seen) {
-    return Sighting.newBuilder().setWant(want).setTuple(tuple).setCopies(copies).setSeen(seen).build();
+    return Sighting.newBuilder()
+        .setWant(want)
+        .setTuple(tuple)
+        .setCopies(copies)
+        .setSeen(seen)
+        .build();
   }
 }

@@ -50,7 +50,8 @@ public final class Books {
 
   static void checkKey(String what, String key) {
     if (key.isEmpty() || key.length() > MOST_KEY_CHARS) {
-      throw new IllegalArgumentException(what + " must have 1 to " + MOST_KEY_CHARS + " characters");
+      throw new IllegalArgumentException(
+          what + " must have 1 to " + MOST_KEY_CHARS + " characters");
     }
   }
 

@@ -25,7 +25,8 @@ public final class Partners {
 
   public record Noted() {}
 
-  public static final Operation<Enquiry, Quote> QUOTE = Operation.of("supplier", "quote", Quote.class);
+  public static final Operation<Enquiry, Quote> QUOTE =
+      Operation.of("supplier", "quote", Quote.class);
 
   public static final Operation<Summary, Rating> CHECK_CREDIT =
       Operation.<Summary, Rating>of("credit", "check", Rating.class).keyed();

@@ -69,7 +69,8 @@ public final class Purchase {
     var lines = request.lines();
     var patience = request.quoteTimeout();
     var offers =
-        flow.forkEach(request.suppliers(), (branch, supplier) -> ask(branch, supplier, lines, patience))
+        flow.forkEach(
+                request.suppliers(), (branch, supplier) -> ask(branch, supplier, lines, patience))
             .first(request.quotesWanted());
     if (offers.isEmpty() || offers.size() < request.minQuotes()) {
       throw flow.abort("too-few-quotes");
