@@ -31,14 +31,15 @@ class RulesTest {
 
   private static Story storyOf(Rule rule) {
     return switch (rule) {
-      case DISTRUST_DISKS, UNPROVEN_VOTES_NEED_UNANIMITY ->
-          new Story(3, RulesTest::laggardMeetsEmptyDisk, "lost write");
+      case DISTRUST_DISKS -> new Story(3, RulesTest::laggardMeetsEmptyDisk, "lost write");
+      case UNPROVEN_VOTES_NEED_UNANIMITY ->
+          new Story(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
       case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->
           new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
       case UNPROVEN_DOES_NOT_CONFIRM ->
           new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "stale read");
-      case ADMISSION_HEARS_EVERYONE -> new Story(5, RulesTest::forgottenVote, "lost write");
+      case ADMISSION_HEARS_EVERYONE -> new Story(5, RulesTest::forgottenVote, "stale read");
       case VOTE_ONCE -> new Story(3, RulesTest::winnerForgetsItsTerm, "term led twice");
       case NEW_TERM_AFTER_ROLLBACK, SKIP_TO_COMMIT_INDEX ->
           new Story(3, RulesTest::wipeInIdleGroup, "never whole again");
@@ -84,6 +85,7 @@ class RulesTest {
     s.connect("BC");
     s.writeOn("BC");
     s.connect("AC");
+    s.runFor(10);
     s.c.restart(disk -> disk.restore(old));
     s.runFor(10);
     s.a.ledger.read();
@@ -115,7 +117,8 @@ class RulesTest {
     s.e.slowness = 1;
     s.connect("CDE");
     s.runFor(500);
-    s.write(s.e);
+    s.leaders().forEach(leader -> leader.ledger.read());
+    s.runFor(100);
   }
 
   private static void winnerForgetsItsTerm(Script s) {
