@@ -69,7 +69,7 @@ final class Draft {
   /** Enters what a node says of itself, if it has spoken, and keeps what was decided about it. */
   void enter(String id, @Nullable NodeInfo itsWord, boolean up) {
     var known = nodes.getOrDefault(id, NodeInfo.getDefaultInstance());
-    var node = known.toBuilder().setId(id).setUp(up);
+    var node = known.toBuilder().setId(id).setUp(up).setLost(known.getLost() && !up);
     if (itsWord != null) {
       node.setHttp(itsWord.getHttp())
           .setPeer(itsWord.getPeer())
@@ -80,9 +80,13 @@ final class Draft {
     nodes.put(id, node.build());
   }
 
+  void giveUpOn(String id) {
+    nodes.put(id, node(id).toBuilder().setUp(false).setLost(true).build());
+  }
+
   boolean forgetIfDrained(String id) {
     boolean drained =
-        nodes.getOrDefault(id, NodeInfo.getDefaultInstance()).getDraining()
+        node(id).getDraining()
             && groups().stream().noneMatch(group -> group.getReplicasList().contains(id));
     if (drained) {
       nodes.remove(id);

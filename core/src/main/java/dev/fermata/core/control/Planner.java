@@ -13,11 +13,8 @@ import java.util.Optional;
  * and an even load. Each move copies a shard, so only a few run at a time.
  */
 final class Planner {
-  /** What the leader knows of nodes, beyond the view. */
-  interface Health {
-    /** It has been down for so long that its replicas should be rebuilt. */
-    boolean isLost(String node);
-
+  /** Which views have reached which nodes. */
+  interface Reach {
     boolean hasSaved(String node, long version);
   }
 
@@ -25,14 +22,14 @@ final class Planner {
   private static final int NODES_FOR_EACH_FURTHER_MOVE = 10;
 
   private final Draft draft;
-  private final Health health;
+  private final Reach reach;
   private final Layout layout;
   private final List<GroupInfo> beforePlanning;
   private final int mostMoves;
 
-  Planner(Draft draft, Health health) {
+  Planner(Draft draft, Reach reach) {
     this.draft = draft;
-    this.health = health;
+    this.reach = reach;
     this.layout = new Layout(draft);
     this.beforePlanning = List.copyOf(draft.groups());
     this.mostMoves = MOVES_AT_ONCE + draft.nodesThatTakeReplicas() / NODES_FOR_EACH_FURTHER_MOVE;
@@ -77,7 +74,7 @@ final class Planner {
       return;
     }
     for (var voter : info.getWantedList()) {
-      if (health.isLost(voter)) {
+      if (draft.node(voter).getLost()) {
         spareFor(group, voter).ifPresent(spare -> replace(group, voter, spare));
       }
     }
@@ -146,7 +143,7 @@ final class Planner {
    */
   private boolean mayJoin(int group, String node) {
     var info = beforePlanning.get(group);
-    return info.getReplicasList().contains(node) || health.hasSaved(node, info.getSince());
+    return info.getReplicasList().contains(node) || reach.hasSaved(node, info.getSince());
   }
 
   private void replace(int group, String voter, String spare) {

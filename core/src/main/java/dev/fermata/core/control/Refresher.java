@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Brings a lane's view up to date on demand, with one request at a time however many ask. */
 public final class Refresher {
+  private static final int MOST_WAITING = 10_000;
+
   private final Router router;
   private List<Runnable> gathering = new ArrayList<>();
   private boolean asking;
@@ -14,10 +16,15 @@ public final class Refresher {
     this.router = router;
   }
 
-  /** Calls back once the router's view is at least as new as the cluster's was at this call. */
+  /**
+   * Calls back once the router's view is at least as new as the cluster's was at this call. If too
+   * many are waiting already it never does, so callers need a deadline.
+   */
   public void refresh(Runnable then) {
-    gathering.add(then);
-    ask();
+    if (gathering.size() < MOST_WAITING) {
+      gathering.add(then);
+      ask();
+    }
   }
 
   private void ask() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * cost no log entries. Silence is counted in the leader's own ticks, from its election: a leader
  * that is new or was frozen does not find everyone dead.
  */
-final class Roll implements Planner.Health {
+final class Roll implements Planner.Reach {
   static final long TICK_MILLIS = 100;
 
   /** A heartbeat is answered when the view changes, or else after this long. */
@@ -54,7 +54,7 @@ final class Roll implements Planner.Health {
     this.ticksUntilLost = Math.max(TICKS_UNTIL_DOWN, rebuildAfterMillis / TICK_MILLIS);
     for (var node : view.getNodesList()) {
       var entry = new Entry();
-      entry.silentTicks = node.getUp() ? 0 : TICKS_UNTIL_DOWN;
+      entry.silentTicks = node.getUp() ? 0 : node.getLost() ? ticksUntilLost : TICKS_UNTIL_DOWN;
       entries.put(node.getId(), entry);
     }
   }
@@ -115,14 +115,15 @@ final class Roll implements Planner.Health {
   }
 
   void enterInto(Draft draft) {
-    entries.keySet().removeIf(id -> isLost(id) && draft.forgetIfDrained(id));
     entries.forEach((id, entry) -> draft.enter(id, entry.node, entry.isUp()));
-  }
-
-  @Override
-  public boolean isLost(String node) {
-    var entry = entries.get(node);
-    return entry == null || entry.silentTicks >= ticksUntilLost;
+    for (var id : List.copyOf(entries.keySet())) {
+      if (entries.get(id).silentTicks >= ticksUntilLost) {
+        draft.giveUpOn(id);
+        if (draft.forgetIfDrained(id)) {
+          entries.remove(id);
+        }
+      }
+    }
   }
 
   @Override

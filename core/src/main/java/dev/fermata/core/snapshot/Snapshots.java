@@ -29,9 +29,13 @@ public final class Snapshots {
 
   public static final int MOST_ROWS = 10_000;
 
+  /** A read that gives up stays in the sequencer's queue, so that queue needs a bound here. */
+  private static final int MOST_READS_AWAITING_POSITIONS = 20_000;
+
   private final Router router;
   private final Loop loop;
   private final Sequencer sequencer;
+  private int readsAwaitingPositions;
 
   public Snapshots(Router router, Loop loop, Sequencer sequencer) {
     this.router = router;
@@ -56,9 +60,22 @@ public final class Snapshots {
       refuse("The limit must be from 1 to " + MOST_ROWS + ", but is " + limit + ".", then);
     } else if (after != null && cursor == null) {
       refuse(Cursors.NOT_OURS, then);
+    } else if (readsAwaitingPositions >= MOST_READS_AWAITING_POSITIONS) {
+      var why = "Too many reads wait for the control group. Send the same request again shortly.";
+      loop.soon(() -> then.accept(new Outcome.Refused<>(Outcome.Why.OVERLOADED, why)));
     } else {
-      new Paging(new Shards(router, loop), loop, sequencer, queries, limit, then).start(cursor);
+      new Paging(new Shards(router, loop), loop, this::nextForRead, queries, limit, then)
+          .start(cursor);
     }
+  }
+
+  private void nextForRead(Consumer<Position> then) {
+    readsAwaitingPositions++;
+    sequencer.next(
+        position -> {
+          readsAwaitingPositions--;
+          then.accept(position);
+        });
   }
 
   private void refuse(String why, Consumer<Outcome<Reading>> then) {

@@ -8,10 +8,8 @@ import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
-import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,8 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The planner alone, with moves that finish as soon as they are ordered. */
-class PlacementTest implements Planner.Health {
-  private final Set<String> lost = new HashSet<>();
+class PlacementTest implements Planner.Reach {
   private View view = View.getDefaultInstance();
   private int moves;
   private int mostAtOnce;
@@ -62,7 +59,6 @@ class PlacementTest implements Planner.Health {
     assertThat(view.getGroupsList()).allSatisfy(g -> assertThat(zones(g)).containsOnly("z1", "z2"));
     assertThat(mostAtOnce).isLessThanOrEqualTo(34);
 
-    lost.clear();
     edit(draft -> zone.forEach(node -> draft.enter(node.getId(), null, true)));
     settle();
     assertThat(view.getGroupsList()).allSatisfy(group -> assertThat(zones(group)).hasSize(3));
@@ -129,11 +125,6 @@ class PlacementTest implements Planner.Health {
   }
 
   @Override
-  public boolean isLost(String node) {
-    return lost.contains(node);
-  }
-
-  @Override
   public boolean hasSaved(String node, long version) {
     return version <= view.getVersion();
   }
@@ -153,8 +144,7 @@ class PlacementTest implements Planner.Health {
   }
 
   private void lose(String node) {
-    lost.add(node);
-    edit(draft -> draft.enter(node, null, false));
+    edit(draft -> draft.giveUpOn(node));
   }
 
   private boolean edit(Consumer<Draft> edit) {

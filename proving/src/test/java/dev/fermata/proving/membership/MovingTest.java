@@ -35,6 +35,22 @@ class MovingTest {
     load.verify();
   }
 
+  @Test
+  void aNewControlLeaderRemembersWhichNodesAreLost() {
+    var fleet = Fleet.founded(1, 7, 32, 3);
+    var victim = fleet.overview().sequencer().leader();
+    fleet.kill(victim);
+    fleet.awaitThat(
+        "the rebuilding begins",
+        () -> fleet.view().getGroupsList().stream().anyMatch(group -> group.getMoving()));
+    var leader = fleet.overview().sequencer().leader();
+    fleet.kill(leader);
+    fleet.start(leader);
+
+    fleet.scheduler.runFor(15_000);
+    assertThat(Views.groupsOn(fleet.view(), victim)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"n1", "n2", "n3"})
   void aWipedNodeIsFilledAndGetsItsLeadsBack(String victim) {

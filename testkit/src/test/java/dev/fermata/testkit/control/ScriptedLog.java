@@ -1,0 +1,50 @@
+package dev.fermata.testkit.control;
+
+import dev.fermata.core.port.Log;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A leader's log that does nothing by itself. */
+final class ScriptedLog<C, R> implements Log<C, R> {
+  final List<List<String>> targets = new ArrayList<>();
+  final List<Runnable> confirmations = new ArrayList<>();
+  List<String> voters = List.of("a", "b", "x");
+
+  @Override
+  public void moveTo(List<String> target) {
+    targets.add(target);
+  }
+
+  @Override
+  public void confirm(Runnable confirmed) {
+    confirmations.add(confirmed);
+  }
+
+  @Override
+  public Report report() {
+    return new Report(7, leader(), voters, List.of(), true, 0, "");
+  }
+
+  @Override
+  public String leader() {
+    return "a";
+  }
+
+  @Override
+  public long backlogBytes() {
+    return 0;
+  }
+
+  @Override
+  public void propose(C command, Consumer<R> applied) {}
+
+  @Override
+  public void handOver(String node) {}
+
+  @Override
+  public void vouch() {}
+
+  @Override
+  public void retire() {}
+}

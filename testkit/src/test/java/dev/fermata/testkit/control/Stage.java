@@ -1,0 +1,41 @@
+package dev.fermata.testkit.control;
+
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Response;
+import dev.fermata.testkit.memory.MemoryLoop;
+import dev.fermata.testkit.memory.MemoryNetwork;
+import dev.fermata.testkit.memory.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One lane, on which the test plays the control group's leader. */
+final class Stage {
+  record Asked(ControlRequest request, Consumer<Response> reply) {}
+
+  final Scheduler scheduler = new Scheduler(1);
+  final MemoryLoop loop = scheduler.newLoop();
+  final Router router;
+  final List<Asked> asked = new ArrayList<>();
+
+  Stage() {
+    var socket = new MemoryNetwork(scheduler).plugIn("a", "a:1", Lanes.ONE, () -> "");
+    router = new Router(Owner.newBuilder().setNode("a").build(), Lanes.ONE, 0, loop, socket);
+    router.host(
+        Groups.CONTROL, (request, reply) -> asked.add(new Asked(request.getControl(), reply)));
+  }
+
+  void answer(int index, ControlResponse.Builder response) {
+    asked.get(index).reply().accept(Response.newBuilder().setControl(response).build());
+    settle();
+  }
+
+  void settle() {
+    scheduler.runFor(0);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.fermata.testkit.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.control.Steward;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.View;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The two rules that keep a deleted replica from being counted on again. */
+class StewardTest {
+  private static final int GROUP = 1;
+
+  private final Stage stage = new Stage();
+  private final ScriptedLog<String, String> log = new ScriptedLog<>();
+  private final Steward steward = new Steward(GROUP, stage.router, false);
+
+  @BeforeEach
+  void electedWithAViewInWhichCIsToJoin() {
+    stage.router.see(moving(2, "a", "b", "c"));
+    steward.watching(new Idle()).lead(7);
+    tick();
+  }
+
+  @Test
+  void itDoesNotMoveByTheViewThatItHadWhenElected() {
+    tick();
+    assertThat(log.targets).isEmpty();
+
+    stage.answer(0, ControlResponse.newBuilder().setView(moving(5, "a", "b", "d")));
+    tick();
+    assertThat(log.targets).containsExactly(List.of("a", "b", "d"));
+  }
+
+  @Test
+  void itReportsAMoveOnlyOnceItKnowsThatItStillLeads() {
+    stage.answer(0, ControlResponse.newBuilder());
+    log.voters = List.of("c", "b", "a");
+    tick();
+    assertThat(stage.asked).noneMatch(asked -> asked.request().hasMoved());
+
+    log.confirmations.forEach(Runnable::run);
+    stage.settle();
+    assertThat(stage.asked.getLast().request().getMoved().getSince()).isEqualTo(2);
+  }
+
+  private void tick() {
+    steward.tick(log, false);
+    stage.settle();
+  }
+
+  private static View moving(long version, String... wanted) {
+    var group = GroupInfo.newBuilder().addAllWanted(List.of(wanted)).setMoving(true);
+    return View.newBuilder()
+        .setVersion(version)
+        .addGroups(GroupInfo.getDefaultInstance())
+        .addGroups(group.setSince(version))
+        .build();
+  }
+
+  private static final class Idle implements Machine<String, String> {
+    @Override
+    public String apply(String command) {
+      return command;
+    }
+
+    @Override
+    public void save() {}
+
+    @Override
+    public void lead(long term) {}
+
+    @Override
+    public void follow() {}
+  }
+}
