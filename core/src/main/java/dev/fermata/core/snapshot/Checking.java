@@ -48,7 +48,7 @@ final class Checking {
   private void ask(int shard, List<Integer> indexes) {
     var check = Check.newBuilder().setPosition(position);
     indexes.forEach(index -> check.addClaims(claims.get(index)));
-    var request = SpaceRequest.newBuilder().setCheck(check).build();
+    var request = SpaceRequest.newBuilder().setCheck(check);
     shards.ask(shard, request, response -> onChecked(indexes, response.getChecked()));
   }
 

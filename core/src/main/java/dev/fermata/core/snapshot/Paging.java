@@ -130,7 +130,7 @@ final class Paging {
             .setQuery(queries.get(leg.query))
             .setLimit(Math.max(rows, 1))
             .setAfter(leg.after);
-    var request = SpaceRequest.newBuilder().setRead(read).build();
+    var request = SpaceRequest.newBuilder().setRead(read);
     shards.ask(leg.shard, request, response -> onPage(leg, response.getPage()));
   }
 

@@ -4,7 +4,6 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import java.util.LinkedHashMap;
@@ -41,15 +40,14 @@ final class Shards {
   }
 
   /** Asks until the shard is no longer held up. */
-  void ask(int shard, SpaceRequest request, Consumer<SpaceResponse> answered) {
+  void ask(int shard, SpaceRequest.Builder request, Consumer<SpaceResponse> answered) {
     long number = nextNumber++;
     var asking =
-        router.ask(
-            Groups.ofShard(shard),
-            Request.newBuilder().setSpace(request).build(),
+        router.askSpace(
+            shard,
+            request,
             HOLD_MILLIS,
-            response -> {
-              var answer = response.getSpace();
+            answer -> {
               if (answer.getChecked().getHeldUp() || answer.getPage().getHeldUp()) {
                 Runnable again =
                     () -> {

@@ -1,6 +1,7 @@
 package dev.fermata.core.space;
 
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
@@ -35,7 +36,7 @@ final class Holds {
         Tables.HOLDS.bytes(),
         Tables.HOLDS.end(),
         (_, record) -> {
-          var prepare = Tables.parse(Prepare.parser(), record);
+          var prepare = Stored.parse(Prepare.parser(), record);
           add(prepare, Stake.of(prepare.getPart()));
           return true;
         });

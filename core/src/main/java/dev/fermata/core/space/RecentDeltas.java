@@ -1,8 +1,8 @@
 package dev.fermata.core.space;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
@@ -55,13 +55,13 @@ final class RecentDeltas {
     this.store = store;
     var record = store.get(Tables.HORIZON.bytes());
     horizon =
-        record == null ? Position.getDefaultInstance() : Tables.parse(Position.parser(), record);
+        record == null ? Position.getDefaultInstance() : Stored.parse(Position.parser(), record);
     highest = horizon;
     store.scan(
         Tables.RECENT.bytes(),
         Tables.RECENT.end(),
         (key, bytes) -> {
-          var segment = Tables.parse(DeltaSegment.parser(), bytes);
+          var segment = Stored.parse(DeltaSegment.parser(), bytes);
           nextNumber = Tables.RECENT.rest(key).number();
           segment.getCommitsList().forEach(this::append);
           close(segment.getTime());
@@ -131,8 +131,8 @@ final class RecentDeltas {
       if (segment == segments.getLast()) {
         walkBack(lastStored, position, ifAbove);
       } else if (mayMatter.test(segment.hashes())) {
-        var record = requireNonNull(store.get(Tables.RECENT.and(segment.number()).bytes()));
-        Tables.parse(DeltaSegment.parser(), record).getCommitsList().forEach(ifAbove);
+        var record = store.get(Tables.RECENT.and(segment.number()).bytes());
+        Stored.parse(DeltaSegment.parser(), record).getCommitsList().forEach(ifAbove);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.fermata.core.space;
 
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.SettledAttempts;
 import dev.fermata.core.space.channel.Tables;
@@ -42,7 +43,7 @@ final class Settled {
     this.store = store;
     var record = store.get(Tables.SETTLED.bytes());
     if (record != null) {
-      for (var home : Tables.parse(SettledAttempts.parser(), record).getHomesList()) {
+      for (var home : Stored.parse(SettledAttempts.parser(), record).getHomesList()) {
         raise(home.getLowWater());
         home.getAboveList().forEach(this::add);
       }

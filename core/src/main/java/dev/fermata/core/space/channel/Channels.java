@@ -2,10 +2,11 @@ package dev.fermata.core.space.channel;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
-import dev.fermata.core.schema.StoredShelf;
+import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
 import java.nio.ByteBuffer;
@@ -111,10 +112,10 @@ public final class Channels {
     if (channel.total == 0) {
       channel.contents = new Few(List.of());
     } else if (channel.contents instanceof Few few && few.isCrowded()) {
-      var empty = StoredShelf.newBuilder().setHead(few.all().getFirst().getAge()).build();
-      var shelf = shelf(channel, empty);
-      few.all().forEach(shelf::adopt);
-      channel.contents = shelf;
+      var empty = StoredMany.newBuilder().setHead(few.all().getFirst().getAge()).build();
+      var many = many(channel, empty);
+      few.all().forEach(many::adopt);
+      channel.contents = many;
     }
   }
 
@@ -148,17 +149,17 @@ public final class Channels {
     var channel = new Channel(id);
     var bytes = store.get(Tables.within(Tables.CHANNELS, id).bytes());
     if (bytes != null) {
-      var record = Tables.parse(StoredChannel.parser(), bytes);
+      var record = Stored.parse(StoredChannel.parser(), bytes);
       channel.hasRecord = true;
       channel.total = record.getTotal();
       channel.contents =
-          record.hasShelf() ? shelf(channel, record.getShelf()) : new Few(record.getFewList());
+          record.hasMany() ? many(channel, record.getMany()) : new Few(record.getFewList());
     }
     return channel;
   }
 
-  private Shelf shelf(Channel channel, StoredShelf record) {
-    return new Shelf(store, channel.id, record, () -> changed.add(channel));
+  private Many many(Channel channel, StoredMany record) {
+    return new Many(store, channel.id, record, () -> changed.add(channel));
   }
 
   private void writeBack() {

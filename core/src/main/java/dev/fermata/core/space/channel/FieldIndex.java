@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * A shelf's tuples in the order of one field. Keys hold only the start of a long string and the
- * nearest double to a number, which keeps their order but may lump neighbours together. So an index
- * names candidates, and the pattern has the last word.
+ * A large channel's tuples in the order of one field. Keys hold only the start of a long string and
+ * the nearest double to a number, which keeps their order but may lump neighbours together. So an
+ * index names candidates, and the pattern has the last word.
  */
 final class FieldIndex {
   private static final int MOST_TEXT_BYTES = 128;

@@ -1,8 +1,5 @@
 package dev.fermata.core.space.channel;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
-import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.schema.ChannelId;
 
@@ -39,13 +36,5 @@ public final class Tables {
 
   static Key within(Key table, ChannelId channel) {
     return table.and(channel.getName()).and(channel.getKey());
-  }
-
-  public static <T> T parse(Parser<T> parser, byte[] record) {
-    try {
-      return parser.parseFrom(record);
-    } catch (InvalidProtocolBufferException e) {
-      throw new Invariants.Broken("a record of the space is damaged: " + e.getMessage());
-    }
   }
 }

@@ -1,8 +1,7 @@
 package dev.fermata.core.space.channel;
 
 import com.google.protobuf.ByteString;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import dev.fermata.core.tuple.Digests;
 import java.util.Arrays;
 
 /**
@@ -18,11 +17,7 @@ public record TupleName(ByteString bytes) implements Comparable<TupleName> {
     if (tuple.size() <= BYTES) {
       return of(Arrays.copyOf(tuple.toByteArray(), BYTES));
     }
-    try {
-      return of(MessageDigest.getInstance("SHA-256").digest(tuple.toByteArray()));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    return new TupleName(Digests.sha256(tuple));
   }
 
   static TupleName of(byte[] bytes) {

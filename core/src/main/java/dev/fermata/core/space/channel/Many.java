@@ -1,15 +1,15 @@
 package dev.fermata.core.space.channel;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.FieldPath;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
-import dev.fermata.core.schema.StoredShelf;
+import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * under its age. A field gets an index when a pattern first needs one here, so replicas may differ
  * in which they have.
  */
-final class Shelf implements Contents {
+final class Many implements Contents {
   /** So many tuples are quicker to look through than to index. */
   private static final int GLANCE = 32;
 
@@ -46,7 +46,7 @@ final class Shelf implements Contents {
   private long distinct;
 
   /** {@code indexed} is told of each new index, which {@link #describeIn} must then record. */
-  Shelf(Store store, ChannelId id, StoredShelf record, Runnable indexed) {
+  Many(Store store, ChannelId id, StoredMany record, Runnable indexed) {
     this.store = store;
     this.id = id;
     this.indexed = indexed;
@@ -117,7 +117,7 @@ final class Shelf implements Contents {
           (key, record) ->
               filtered.test(
                   TupleName.of(tuples.rest(key).raw()),
-                  Tables.parse(StoredTuple.parser(), record)));
+                  Stored.parse(StoredTuple.parser(), record)));
       return;
     }
     for (var name : names.tailSet(from)) {
@@ -130,9 +130,9 @@ final class Shelf implements Contents {
 
   @Override
   public void describeIn(StoredChannel.Builder record) {
-    var shelf = StoredShelf.newBuilder().setDistinct(distinct).setHead(ages.head());
-    indexes.forEach(index -> shelf.addIndexed(FieldPath.newBuilder().addAllNames(index.path())));
-    record.setShelf(shelf);
+    var many = StoredMany.newBuilder().setDistinct(distinct).setHead(ages.head());
+    indexes.forEach(index -> many.addIndexed(FieldPath.newBuilder().addAllNames(index.path())));
+    record.setMany(many);
   }
 
   private void add(byte[] name, StoredTuple stored) {
@@ -243,16 +243,12 @@ final class Shelf implements Contents {
   }
 
   private StoredTuple listed(byte[] name) {
-    var stored = named(name);
-    if (stored == null) {
-      throw new Invariants.Broken("channel " + id.getName() + " lists a tuple that it lacks");
-    }
-    return stored;
+    return Stored.parse(StoredTuple.parser(), store.get(tuples.andRaw(name).bytes()));
   }
 
   private @Nullable StoredTuple named(byte[] name) {
     var record = store.get(tuples.andRaw(name).bytes());
-    return record == null ? null : Tables.parse(StoredTuple.parser(), record);
+    return record == null ? null : Stored.parse(StoredTuple.parser(), record);
   }
 
   private static byte[] nameOf(ByteString tuple) {

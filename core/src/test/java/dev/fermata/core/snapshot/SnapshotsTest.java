@@ -1,0 +1,210 @@
+package dev.fermata.core.snapshot;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.space.Rig;
+import dev.fermata.core.space.Terms;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotsTest {
+  private static final int ACCOUNTS = 20;
+  private static final List<Query> ALL_MONEY = List.of(everyKey("money"));
+
+  private final Rig rig = new Rig(1, 4);
+
+  private record Transfer(Position position, int from, int to, int amount) {}
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void pagesShowExactlyTheCommitsBelowTheirPositionWhileLeadersChange(long seed) {
+    var busy = new Rig(seed, 4);
+    var random = new Random(seed);
+    var transfers = new ArrayList<Transfer>();
+    busy.commitNow(openAccounts());
+    var traffic = busy.loop.every(1, () -> transfer(busy, random, transfers));
+    var faults = busy.loop.every(70, () -> busy.failOver(random.nextInt(4)));
+
+    var seen = new LinkedHashMap<Position, Map<String, Long>>();
+    for (int i = 0; i < 30; i++) {
+      var pages = readAll(busy, ALL_MONEY, 1 + random.nextInt(ACCOUNTS));
+      var rows = pages.stream().flatMap(page -> page.results().getFirst().stream());
+      seen.put(
+          pages.getLast().position(), rows.collect(Collectors.toMap(Row::getKey, Row::getCount)));
+    }
+    traffic.cancel();
+    faults.cancel();
+    busy.loop.runFor(1_000);
+
+    assertThat(transfers).hasSizeGreaterThan(100);
+    seen.forEach(
+        (position, balances) -> assertThat(balances).isEqualTo(replay(transfers, position)));
+  }
+
+  @Test
+  void theLimitCapsTheRowsOfAllQueriesTogether() {
+    rig.commitNow(openAccounts());
+    var one = Query.newBuilder().setPattern(Terms.pattern("money/a3", "*")).build();
+    var queries = List.of(one, everyKey("money"), everyKey("nothing"), one, everyKey("nothing"));
+
+    var pages = readAll(rig, queries, 11);
+
+    assertThat(pages)
+        .map(page -> page.results().stream().map(List::size).toList())
+        .containsExactly(List.of(1, 10, 0, 0, 0), List.of(0, 10, 0, 1, 0));
+  }
+
+  @Test
+  void aLargeChannelComesWholeAndALargePageIsCutShort() {
+    var padding = "x".repeat(2_000);
+    rig.commitNow(
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> Terms.delta("log", "{'n':%d,'pad':'%s'}".formatted(i, padding), 1))
+            .toList());
+
+    var pages = readAll(rig, List.of(everyKey("log")), 10_000);
+
+    assertThat(pages).hasSize(2);
+    assertThat(
+            pages.stream().flatMap(page -> page.results().getFirst().stream()).distinct().count())
+        .isEqualTo(5_000);
+  }
+
+  @Test
+  void aCursorLastsThirtySecondsAndIsThenGone() {
+    rig.commitNow(openAccounts());
+    var after = readAll(rig, ALL_MONEY, 1).getFirst().next();
+    rig.loop.every(
+        500,
+        () ->
+            rig.commit(
+                Contender.getDefaultInstance(),
+                Part.newBuilder().addAllDeltas(openAccounts()).build(),
+                _ -> rig.save()));
+
+    rig.loop.runFor(30_000);
+    assertThat(read(rig, ALL_MONEY, 100, after)).isInstanceOf(Outcome.Done.class);
+    rig.loop.runFor(10_000);
+    assertRefused(read(rig, ALL_MONEY, 100, after), Outcome.Why.GONE);
+  }
+
+  @Test
+  void aCursorThatWasNotGivenForTheseQueriesIsInvalid() {
+    rig.commitNow(openAccounts());
+    var next = requireNonNull(readAll(rig, ALL_MONEY, 1).getFirst().next());
+    var real = requireNonNull(Cursors.parse(next, ALL_MONEY));
+    var future = real.toBuilder().setPosition(Position.newBuilder().setTerm(9)).build();
+    var nowhere = real.toBuilder().setShard(99).build();
+
+    for (var after :
+        List.of(
+            "",
+            "?",
+            next.substring(1),
+            next + "A",
+            Cursors.text(future, ALL_MONEY),
+            Cursors.text(nowhere, ALL_MONEY))) {
+      assertRefused(read(rig, ALL_MONEY, 5, after), Outcome.Why.INVALID);
+    }
+    assertRefused(read(rig, List.of(everyKey("other")), 5, next), Outcome.Why.INVALID);
+  }
+
+  @Test
+  void withoutALeaderAReadGivesUpAndACheckWaits() {
+    rig.commitNow(openAccounts());
+    var claims =
+        IntStream.range(0, ACCOUNTS)
+            .mapToObj(i -> Terms.atLeast(i == 7 ? 11 : 10, Terms.pattern("money/a" + i, "{}")))
+            .toList();
+    var answers = new ArrayList<List<Claim>>();
+    rig.depose(2);
+    rig.snapshots.check(claims, (_, stale) -> answers.add(stale));
+
+    assertThat(read(rig, ALL_MONEY, 100, null)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(answers).isEmpty();
+    rig.failOver(2);
+    rig.loop.runFor(100);
+    assertThat(answers).containsExactly(List.of(claims.get(7)));
+  }
+
+  private static void transfer(Rig rig, Random random, List<Transfer> transfers) {
+    int from = random.nextInt(ACCOUNTS);
+    int to = random.nextInt(ACCOUNTS);
+    int amount = 1 + random.nextInt(10);
+    var part =
+        Part.newBuilder()
+            .addDeltas(Terms.delta("money/a" + from, "{}", -amount))
+            .addDeltas(Terms.delta("money/a" + to, "{}", amount));
+    rig.commit(
+        Contender.getDefaultInstance(),
+        part.build(),
+        ended -> {
+          if (ended.position() instanceof Position position) {
+            transfers.add(new Transfer(position, from, to, amount));
+          }
+        });
+  }
+
+  private static Map<String, Long> replay(List<Transfer> transfers, Position until) {
+    var balances = new HashMap<String, Long>();
+    openAccounts().forEach(it -> balances.put(it.getChannel().getKey(), it.getChange()));
+    for (var transfer : transfers) {
+      if (SerialOrder.isBefore(transfer.position(), until)) {
+        balances.merge("a" + transfer.from(), (long) -transfer.amount(), Long::sum);
+        balances.merge("a" + transfer.to(), (long) transfer.amount(), Long::sum);
+      }
+    }
+    balances.values().removeIf(balance -> balance == 0);
+    return balances;
+  }
+
+  private static List<Snapshots.Reading> readAll(Rig rig, List<Query> queries, int limit) {
+    var pages = new ArrayList<Snapshots.Reading>();
+    String after = null;
+    do {
+      pages.add(((Outcome.Done<Snapshots.Reading>) read(rig, queries, limit, after)).value());
+      after = pages.getLast().next();
+    } while (after != null);
+    return pages;
+  }
+
+  private static Outcome<Snapshots.Reading> read(
+      Rig rig, List<Query> queries, int limit, @Nullable String after) {
+    return rig.await(then -> rig.snapshots.read(queries, limit, after, then));
+  }
+
+  private static void assertRefused(Outcome<?> outcome, Outcome.Why why) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(Outcome.Refused.class, it -> assertThat(it.why()).isEqualTo(why));
+  }
+
+  private static List<Delta> openAccounts() {
+    return IntStream.range(0, ACCOUNTS)
+        .mapToObj(i -> Terms.delta("money/a" + i, "{}", 10))
+        .toList();
+  }
+
+  private static Query everyKey(String name) {
+    return Query.newBuilder().setPattern(Terms.pattern(name, "*")).setEveryKey(true).build();
+  }
+}

@@ -1,0 +1,282 @@
+package dev.fermata.core.space;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Checked;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.SpaceCommand;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random commands against {@link NaiveSpace}. The leader is asked questions, and so grows indexes.
+ * The follower has a cache of two channels, and keeps being rebuilt from its last save and the log.
+ */
+class SpaceModelTest {
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 30));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void agreesWithBruteForce(long seed) {
+    var run = new Run(seed);
+    for (int i = 0; i < 600; i++) {
+      run.step();
+    }
+    assertThat(run.verdicts).contains(Verdict.GRANTED, Verdict.STALE, Verdict.SETTLED);
+  }
+
+  private static final class Run {
+    private static final int MOST_HOLDS = 6;
+
+    private record Logged(SpaceCommand command, long time, Verdict verdict) {}
+
+    private record Snapshot(Position position, long time) {}
+
+    /** A read that has more pages to fetch. */
+    private record OpenRead(Snapshot snapshot, Query query, List<Row> rows, ByteString after) {}
+
+    final Set<Verdict> verdicts = new HashSet<>();
+    private final Random random;
+    private final RandomTerms terms;
+    private final NaiveSpace model = new NaiveSpace();
+    private final Space leader = new Space(new CountingStore());
+    private final List<Logged> sinceSave = new ArrayList<>();
+    private final List<Prepare> prepares = new ArrayList<>();
+    private final Map<AttemptId, Position> positions = new HashMap<>();
+    private final List<Snapshot> snapshots = new ArrayList<>();
+    private final Deque<OpenRead> reads = new ArrayDeque<>();
+    private CountingStore store = new CountingStore();
+    private CountingStore saved = store.copy();
+    private Space follower = new Space(store, 2);
+    private long lastPosition;
+    private long time;
+
+    Run(long seed) {
+      random = new Random(seed);
+      terms = new RandomTerms(random, List.of(2, 12, 300).get((int) (seed % 3)));
+      snapshots.add(new Snapshot(Terms.position(++lastPosition), 0));
+    }
+
+    void step() {
+      time += random.nextInt(400);
+      switch (random.nextInt(16)) {
+        case 0, 1, 2, 3, 4 -> prepare();
+        case 5, 6, 7 -> settle();
+        case 8 -> givePosition();
+        case 9 -> repeatSomething();
+        case 10 -> saveOrRebuild();
+        case 11 -> find();
+        case 12 -> snapshots.add(new Snapshot(Terms.position(++lastPosition), time));
+        case 13 -> check();
+        default -> readAPage();
+      }
+      assertThat(leader.holds()).isEqualTo(follower.holds()).isEqualTo(model.holds.size());
+    }
+
+    private void prepare() {
+      if (model.holds.size() == MOST_HOLDS) {
+        return;
+      }
+      var part = Part.newBuilder();
+      for (int i = random.nextInt(5) == 0 ? 20 : random.nextInt(3); i > 0; i--) {
+        part.addDeltas(Terms.delta(terms.channel(), terms.tuple(), 1 + random.nextInt(2)));
+      }
+      var present = List.copyOf(model.counts.entrySet());
+      for (int i = present.isEmpty() ? 0 : random.nextInt(5); i > 0; i--) {
+        var taken = terms.pick(present);
+        long copies = random.nextBoolean() ? taken.getValue() : 1;
+        part.addDeltasBuilder()
+            .setChannel(taken.getKey().channel())
+            .setTuple(taken.getKey().tuple())
+            .setChange(-copies);
+      }
+      for (int i = random.nextInt(3); i > 0; i--) {
+        part.addClaims(claimNear(model.counts));
+      }
+      var command =
+          Terms.prepare(Terms.attempt(random.nextInt(2), prepares.size() + 1), part.build());
+      prepares.add(command.getPrepare());
+      send(command.getPrepare());
+    }
+
+    private void send(Prepare prepare) {
+      var right = model.prepare(prepare.getAttempt(), prepare.getPart());
+      assertThat(apply(Terms.prepare(prepare.getAttempt(), prepare.getPart()))).isIn(right);
+    }
+
+    private Claim claimNear(Map<NaiveSpace.Item, Long> counts) {
+      var pattern = terms.pattern();
+      long count = NaiveSpace.count(counts, pattern);
+      var claim = Terms.atLeast(count + 1 - random.nextInt(8), pattern).toBuilder();
+      return (random.nextBoolean() ? claim.setMax(count - 1 + random.nextInt(8)) : claim).build();
+    }
+
+    /** Positions are taken in one order, and applied in another. */
+    private void givePosition() {
+      for (var attempt : model.holds.keySet()) {
+        if (random.nextBoolean()) {
+          positions.putIfAbsent(attempt, Terms.position(++lastPosition));
+        }
+      }
+    }
+
+    private void settle() {
+      if (!model.holds.isEmpty()) {
+        var attempt = terms.pick(List.copyOf(model.holds.keySet()));
+        if (random.nextInt(4) > 0) {
+          positions.putIfAbsent(attempt, Terms.position(++lastPosition));
+        }
+        settle(attempt);
+      }
+    }
+
+    private void settle(AttemptId attempt) {
+      model.settle(attempt, positions.get(attempt));
+      apply(Terms.settle(attempt, positions.get(attempt)));
+    }
+
+    private void repeatSomething() {
+      if (prepares.isEmpty()) {
+        return;
+      }
+      var old = terms.pick(prepares.subList(Math.max(0, prepares.size() - 12), prepares.size()));
+      switch (random.nextInt(4)) {
+        case 0 -> settle(old.getAttempt());
+        case 1 -> {
+          model.raise(old.getAttempt());
+          apply(Terms.lowWater(old.getAttempt()));
+        }
+        default -> send(old);
+      }
+    }
+
+    private Verdict apply(SpaceCommand command) {
+      var verdict = leader.apply(command, time);
+      assertThat(follower.apply(command, time)).isEqualTo(verdict);
+      sinceSave.add(new Logged(command, time, verdict));
+      verdicts.add(verdict);
+      return verdict;
+    }
+
+    private void saveOrRebuild() {
+      if (random.nextBoolean()) {
+        leader.save();
+        follower.save();
+        saved = store.copy();
+        sinceSave.clear();
+      } else {
+        store = saved.copy();
+        follower = new Space(store, 2);
+        sinceSave.forEach(
+            it -> assertThat(follower.apply(it.command(), it.time())).isEqualTo(it.verdict()));
+      }
+    }
+
+    private Space eitherReplica() {
+      return random.nextInt(4) == 0 ? follower : leader;
+    }
+
+    private void find() {
+      var find = Find.newBuilder().setPattern(terms.pattern()).setCopies(random.nextInt(20));
+      var rows = new ArrayList<Row>();
+      do {
+        var found = new Finder(eitherReplica(), agenda()).find(find.build());
+        rows.addAll(found.getRowsList());
+        find.setAfter(found.getNext());
+      } while (!find.getAfter().isEmpty());
+      var query = Query.newBuilder().setPattern(find.getPattern()).build();
+      assertThat(rows).isEqualTo(NaiveSpace.rows(model.counts, query));
+    }
+
+    /** An answer that is given at once must still be right when every hold has ended. */
+    private void check() {
+      var snapshot = recentSnapshot();
+      var claim = claimNear(model.at(snapshot.position()));
+      var check = Check.newBuilder().setPosition(snapshot.position()).addClaims(claim).build();
+      var answers = new ArrayList<Checked>();
+      new Readers(eitherReplica(), agenda()).check(check, answers::add);
+      if (!answers.isEmpty() && !hasExpired(snapshot, answers.getFirst().getExpired())) {
+        settleBelow(snapshot);
+        long count = NaiveSpace.count(model.at(snapshot.position()), claim.getPattern());
+        assertThat(answers.getFirst().getStaleCount() == 0)
+            .isEqualTo(NaiveSpace.allows(claim, count));
+      }
+    }
+
+    /** Commits, saves and rebuilds come between the pages. */
+    private void readAPage() {
+      if (reads.isEmpty()) {
+        var query =
+            Query.newBuilder().setPattern(terms.pattern()).setEveryKey(random.nextBoolean());
+        reads.add(
+            new OpenRead(recentSnapshot(), query.build(), new ArrayList<>(), ByteString.EMPTY));
+      }
+      var open = reads.remove();
+      var position = open.snapshot().position();
+      settleBelow(open.snapshot());
+      var space = eitherReplica();
+      if (hasExpired(open.snapshot(), !space.recent.reachBackTo(position))) {
+        return;
+      }
+      int limit = 1 + random.nextInt(2 + model.counts.size() / 4);
+      var read = Read.newBuilder().setPosition(position).setQuery(open.query()).setLimit(limit);
+      var page = Pager.page(space, read.setAfter(open.after()).build());
+      assertThat(page.getRowsCount()).isLessThanOrEqualTo(limit);
+      open.rows().addAll(page.getRowsList());
+      if (page.getNext().isEmpty()) {
+        var expected = NaiveSpace.rows(model.at(position), open.query());
+        assertThat(open.rows()).hasSameSizeAs(expected).containsAll(expected);
+      } else {
+        reads.add(new OpenRead(open.snapshot(), open.query(), open.rows(), page.getNext()));
+      }
+    }
+
+    private Snapshot recentSnapshot() {
+      return terms.pick(snapshots.subList(Math.max(0, snapshots.size() - 14), snapshots.size()));
+    }
+
+    private boolean hasExpired(Snapshot snapshot, boolean expired) {
+      assertThat(expired && time - snapshot.time() <= RecentDeltas.KEEP_MILLIS)
+          .as("expired early")
+          .isFalse();
+      return expired;
+    }
+
+    private void settleBelow(Snapshot snapshot) {
+      for (var attempt : List.copyOf(model.holds.keySet())) {
+        if (positions.get(attempt) instanceof Position at
+            && SerialOrder.isBefore(at, snapshot.position())) {
+          settle(attempt);
+        }
+      }
+    }
+
+    private static Agenda agenda() {
+      return new Agenda(new VirtualLoop(0));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.fermata.core.space;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.tuple.Limits;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What things cost, counted in operations on the store. */
+class StoreWorkTest {
+  private final CountingStore store = new CountingStore();
+  private final Space space = new Space(store);
+  private final Finder finder = new Finder(space, new Agenda(new VirtualLoop(0)));
+  private long commits;
+
+  @Test
+  void aPurchaseCostsOneReadAndTwoWritesForEachNewTuple() {
+    commit(0, List.of(Terms.delta("stock/i", "{}", 10_000), Terms.delta("escrow/b", "{}", 10_000)));
+    IntStream.range(0, 100).forEach(this::purchase);
+    space.save();
+    long gets = store.gets;
+    long writes = store.writes;
+
+    IntStream.range(100, 1_100).forEach(this::purchase);
+    space.save();
+
+    assertThat(store.gets - gets).isEqualTo(2_000);
+    assertThat(store.writes - writes).isBetween(4_000L, 4_010L);
+    assertThat(store.steps).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "~{'odd':1}"})
+  void aTakeCostsTheSameHoweverManyJobsHaveComeAndGone(String pattern) {
+    commit(
+        0,
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> Terms.delta("jobs", "{'odd':%d,'n':%d}".formatted(i % 2, i), 1))
+            .toList());
+    take(pattern, 9_000);
+    long before = store.work();
+
+    take(pattern, 100);
+
+    assertThat(store.work() - before).isLessThanOrEqualTo(100 * 8);
+  }
+
+  @Test
+  void aFieldIsIndexedOnceAndTheIndexOutlivesARestart() {
+    commit(
+        0,
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> Terms.delta("orders", "{'kind':1,'n':" + i + "}", 1))
+            .toList());
+    assertThat(space.channels.count(Terms.pattern("orders", "~{'kind':1,'n':7}"))).isOne();
+    space.save();
+    var restarted = new Space(store);
+    long before = store.work();
+
+    assertThat(restarted.channels.count(Terms.pattern("orders", "~{'kind':1,'n':4321}"))).isOne();
+
+    assertThat(store.work() - before).isLessThan(50);
+  }
+
+  @Test
+  void aChannelCannotHoldSoManyCopiesThatItsSumWouldWrap() {
+    commit(
+        0,
+        IntStream.range(0, 512)
+            .mapToObj(i -> Terms.delta("big", "{'n':" + i + "}", Limits.MOST_COPIES))
+            .toList());
+    var oneMore = Part.newBuilder().addDeltas(Terms.delta("big", "{}", 1)).build();
+
+    assertThat(space.apply(Terms.prepare(Terms.attempt(1, 1), oneMore), 0))
+        .isEqualTo(Verdict.OVERFLOW);
+  }
+
+  @Test
+  void whatHasComeAndGoneLeavesNothingBehind() {
+    commit(
+        0,
+        IntStream.range(0, 500)
+            .mapToObj(i -> Terms.delta("jobs", "{'odd':1,'n':" + i + "}", 1))
+            .toList());
+    space.save();
+    take("~{'odd':1}", 500);
+    space.save();
+    commit(RecentDeltas.KEEP_MILLIS + 1, List.of());
+    space.save();
+
+    assertThat(store.size()).as("the last age, the settled attempts and the horizon").isEqualTo(3);
+  }
+
+  private void purchase(int order) {
+    commit(
+        0,
+        List.of(
+            Terms.delta("stock/i", "{}", -1),
+            Terms.delta("escrow/b", "{}", -5),
+            Terms.delta("reservations/i", "{'order':" + order + "}", 1),
+            Terms.delta(
+                "orders/b", "{'order':%d,'terms':'%s'}".formatted(order, "x".repeat(500)), 1)));
+  }
+
+  private void take(String pattern, int jobs) {
+    for (int i = 0; i < jobs; i++) {
+      var find = Find.newBuilder().setPattern(Terms.pattern("jobs", pattern)).setCopies(1);
+      var job = finder.find(find.build()).getRows(0).getTuple();
+      commit(0, List.of(Terms.delta("jobs", job.toStringUtf8(), -1)));
+    }
+  }
+
+  private void commit(long time, List<Delta> deltas) {
+    var attempt = Terms.attempt(0, ++commits);
+    var part = Part.newBuilder().addAllDeltas(deltas).build();
+    assertThat(space.apply(Terms.prepare(attempt, part), time)).isEqualTo(Verdict.GRANTED);
+    space.apply(Terms.settle(attempt, Terms.position(commits)), time);
+    space.apply(Terms.lowWater(attempt), time);
+  }
+}
