@@ -1,0 +1,103 @@
+package dev.fermata.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The shape of the house: which way things depend, and what the core may not touch. */
+class ArchitectureTest {
+  private static final JavaClasses FERMATA =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .withImportOption(location -> !location.contains("/schema/"))
+          .importPackages("dev.fermata");
+
+  private static final String[] DETERMINISTIC = {"dev.fermata.core..", "dev.fermata.replication.."};
+
+  @ParameterizedTest(name = "{0} uses only {1}")
+  @CsvSource({
+    "api,           ''",
+    "continuations, ''",
+    "core,          api continuations",
+    "replication,   core.port",
+    "node,          core replication",
+    "client,        ''",
+    "testkit,       api continuations core replication",
+    "tidewell,      api",
+    "stubs,         ''",
+    "proving,       api continuations core replication node client testkit tidewell stubs",
+  })
+  void eachModuleUsesOnlyThoseAboveIt(String module, String allowed) {
+    var own = "dev.fermata." + module + "..";
+    var others =
+        Stream.of(allowed.split(" "))
+            .filter(name -> !name.isEmpty())
+            .map(name -> "dev.fermata." + name + "..");
+    var permitted = Stream.concat(Stream.of(own), others).toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(own)
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.fermata..").and(not(resideInAnyPackage(permitted))))
+        .check(FERMATA);
+  }
+
+  @Test
+  void packagesFormNoCycles() {
+    slices().matching("dev.fermata.(**)").should().beFreeOfCycles().check(FERMATA);
+  }
+
+  @Test
+  void theProtocolsHaveNoThreadSocketOrFile() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            String.join(
+                "|",
+                "java\\.lang\\.(Thread|Process|ProcessBuilder)",
+                "java\\.util\\.(Timer|concurrent\\.(Executors|ForkJoinPool|\\w*ExecutorService))",
+                "java\\.io\\.(File\\w*|RandomAccessFile)",
+                "java\\.nio\\.(file|channels)\\..*",
+                "java\\.net\\.(\\w*Socket\\w*|InetAddress|URL\\w*Connection|http\\..*)",
+                "(io\\.netty|io\\.vertx|org\\.rocksdb)\\..*"))
+        .check(FERMATA);
+  }
+
+  @Test
+  void theProtocolsTakeTimeAndChanceFromTheirLoop() {
+    var forbidden =
+        String.join(
+            "|",
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(\\)",
+            "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+            "java\\.lang\\.Math\\.random\\(\\)",
+            "java\\.util\\.UUID\\.randomUUID\\(\\)",
+            "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+            "java\\.(security\\.SecureRandom|util\\.concurrent\\.ThreadLocalRandom)\\..*");
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "it is a clock or a source of chance",
+                access -> access.getTarget().getFullName().matches(forbidden)))
+        .check(FERMATA);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.fermata.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ClientTest {
+  private static final String RUNNING = "{\"id\": \"a/b c\", \"state\": \"running\"}";
+  private static final int HANG_UP = 0;
+
+  private final List<HttpServer> nodes = new ArrayList<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  private String node(int status, String body) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          var sent = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          requests.add(exchange.getRequestURI().getRawPath() + " " + sent);
+          if (status != HANG_UP) {
+            exchange.getResponseHeaders().add("Retry-After", "1");
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+          }
+          exchange.close();
+        });
+    server.start();
+    nodes.add(server);
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(node -> node.stop(0));
+  }
+
+  @Test
+  void anUnknownOutcomeIsAskedAgainElsewhereInTheSameWords() throws IOException {
+    try (var client = Client.of(List.of(node(HANG_UP, ""), node(503, "{}"), node(202, RUNNING)))) {
+      assertThat(client.start("a/b c", "purchase", Map.of("n", 1)).running()).isTrue();
+      assertThat(requests)
+          .hasSize(3)
+          .containsOnly("/v1/workflows/a%2Fb%20c {\"type\":\"purchase\",\"input\":{\"n\":1}}");
+
+      client.status("a/b c");
+      assertThat(requests).as("it stays with the node that answered").hasSize(4);
+    }
+  }
+
+  @Test
+  void aRefusalIsFinal() throws IOException {
+    try (var client = Client.of(List.of(node(409, "{\"detail\": \"taken\"}"), node(202, RUNNING)))) {
+      assertThatThrownBy(() -> client.start("a", "purchase", null))
+          .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.status()).isEqualTo(409))
+          .hasMessage("taken");
+      assertThat(requests).hasSize(1);
+    }
+  }
+
+  @Test
+  void overloadIsWaitedOutForAsLongAsTheNodeAsks() throws IOException {
+    try (var client = Client.of(List.of(node(429, "{}"), node(202, RUNNING)))) {
+      long began = System.nanoTime();
+      client.start("a", "purchase", null);
+      assertThat(Duration.ofNanos(System.nanoTime() - began).toSeconds()).isPositive();
+    }
+  }
+
+  @Test
+  void whenPatienceRunsOutTheOutcomeIsUnknown() throws IOException {
+    var url = node(503, "{\"detail\": \"no majority\"}");
+    try (var client = Client.of(List.of(url), Duration.ofMillis(100))) {
+      assertThatThrownBy(() -> client.cancel("a"))
+          .isInstanceOf(UnknownOutcomeException.class)
+          .hasMessageContaining("no majority");
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package dev.fermata.node.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Gossip;
+import dev.fermata.core.schema.Hello;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.node.transport.Peer.Arrival;
+import dev.fermata.node.transport.Peer.Loss;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TransportTest {
+  private static final Packet GOSSIP =
+      Packet.newBuilder().setGossip(Gossip.getDefaultInstance()).build();
+
+  private Peer a;
+  private Peer b;
+
+  @BeforeEach
+  void start() throws IOException {
+    a = new Peer("a", Peer.freeAddress());
+    b = new Peer("b", Peer.freeAddress());
+    a.join("ours", "b", b.address);
+    b.join("ours", "a", a.address);
+  }
+
+  @AfterEach
+  void stop() {
+    assertThat(a.failures).isEmpty();
+    assertThat(b.failures).isEmpty();
+    a.close();
+    b.close();
+  }
+
+  private static Packet packet(int lane, long id) {
+    return Packet.newBuilder().setLane(lane).setId(id).build();
+  }
+
+  @Test
+  void everyPacketReachesItsLaneOnceEvenIfBothEndsDialAtOnce() throws InterruptedException {
+    for (int id = 0; id < 4_000; id++) {
+      var packet = packet(id % 2, id);
+      a.on(id / 2 % 2, network -> network.send("b", packet));
+      b.on(id / 2 % 2, network -> network.send("a", packet));
+    }
+    for (var peer : List.of(a, b)) {
+      var ids = new HashSet<Long>();
+      while (ids.size() < 4_000) {
+        var arrival = peer.arrivals.take();
+        assertThat(arrival.lane()).isEqualTo(arrival.packet().getLane());
+        assertThat(ids.add(arrival.packet().getId())).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aPacketForAnotherLaneOfThisNodeIsNotCopied() throws InterruptedException {
+    var packet = packet(1, 7);
+    a.send("a", packet);
+    assertThat(a.arrivals.take().packet()).isSameAs(packet);
+  }
+
+  @Test
+  void theLargestPacketsArriveWhole() throws InterruptedException {
+    var bytes = new byte[20 << 20];
+    new Random(1).nextBytes(bytes);
+    var large = Packet.newBuilder().setReplication(ByteString.copyFrom(bytes)).build();
+    a.on(0, network -> network.sendBulk("b", large));
+    assertThat(b.arrivals.take().packet().equals(large)).isTrue();
+  }
+
+  @Test
+  void aLinkThatOnlyOneEndUsesIsNotTakenForSilent() throws InterruptedException {
+    a.send("b", packet(0, 1));
+    b.arrivals.take();
+    assertThat(a.losses.poll(10 * Link.TICK_MILLIS, MILLISECONDS)).isNull();
+  }
+
+  @Test
+  void everyLaneHearsOfALostLinkAndTheNextPacketMakesANewOne() throws Exception {
+    a.send("b", packet(0, 1));
+    b.arrivals.take();
+    b.close();
+    assertThat(List.of(a.losses.take(), a.losses.take()))
+        .containsExactlyInAnyOrder(new Loss("b", 0), new Loss("b", 1));
+
+    b = new Peer("b", b.address);
+    b.join("ours", "a", a.address);
+    a.send("b", packet(0, 2));
+    assertThat(b.arrivals.take()).isEqualTo(new Arrival("a", 0, packet(0, 2)));
+  }
+
+  @Test
+  void aNodeThatGreetsAndThenFallsSilentIsGivenUp() throws Exception {
+    try (var frozen = new ServerSocket(0)) {
+      var address = new Address("127.0.0.1", frozen.getLocalPort());
+      a.join("ours", "c", address);
+      a.send("c", packet(0, 1));
+      try (var socket = frozen.accept()) {
+        socket.getOutputStream().write(hello("c", address));
+        assertThat(a.losses.take().node()).isEqualTo("c");
+      }
+    }
+  }
+
+  @Test
+  void aBlankNodeMayOnlyGossipUntilItHasJoined() throws Exception {
+    try (var blank = new Peer("c", Peer.freeAddress())) {
+      blank.send(a.address.toString(), packet(0, 1));
+      blank.send(a.address.toString(), GOSSIP);
+      assertThat(a.arrivals.take()).isEqualTo(new Arrival("c", 0, GOSSIP));
+      a.send("c", packet(0, 2));
+      a.send("c", GOSSIP);
+      assertThat(blank.arrivals.take()).isEqualTo(new Arrival("a", 0, GOSSIP));
+
+      blank.join("ours", "a", a.address);
+      blank.send(a.address.toString(), packet(0, 3));
+      assertThat(a.arrivals.take()).isEqualTo(new Arrival("c", 0, packet(0, 3)));
+    }
+  }
+
+  @Test
+  void aNodeOfAnotherClusterIsNeverTakenForOurNodeOfTheSameId() throws Exception {
+    try (var other = new Peer("b", Peer.freeAddress())) {
+      other.join("theirs", "a", a.address);
+      other.send("a", packet(0, 1));
+      assertThat(other.losses.take().node()).isEqualTo("a");
+
+      other.send(a.address.toString(), packet(0, 2));
+      other.send(a.address.toString(), GOSSIP);
+      assertThat(a.arrivals.take()).isEqualTo(new Arrival(other.address.toString(), 0, GOSSIP));
+
+      a.send("b", packet(0, 3));
+      assertThat(b.arrivals.take().packet()).isEqualTo(packet(0, 3));
+    }
+  }
+
+  @Test
+  void garbageIsHungUpOnAndHarmsNothing() throws Exception {
+    var noise = new byte[4_096];
+    new Random(2).nextBytes(noise);
+    byte[] hugeHello = {(byte) 0xf1, 0, 0x7f, -1, -1, -1};
+    var damaged = hello("c", b.address);
+    damaged[10] ^= 1;
+    for (var garbage : List.of(noise, "GET / HTTP/1.1\r\n\r\n".getBytes(), hugeHello, damaged)) {
+      try (var socket = new Socket(a.address.host(), a.address.port())) {
+        socket.getOutputStream().write(garbage);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      } catch (SocketException _) {
+        // A reset is hanging up too.
+      }
+    }
+    b.send("a", packet(0, 1));
+    assertThat(a.arrivals.take()).isEqualTo(new Arrival("b", 0, packet(0, 1)));
+  }
+
+  @Test
+  void noFlippedBitOfAFrameGoesUnnoticed() {
+    var frame = hello("c", b.address);
+    for (int bit = 0; bit < frame.length * 8; bit++) {
+      var flipped = Unpooled.buffer().writeBytes(frame).writeZero(Frame.MOST_HELLO_BYTES);
+      flipped.setByte(bit / 8, frame[bit / 8] ^ (1 << bit % 8));
+      assertThatThrownBy(() -> Frame.read(flipped, Frame.MOST_HELLO_BYTES))
+          .isInstanceOf(ProtocolException.class);
+    }
+  }
+
+  private static byte[] hello(String from, Address address) {
+    var hello =
+        Hello.newBuilder().setCluster("ours").setFrom(from).setTo("a").setAddress(address.toString());
+    var buffer = Unpooled.buffer();
+    Frame.write(buffer, Frame.Kind.HELLO, hello.build());
+    return ByteBufUtil.getBytes(buffer);
+  }
+}
