@@ -61,9 +61,11 @@ class ClientTest {
 
   @Test
   void aRefusalIsFinal() throws IOException {
-    try (var client = Client.of(List.of(node(409, "{\"detail\": \"taken\"}"), node(202, RUNNING)))) {
+    try (var client =
+        Client.of(List.of(node(409, "{\"detail\": \"taken\"}"), node(202, RUNNING)))) {
       assertThatThrownBy(() -> client.start("a", "purchase", null))
-          .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.status()).isEqualTo(409))
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.status()).isEqualTo(409))
           .hasMessage("taken");
       assertThat(requests).hasSize(1);
     }

@@ -6,6 +6,7 @@ import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.RequestOptions;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -88,7 +89,9 @@ final class Pool {
     connecting--;
     var line = new Line(connection, loop.millis());
     connection.exceptionHandler(_ -> line.broke());
-    connection.goAwayHandler(_ -> line.spend());
+    if (connection.protocolVersion() == HttpVersion.HTTP_2) {
+      connection.goAwayHandler(_ -> line.spend());
+    }
     connection.closeHandler(_ -> forget(line));
     lines.add(line);
     withRoom.add(line);

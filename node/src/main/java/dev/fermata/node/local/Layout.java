@@ -77,6 +77,9 @@ final class Layout {
                 "-XX:CICompilerCount=" + Math.clamp(cores / plan.nodes(), 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 "-XX:+UseCompactObjectHeaders",
+                // Otherwise an exception's message changes once the code that throws it is
+                // compiled.
+                "-XX:-OmitStackTraceInFastThrow",
                 // Otherwise a pause can last as long as a write to a busy disk.
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+ExitOnOutOfMemoryError",

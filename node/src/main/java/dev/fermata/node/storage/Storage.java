@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDB;
 
 /**
  * A node's data folder. All loops share its log, with one fsync for all that is waiting, and its
@@ -37,7 +36,7 @@ public final class Storage implements AutoCloseable {
   private Storage(Path folder, FileChannel lock) throws IOException {
     this.folder = folder;
     this.lock = lock;
-    RocksDB.loadLibrary();
+    NativeLibrary.load();
     tuning = new Tuning();
     marks = Marks.open(folder);
     records = new Records(folder.resolve("node"));

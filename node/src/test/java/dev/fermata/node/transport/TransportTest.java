@@ -184,7 +184,11 @@ class TransportTest {
 
   private static byte[] hello(String from, Address address) {
     var hello =
-        Hello.newBuilder().setCluster("ours").setFrom(from).setTo("a").setAddress(address.toString());
+        Hello.newBuilder()
+            .setCluster("ours")
+            .setFrom(from)
+            .setTo("a")
+            .setAddress(address.toString());
     var buffer = Unpooled.buffer();
     Frame.write(buffer, Frame.Kind.HELLO, hello.build());
     return ByteBufUtil.getBytes(buffer);
