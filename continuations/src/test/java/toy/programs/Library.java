@@ -203,7 +203,7 @@ public class Library {
       counts.put(size, desk.take());
       seen.add(size);
     }
-    return "" + counts + seen;
+    return "" + counts + EnumSet.copyOf(List.copyOf(seen));
   }
 
   public static Object cycles(Desk desk) {

@@ -27,6 +27,8 @@ class BudgetTest {
           "var all = new HashMap<Long, Long>(); for (long i = 0; ; i++) { all.put(i, i); }",
           "var all = new ArrayList<Long>(); for (long i = 0; ; i++) { if (!all.contains(i)) all.add(i); }",
           "var all = new ArrayList<>(List.of(1)); while (true) { all.addAll(all); }",
+          "var all = new ArrayList<Integer>(); while (true) { all.add(0, 1); }",
+          "var all = new long[1 << 20]; while (true) { System.arraycopy(all, 0, all, 1, 1 << 19); }",
           "var text = \"x\"; while (true) { text += text; }",
           "var text = new StringBuilder(); while (true) { text.append(\"x\".repeat(1000)); }",
           "var n = BigInteger.TEN; while (true) { n = n.multiply(n); }",
@@ -79,6 +81,18 @@ class BudgetTest {
                 + " for (int j = 0; j < 1_000_000; j++) sum += j;"
                 + " try { fail(900); } catch (IllegalStateException e) {} } return down(900);");
     assertThat(run.finish()).isEqualTo(new Step.Returned(900));
+  }
+
+  @Test
+  void honestWorkOnALargeListFits() {
+    var run =
+        Source.start(
+            "",
+            "var all = new ArrayList<Integer>(); for (int i = 0; i < 100_000; i++) all.add(i);"
+                + " for (int i = 0; i < 100_000; i++) Collections.swap(all, i, i * 7 % 100_000);"
+                + " all.sort(Comparator.comparing(x -> -x));"
+                + " while (all.size() > 1) all.remove(all.size() - 1); return all.getFirst();");
+    assertThat(run.finish()).isEqualTo(new Step.Returned(99_999));
   }
 
   @Test

@@ -53,7 +53,7 @@ final class ValueShapes {
         p -> Instant.ofEpochSecond(p.<Long>get(0), p.<Integer>get(1)));
     value(
         Duration.class,
-        d -> Parts.of(d.toSeconds(), d.getNano()),
+        d -> Parts.of(d.toSeconds(), d.toNanosPart()),
         p -> Duration.ofSeconds(p.<Long>get(0), p.<Integer>get(1)));
     value(Year.class, y -> Parts.of(y.getValue()), p -> Year.of(p.<Integer>get(0)));
     value(

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ final class Walk {
   private final Constants constants;
   private final Function<Object, Shape> shapeOf;
   private final Steps steps;
-  private final Map<Object, Integer> numbers = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Deque<Visit> path = new ArrayDeque<>();
 
   /** An object whose head or body is being gone through. */
@@ -60,9 +59,13 @@ final class Walk {
   private void reach(@Nullable Object value) {
     if (value == null || Leaves.isCached(value)) {
       steps.cached(value);
-    } else if (constants.numberOf(value) instanceof Integer constant) {
+      return;
+    }
+    Integer constant = constants.numberOf(value);
+    Integer number = numbers.get(value);
+    if (constant != null) {
       steps.constant(constant);
-    } else if (numbers.get(value) instanceof Integer number) {
+    } else if (number != null) {
       steps.again(number);
     } else if (Leaves.isLeaf(value)) {
       numbers.put(value, numbers.size());
@@ -85,7 +88,15 @@ final class Walk {
         steps.fill(visit.shape, size);
       }
       path.pop();
-    } else if (numbers.putIfAbsent(visit.object, numbers.size()) instanceof Integer number) {
+    } else {
+      create(visit);
+    }
+  }
+
+  private void create(Visit visit) {
+    int size = visit.parts.size();
+    Integer number = numbers.putIfAbsent(visit.object, numbers.size());
+    if (number != null) {
       // A cycle led back here through some part's body, and that inner visit created the object.
       steps.discard(size);
       steps.again(number);

@@ -62,11 +62,13 @@ public final class Ordered {
   }
 
   @StandsIn(HashMap.class)
+  @SuppressWarnings("NonApiType")
   public static <K, V> HashMap<K, V> newHashMap(int size) {
     return LinkedHashMap.newLinkedHashMap(size);
   }
 
   @StandsIn(HashSet.class)
+  @SuppressWarnings("NonApiType")
   public static <E> HashSet<E> newHashSet(int size) {
     return LinkedHashSet.newLinkedHashSet(size);
   }

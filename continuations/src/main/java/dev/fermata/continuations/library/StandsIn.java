@@ -6,8 +6,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a static method that programs call in place of a JDK method with the same name and
- * parameters. For an instance method, the receiver comes first.
+ * Marks a static method that programs call in place of a JDK method with the same name, parameters
+ * and result. For an instance method, the receiver comes first.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)

@@ -4,6 +4,7 @@ import dev.fermata.continuations.runtime.Frames;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,13 @@ public final class Weights {
   public static void searched(@Nullable Object collection) {
     if (collection instanceof List || collection instanceof Queue) {
       traversed(collection);
+    }
+  }
+
+  /** A list that must move what lies after {@code index}, which the machine does in bulk. */
+  public static void shifted(Object list, int index) {
+    if (list instanceof ArrayList<?> elements) {
+      charge((elements.size() - index) / 2);
     }
   }
 

@@ -70,9 +70,8 @@ final class Lambdas {
             && site.bsm.getOwner().equals(Type.getInternalName(LambdaMetafactory.class))) {
           ClassNode lambda = new Lambdas(owner, site, count++).build();
           world.own.put(lambda.name, lambda);
-          if (world.own.get(lambda.nestHostClass) instanceof ClassNode nestHost) {
-            nestHost.visitNestMember(lambda.name);
-          }
+          // If the host of the nest is missing, the checker will say so.
+          world.own.getOrDefault(lambda.nestHostClass, owner).visitNestMember(lambda.name);
           method.instructions.set(
               site, new MethodInsnNode(INVOKESTATIC, lambda.name, FACTORY, site.desc));
         }

@@ -195,7 +195,7 @@ public final class Loader {
             () -> {
               try {
                 Class<?> loaded = Class.forName(Code.readable(type.name), true, classLoader);
-                var unused = loaded.getDeclaredMethods(); // Fails if they name a missing class.
+                var _ = loaded.getDeclaredMethods(); // Fails if they name a missing class.
                 return loaded;
               } catch (ClassNotFoundException e) {
                 throw new IllegalStateException(e);

@@ -16,6 +16,7 @@ import dev.fermata.continuations.runtime.Frames;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -35,6 +36,7 @@ import org.objectweb.asm.tree.TableSwitchInsnNode;
  * turn, counts its depth, and shows every exception to {@link Frames#caught} before handling it.
  */
 final class Meter {
+  private static final long TURN = 4;
   private static final int ALLOCATION = 40;
   private static final int OUTSIDE_CALL = 25;
   private static final int SLOW_CALL = 500;
@@ -62,8 +64,9 @@ final class Meter {
         costBefore.put(label, totalCost);
       }
       targetsOf(instruction)
-          .filter(costBefore::containsKey)
-          .map(target -> totalCost - costBefore.get(target) + 4L)
+          .map(costBefore::get)
+          .filter(Objects::nonNull) // Only a jump backwards finds its label.
+          .map(before -> totalCost - before + TURN)
           .forEach(cost -> loopCosts.merge(instruction, cost, Math::max));
       callsOut |= mayRunLong(instruction);
     }

@@ -41,12 +41,16 @@ final class Scales {
   /** Methods that do not go through their receiver, however large it is. */
   private static final Pattern QUICK =
       Pattern.compile(
-          "size|length|isEmpty|(get|set|put|add|offer|poll|peek|push|pop|compute|merge|replace"
-              + "|remove)(First|Last|All|OrDefault|IfAbsent|IfPresent|CharAt|\\w+Entry)?"
+          "size|length|(add|put)All|isEmpty|(get|set|put|add|offer|poll|peek|push|pop|compute|merge|replace"
+              + "|remove)(First|Last|OrDefault|IfAbsent|IfPresent|CharAt|\\w+Entry)?"
               + "|(first|last|floor|ceiling|higher|lower)(Key|Entry)?|containsKey|\\w*[iI]terator"
               + "|keySet|values|entrySet|sub\\w+|(head|tail)(Map|Set)|reversed|append|setLength"
               + "|charAt|codePointAt|startsWith|endsWith|signum|scale|bitLength|testBit");
 
+  /** Static methods that touch only a little of what they are given. */
+  private static final Pattern SKIMS = Pattern.compile("swap|binarySearch|unmodifiable.*|asList");
+
+  private static final Pattern SHIFTS = Pattern.compile("(add|remove)(\\(I|First\\().*");
   private static final Pattern SEARCHES = Pattern.compile("contains|remove");
 
   /** Methods whose first int is a number of elements to make room for. */
@@ -98,7 +102,13 @@ final class Scales {
     if (hasReceiver) {
       operands.addFirst(Type.getObjectType(call.owner));
     }
-    withOperands(call, operands, slots -> weighOperands(call, slots, hasReceiver));
+    if (call.name.equals("arraycopy")) {
+      withOperands(call, List.of(Type.INT_TYPE), length -> allocated(length, 1));
+    } else if (hasReceiver && SHIFTS.matcher(call.name + call.desc).matches()) {
+      withOperands(call, operands, slots -> shifted(slots, call.name.endsWith("First")));
+    } else {
+      withOperands(call, operands, slots -> weighOperands(call, slots, hasReceiver));
+    }
     if (call.desc.endsWith(")Ljava/lang/String;")) {
       weighResult(call);
     }
@@ -116,7 +126,7 @@ final class Scales {
     var code = new InsnList();
     for (Slot slot : slots) {
       boolean isReceiver = hasReceiver && slot == slots.getFirst();
-      if (!hasSize(slot.type()) || call.name.equals("arraycopy")) {
+      if (!hasSize(slot.type()) || SKIMS.matcher(call.name).matches()) {
         continue;
       }
       if (isReceiver
@@ -151,6 +161,13 @@ final class Scales {
   private void weighResult(AbstractInsnNode call) {
     method.instructions.insert(
         call, list(new InsnNode(DUP), call(Weights.class, "traversed", Object.class)));
+  }
+
+  private static InsnList shifted(List<Slot> operands, boolean atFront) {
+    return list(
+        operands.getFirst().load(),
+        atFront ? Code.zero(Type.INT_TYPE) : operands.get(1).load(),
+        call(Weights.class, "shifted", Object.class, int.class));
   }
 
   private static InsnList allocated(List<Slot> lengths, int bytesEach) {

@@ -139,7 +139,8 @@ final class Substitutions {
     if (call.getOpcode() == INVOKESPECIAL) {
       return Optional.empty(); // A stand-in would dispatch to the override again.
     }
-    if (call.name.equals("of") && FROZEN.get(call.owner) instanceof Class<?> frozen) {
+    Class<?> frozen = FROZEN.get(call.owner);
+    if (frozen != null && call.name.equals("of")) {
       MethodInsnNode of = call(frozen, "of", Object[].class);
       return Optional.of(
           call.desc.equals(of.desc) ? of : link(call, "gather", MethodHandle.class, handle(of)));
@@ -151,6 +152,7 @@ final class Substitutions {
     int receivers = call.getOpcode() == INVOKESTATIC ? 0 : 1;
     return STAND_INS.stream()
         .filter(method -> takesTheSame(method, receivers, call))
+        .filter(method -> Type.getReturnType(method).equals(Type.getReturnType(call.desc)))
         .filter(method -> inherits(targets, method.getAnnotation(StandsIn.class).value()))
         .findFirst()
         .map(m -> call(m.getDeclaringClass(), m.getName(), m.getParameterTypes()));

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ final class Waits {
   private final World world;
   private final Map<MethodNode, List<MethodInsnNode>> calls = new LinkedHashMap<>();
   private final Map<String, List<MethodNode>> overridable = new HashMap<>();
-  private final Map<MethodInsnNode, List<MethodNode>> targets = new IdentityHashMap<>();
+  private final Map<MethodInsnNode, List<MethodNode>> targets = new HashMap<>();
   private final Set<MethodInsnNode> waits = new HashSet<>();
   private final Set<MethodNode> mayWait = new HashSet<>();
   private final Set<MethodNode> doWait = new HashSet<>();
@@ -133,8 +132,9 @@ final class Waits {
   }
 
   private boolean makesWaitingLambda(MethodInsnNode call) {
+    ClassNode lambda = world.own.get(call.owner);
     return call.name.equals(Lambdas.FACTORY)
-        && world.own.get(call.owner) instanceof ClassNode lambda
+        && lambda != null
         && lambda.methods.stream().anyMatch(doWait::contains);
   }
 

@@ -8,9 +8,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
@@ -24,7 +24,8 @@ import org.objectweb.asm.tree.MethodNode;
 final class World {
   private static final String OBJECT = Code.OBJECT.getInternalName();
 
-  final SortedMap<String, ClassNode> own = new TreeMap<>();
+  /** In order of name, so that every JVM numbers the waits and the constants alike. */
+  final Map<String, ClassNode> own = new TreeMap<>();
 
   private final Host host;
   private final Map<String, Optional<Class<?>>> outside = new HashMap<>();
@@ -66,8 +67,9 @@ final class World {
   /** The program's method that a call names, declared by its owner or inherited. */
   Optional<MethodNode> resolve(String owner, String name, String descriptor) {
     return lineage(owner).stream()
-        .filter(own::containsKey)
-        .flatMap(type -> own.get(type).methods.stream())
+        .map(own::get)
+        .filter(Objects::nonNull)
+        .flatMap(type -> type.methods.stream())
         .filter(method -> method.name.equals(name) && method.desc.equals(descriptor))
         .findFirst();
   }
@@ -76,12 +78,13 @@ final class World {
   List<String> lineage(String name) {
     Set<String> found = new LinkedHashSet<>();
     String level = name;
-    while (found.add(level) && own.get(level) instanceof ClassNode type) {
-      level = type.superName;
+    while (found.add(level) && own.containsKey(level)) {
+      level = own.get(level).superName;
     }
     var lineage = new ArrayList<>(found);
     for (int i = 0; i < lineage.size(); i++) {
-      if (own.get(lineage.get(i)) instanceof ClassNode type) {
+      ClassNode type = own.get(lineage.get(i));
+      if (type != null) {
         type.interfaces.stream().filter(found::add).forEach(lineage::add);
       }
     }
@@ -111,7 +114,8 @@ final class World {
   }
 
   private @Nullable String superclass(String name) {
-    if (own.get(name) instanceof ClassNode type) {
+    ClassNode type = own.get(name);
+    if (type != null) {
       return (type.access & ACC_INTERFACE) != 0 ? null : type.superName;
     }
     return outside(name).map(Class::getSuperclass).map(Type::getInternalName).orElse(null);
