@@ -71,5 +71,5 @@ out of this log, and heartbeats cost no entries.
 ## Not known
 
 The leader's CPU and its ceiling have not been measured on real machines. Of the rules above, random
-faults did not catch a leader that skips its confirmation (60 seeds): it steps down before a
+faults did not catch a leader that skips its confirmation (60 seeds), probably as it steps down before a
 successor has answered anyone. `PositionsTest` pins that rule directly.

@@ -100,6 +100,14 @@ class PlacementTest implements Planner.Reach {
   }
 
   @Test
+  void aNodeIsNotPickedBeforeItHasSavedTheGroupsLastChange() {
+    found(4, 0, 8, 3);
+    lose("n0");
+    assertThat(edit(draft -> new Planner(draft, (_, _) -> false).plan())).isFalse();
+    assertThat(edit(draft -> new Planner(draft, (_, _) -> true).plan())).isTrue();
+  }
+
+  @Test
   void drainingEmptiesANodeButNeverLeavesTooFew() {
     found(5, 0, 16, 3);
     for (var node : List.of("n0", "n1")) {
