@@ -8,8 +8,8 @@ show what the protocol waits for, and not how long copies take.
 
 **The problem.** A node must be restartable by one command whatever its disk holds. If that command
 can also found a group, two wiped nodes of three form a proven majority with an empty log. Planting
-just that (every process founds with its first view) lost acknowledged writes in 4 of 60 seeds of
-`MovingTest`, with only one disk wiped. And the step that founds must be safe to repeat, because its
+just that (every process founds with its first view) failed 4 of 60 seeds of `MovingTest`: one lost
+an acknowledged write, and three never came to rest. And the step that founds must be safe to repeat, because its
 answer can be lost like any other.
 
 | Option | Why not |

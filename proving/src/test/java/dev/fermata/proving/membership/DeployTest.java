@@ -47,7 +47,8 @@ class DeployTest {
     var fleet = Fleet.founded(1, 3, 2, 3);
     var before = fleet.view();
 
-    assertThat(deploy(fleet, ByteString.copyFromUtf8("no JAR"))).isInstanceOf(Outcome.Refused.class);
+    assertThat(deploy(fleet, ByteString.copyFromUtf8("no JAR")))
+        .isInstanceOf(Outcome.Refused.class);
     assertThat(deploy(fleet, Program.pack(List.of(Clockwatcher.class))).toString())
         .contains("Refused", "nanoTime");
     assertThat(fleet.view()).isEqualTo(before);
@@ -71,7 +72,8 @@ class DeployTest {
   }
 
   private static Outcome<Admin.Deployed> deploy(Fleet fleet, ByteString jar) {
-    return fleet.await(then -> fleet.admin("n2").deploy(jar, Map.of("credit", "http://bank"), then));
+    return fleet.await(
+        then -> fleet.admin("n2").deploy(jar, Map.of("credit", "http://bank"), then));
   }
 
   /** One of several chunks. */
