@@ -4,9 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says how the host's own objects are saved and copied. The host's records and enums need no help:
- * they are saved by their components and names, and so is an object that a program's constant
- * holds.
+ * Says how the host's own objects are saved and copied. Its records, enums and exceptions can be
+ * saved without help, and so can whatever a program holds in a constant.
  */
 public interface HostObjects {
   /** For a host that has only records and enums. */

@@ -76,7 +76,6 @@ final class Shapes {
         && !isJdk(type)
         && !type.isArray()
         && !Derived.isDerived(type)
-        && !Throwable.class.isAssignableFrom(type)
         && !type.getPackageName().equals(Cursor.class.getPackageName())
         && !type.getPackageName().equals(Entry.class.getPackageName());
   }

@@ -36,7 +36,11 @@ import org.objectweb.asm.tree.TableSwitchInsnNode;
  * turn, counts its depth, and shows every exception to {@link Frames#caught} before handling it.
  */
 final class Meter {
+  // Prices, in units of about one instruction.
   private static final long TURN = 4;
+  private static final int ENTRY = 10;
+  private static final int BOXING = 15;
+  private static final int INSERTION = 80;
   private static final int ALLOCATION = 40;
   private static final int OUTSIDE_CALL = 25;
   private static final int SLOW_CALL = 500;
@@ -101,7 +105,7 @@ final class Meter {
             call(Frames.class, "current"),
             frames.store(),
             frames.load(),
-            new LdcInsnNode(totalCost + OUTSIDE_CALL),
+            new LdcInsnNode(totalCost + ENTRY),
             call(Frames.class, "enter", int.class),
             depth.store()));
   }
@@ -124,14 +128,24 @@ final class Meter {
   private int costOf(AbstractInsnNode instruction) {
     return switch (instruction) {
       case MethodInsnNode call when world.own.containsKey(call.owner) -> 1;
-      case MethodInsnNode call when isSlow(call) -> SLOW_CALL;
-      case MethodInsnNode _, InvokeDynamicInsnNode _ -> OUTSIDE_CALL;
+      case MethodInsnNode call -> costOfOutside(call);
+      case InvokeDynamicInsnNode _ -> OUTSIDE_CALL;
       default ->
           switch (instruction.getOpcode()) {
             case NEW, NEWARRAY, ANEWARRAY -> ALLOCATION;
             default -> instruction.getOpcode() < 0 ? 0 : 1;
           };
     };
+  }
+
+  private int costOfOutside(MethodInsnNode call) {
+    if (isSlow(call)) {
+      return SLOW_CALL;
+    }
+    if (call.owner.matches("java/lang/(Integer|Long|Double|Boolean|Character)")) {
+      return call.name.endsWith("Value") ? 1 : BOXING;
+    }
+    return call.name.matches("(add|put|offer|push|merge|compute).*") ? INSERTION : OUTSIDE_CALL;
   }
 
   private boolean isSlow(MethodInsnNode call) {
