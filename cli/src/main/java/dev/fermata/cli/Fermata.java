@@ -23,11 +23,15 @@ import picocli.CommandLine.ScopeType;
     exitCodeList = {"0:done", "1:failed, and says why", "2:the command line is wrong"},
     footer = {"%nAlso: ./fermata build, ./fermata test, ./fermata format"},
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       DeployCommand.class,
       NodeCommand.class,
       FoundCommand.class,
+      StubsCommand.class,
+      BenchCommand.class,
+      CheckCommand.class,
       HelpCommand.class,
     })
 public final class Fermata {

@@ -29,7 +29,7 @@ public record Behaviour(
     DIRECT,
     /** A 202 at once, and the answer is posted later. */
     CALLBACK,
-    /** A 202 at once, and the answer is posted when it is released. */
+    /** A 202 at once, and the answer is posted when it is released or {@link Due}. */
     HELD
   }
 

@@ -8,6 +8,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -88,12 +89,12 @@ final class Desk {
   }
 
   private void defer(Visit visit, Behaviour now) {
-    if (now.delivery() == Delivery.HELD) {
+    var due = service == Service.APPROVER ? Due.of(visit.workflow()) : OptionalLong.empty();
+    if (due.isEmpty() && now.delivery() == Delivery.HELD) {
       callbacks.hold(visit, now.termsBytes());
     } else {
       long usual = visit.arrivedAt() + now.latencyMillis() * 1000;
-      long due = service == Service.APPROVER ? Due.of(visit.workflow()).orElse(usual) : usual;
-      callbacks.postAt(due, visit, now.termsBytes());
+      callbacks.postAt(due.orElse(usual), visit, now.termsBytes());
     }
   }
 

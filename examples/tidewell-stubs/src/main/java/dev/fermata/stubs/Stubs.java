@@ -2,6 +2,7 @@ package dev.fermata.stubs;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fermata.stubs.http.AnyNode;
+import dev.fermata.stubs.http.ManyStreams;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -125,6 +126,9 @@ public final class Stubs implements AutoCloseable {
     var options =
         new HttpServerOptions()
             .setAcceptBacklog(BACKLOG)
+            .setHttp2ConnectionWindowSize(ManyStreams.WINDOW_BYTES)
+            // A cancelled call resets its stream, and a failover cancels thousands.
+            .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE)
             .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS));
     vertx
         .deployVerticle(
@@ -133,6 +137,7 @@ public final class Stubs implements AutoCloseable {
                     vertx
                         .createHttpServer(options)
                         .exceptionHandler(_ -> {}) // Nodes are killed in mid-request on purpose.
+                        .connectionHandler(ManyStreams::widenWriteBuffer)
                         .requestHandler(this::receive)
                         .listen(address)
                         .onSuccess(server -> port = server.actualPort()),

@@ -33,6 +33,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     // MicroRaft warns of every election. What an operator needs of that, replication says itself.
     context.getLogger("io.microraft").setLevel(Level.ERROR);
+    // Vert.x warns whenever a connection that no pool owns is closed.
+    context.getLogger("io.vertx.core.http.impl.HttpClientConnection").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 

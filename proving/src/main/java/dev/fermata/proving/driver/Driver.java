@@ -16,6 +16,7 @@ import io.vertx.core.VertxOptions;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -69,12 +70,12 @@ public final class Driver implements AutoCloseable {
   }
 
   public CompletableFuture<Status> run(String id, String type, Object input) {
-    return track(submit(id, type, input).thenCompose(_ -> poll(id)));
+    return track(submit(id, type, input).thenCompose(this::outcome));
   }
 
   /** Sees a workflow to its outcome, unless it is refused more than {@code retries} times. */
-  public void offer(Submission submission, int retries) {
-    var _ = track(offer(submission.workflow(), announce(submission), retries));
+  public CompletableFuture<Optional<Status>> offer(Submission submission, int retries) {
+    return track(offer(submission.workflow(), announce(submission), retries));
   }
 
   public CompletableFuture<Status> transact(String id, Object takesAndPuts) {
@@ -145,36 +146,30 @@ public final class Driver implements AutoCloseable {
         "{\"type\":\"" + submission.type() + "\",\"input\":" + submission.input() + "}");
   }
 
-  private CompletableFuture<?> offer(String id, Request request, int retries) {
-    return nodes
-        .offer(request)
-        .thenCompose(response -> followUp(id, request, response, retries).thenApply(_ -> id));
+  private CompletableFuture<Optional<Status>> offer(String id, Request request, int retries) {
+    return nodes.offer(request).thenCompose(response -> followUp(id, request, response, retries));
   }
 
-  private CompletableFuture<?> followUp(String id, Request sent, Response response, int retries) {
+  private CompletableFuture<Optional<Status>> followUp(
+      String id, Request sent, Response response, int retries) {
     if (!response.isOverloaded()) {
-      var status = status(sent, response);
-      return status.hasEnded() ? CompletableFuture.completedFuture(ended(status)) : poll(id);
+      return outcome(status(sent, response)).thenApply(Optional::of);
     }
     if (retries == 0) {
       record(new Refusal(id, clock.now()));
-      return CompletableFuture.completedFuture(id);
+      return CompletableFuture.completedFuture(Optional.empty());
     }
-    return vertx
-        .timer(RETRY_AFTER_SECONDS, TimeUnit.SECONDS)
-        .toCompletionStage()
-        .toCompletableFuture()
-        .thenCompose(_ -> offer(id, sent, retries - 1));
+    var later = vertx.timer(RETRY_AFTER_SECONDS, TimeUnit.SECONDS).toCompletionStage();
+    return later.thenCompose(_ -> offer(id, sent, retries - 1)).toCompletableFuture();
+  }
+
+  private CompletableFuture<Status> outcome(Status status) {
+    return status.hasEnded() ? CompletableFuture.completedFuture(ended(status)) : poll(status.id());
   }
 
   private CompletableFuture<Status> poll(String id) {
     var request = Request.get("/v1/workflows/" + id + "?wait=60s");
-    return nodes
-        .send(request)
-        .thenApply(response -> status(request, response))
-        .thenCompose(
-            status ->
-                status.hasEnded() ? CompletableFuture.completedFuture(ended(status)) : poll(id));
+    return nodes.send(request).thenCompose(response -> outcome(status(request, response)));
   }
 
   private CompletableFuture<Read> read(
@@ -200,12 +195,20 @@ public final class Driver implements AutoCloseable {
 
   private <T> CompletableFuture<T> track(CompletableFuture<T> work) {
     open.incrementAndGet();
-    return work.whenComplete(
-        (_, failure) -> {
-          if (failure != null) {
-            surprises.add(failure);
-          }
-          open.decrementAndGet();
-        });
+    var result = new CompletableFuture<T>();
+    var _ =
+        work.whenComplete(
+            (value, failure) -> {
+              // Completing first lets follow-up work open before this closes, so a drain sees no
+              // gap.
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                surprises.add(failure);
+                result.completeExceptionally(failure);
+              }
+              open.decrementAndGet();
+            });
+    return result;
   }
 }

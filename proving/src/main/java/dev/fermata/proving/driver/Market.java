@@ -9,6 +9,7 @@ import dev.fermata.stubs.Due;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -35,6 +36,7 @@ public final class Market {
   /** Tells this driver's orders from those of others in the same market. */
   private final String trader;
 
+  private volatile BiConsumer<Purchase, Status> onCommit = (_, _) -> {};
   private long orders;
 
   private Market(Driver driver, String name, Traffic traffic, long seed) {
@@ -64,6 +66,11 @@ public final class Market {
 
   public Books books() {
     return books;
+  }
+
+  /** Says what follows each traded purchase that commits. It runs on an event loop. */
+  public void onCommit(BiConsumer<Purchase, Status> next) {
+    onCommit = next;
   }
 
   public String nextId() {
@@ -121,19 +128,29 @@ public final class Market {
   private void arrive(long at, int retries, UnaryOperator<Purchase> vary) {
     if (random.nextDouble(1 + traffic.reads()) < 1) {
       var id = Due.stamp(nextId(), at + traffic.approvalMillis() * 1000);
-      var input = Json.write(vary.apply(nextPurchase()));
-      driver.offer(new Submission(id, Purchase.TYPE, input, at), retries);
+      var purchase = vary.apply(nextPurchase());
+      var input = Json.write(purchase);
+      var _ =
+          driver
+              .offer(new Submission(id, Purchase.TYPE, input, at), retries)
+              .thenAccept(
+                  ended ->
+                      ended
+                          .filter(Status::isCommitted)
+                          .ifPresent(order -> onCommit.accept(purchase, order)));
     } else {
       var stock = Query.all("stock", item(items.draw(random)));
       var _ = driver.read(List.of(stock, Query.all("escrow", nextBuyer())), at);
     }
   }
 
-  private String item(int rank) {
+  /** The item of this rank; 0 is the hottest. */
+  public String item(int rank) {
     return name + "-i" + rank;
   }
 
-  private String buyer(int rank) {
+  /** The buyer of this rank; 0 is the busiest. */
+  public String buyer(int rank) {
     return name + "-b" + rank;
   }
 }

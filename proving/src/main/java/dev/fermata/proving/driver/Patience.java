@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Waiting, for the thread that tells a run's story: a stuck cluster ends the run with an error. */
 public final class Patience {
@@ -42,9 +45,27 @@ public final class Patience {
   }
 
   public static void require(String what, BooleanSupplier condition) {
-    if (!until(AMPLE, condition)) {
-      throw new IllegalStateException("Gave up waiting for " + what + ". See the nodes' logs.");
+    var _ = poll(what, condition::getAsBoolean, met -> met);
+  }
+
+  /** Waits for a count to reach its goal, for as long as it keeps rising. */
+  public static void follow(String what, LongSupplier count, long goal) {
+    for (long seen = count.getAsLong(); seen < goal; ) {
+      long before = seen;
+      seen = poll(what, count::getAsLong, now -> now > before);
     }
+  }
+
+  /** Looks again and again, and returns the first sight that is good. */
+  public static <T> T poll(String what, Supplier<T> look, Predicate<T> good) {
+    long deadline = Clock.LOCAL.now() + micros(AMPLE);
+    for (; Clock.LOCAL.now() < deadline; sleep(POLL)) {
+      var sight = look.get();
+      if (good.test(sight)) {
+        return sight;
+      }
+    }
+    throw new IllegalStateException("Gave up waiting for " + what + ". See the nodes' logs.");
   }
 
   public static <T> T join(CompletableFuture<T> answer) {

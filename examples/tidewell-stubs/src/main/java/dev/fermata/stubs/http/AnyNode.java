@@ -1,6 +1,7 @@
 package dev.fermata.stubs.http;
 
 import io.vertx.core.Context;
+import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
@@ -8,9 +9,9 @@ import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -20,21 +21,20 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class AnyNode implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 5;
   private static final long LONGEST_PAUSE_MILLIS = 100;
-  private static final int WINDOW_BYTES = 16 << 20;
 
   private final Vertx vertx;
-  private final List<Lane> lanes = new ArrayList<>();
-  private final List<String> deployments = new ArrayList<>();
+  private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+  private final String deployment;
   private volatile boolean closed;
 
   public AnyNode(Vertx vertx, int loops, List<URI> nodes) {
     this.vertx = vertx;
-    for (int i = 0; i < loops; i++) {
-      var deployed =
-          vertx.deployVerticle(
-              context -> Future.succeededFuture(lanes.add(new Lane(context, nodes))));
-      deployments.add(deployed.await());
-    }
+    this.deployment =
+        vertx
+            .deployVerticle(
+                () -> context -> Future.succeededFuture(lanes.add(new Lane(context, nodes))),
+                new DeploymentOptions().setInstances(loops))
+            .await();
   }
 
   /** Sends a request until some node gives a definite answer other than "overloaded". */
@@ -58,7 +58,7 @@ public final class AnyNode implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    deployments.forEach(deployment -> vertx.undeploy(deployment).await());
+    vertx.undeploy(deployment).await();
   }
 
   private CompletableFuture<Response> start(Request request, boolean insist) {
@@ -121,8 +121,9 @@ public final class AnyNode implements AutoCloseable {
           new HttpClientOptions()
               .setProtocolVersion(HttpVersion.HTTP_2)
               .setHttp2ClearTextUpgrade(false)
-              .setHttp2ConnectionWindowSize(WINDOW_BYTES)
-              .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)));
+              .setHttp2ConnectionWindowSize(ManyStreams.WINDOW_BYTES)
+              .setInitialSettings(
+                  new Http2Settings().setInitialWindowSize(ManyStreams.WINDOW_BYTES)));
     }
   }
 }

@@ -73,6 +73,7 @@ final class Link {
   }
 
   private static Future<Response> exchange(HttpClientRequest stream, String body) {
+    ManyStreams.widenWriteBuffer(stream.connection());
     var sent =
         body.isEmpty()
             ? stream.send()

@@ -1,0 +1,21 @@
+package dev.fermata.cli;
+
+import dev.fermata.proving.demo.Demo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = "Runs purchases on three nodes, kills one, checks the books, and cleans up.")
+final class DemoCommand implements Callable<Integer> {
+  @Option(names = "--dir", description = "Where to make the scratch folder.")
+  Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  public Integer call() throws IOException {
+    return Demo.run(scratch, System.out) ? 0 : 1;
+  }
+}

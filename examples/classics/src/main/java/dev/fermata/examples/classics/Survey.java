@@ -1,0 +1,37 @@
+package dev.fermata.examples.classics;
+
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+
+/** Reads a gauge in the space very many times: a long history of matches on a shared channel. */
+public final class Survey {
+  public record Request(String gauge, int rounds, int reportEvery) {}
+
+  public record Gauge(long level) {}
+
+  public record Report(String order, int round, String digest) {}
+
+  public record Noted() {}
+
+  public static final Channels<Gauge> GAUGES = Channels.named("gauges", Gauge.class);
+
+  public static final Operation<Report, Noted> REPORT =
+      Operation.<Report, Noted>of("auditor", "report", Noted.class).keyed();
+
+  private Survey() {}
+
+  /** Returns the sum of the readings. */
+  @Workflow
+  public static long survey(Flow flow, Request request) {
+    long sum = 0;
+    for (int round = 1; round <= request.rounds(); round++) {
+      sum += flow.read(GAUGES.at(request.gauge())).level();
+      if (round % request.reportEvery() == 0) {
+        flow.call(REPORT, new Report(flow.id(), round, Long.toString(sum)));
+      }
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.fermata.proving.driver;
+
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.local.Member;
+import dev.fermata.proving.history.Event;
+import dev.fermata.proving.history.Event.Fault;
+import dev.fermata.stubs.Clock;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The nodes of a local cluster: what they cost, and faults that go into the history. */
+public final class Processes {
+  private final LocalCluster cluster;
+  private final Consumer<Event> history;
+  private final Map<String, Long> frozenSince = new HashMap<>();
+
+  Processes(LocalCluster cluster, Consumer<Event> history) {
+    this.cluster = cluster;
+    this.history = history;
+  }
+
+  public LocalCluster cluster() {
+    return cluster;
+  }
+
+  public List<String> ids() {
+    return cluster.members().stream().map(Member::id).toList();
+  }
+
+  /** Returns the time just before the signal. */
+  public long kill(String node) {
+    long now = Clock.LOCAL.now();
+    cluster.kill(node);
+    long since = frozenSince.getOrDefault(node, now);
+    frozenSince.remove(node);
+    history.accept(new Fault(Fault.Kind.CRASH, "kill " + node, since, Clock.LOCAL.now()));
+    return now;
+  }
+
+  /** Stops a node without closing its connections, and returns the time just before. */
+  public long freeze(String node) {
+    long now = Clock.LOCAL.now();
+    frozenSince.put(node, now);
+    cluster.pause(node);
+    return now;
+  }
+
+  public void thaw(String node) {
+    cluster.resume(node);
+    long since = frozenSince.remove(node);
+    history.accept(new Fault(Fault.Kind.FREEZE, "freeze " + node, since, Clock.LOCAL.now()));
+  }
+
+  public void restart(String node) {
+    cluster.restart(node);
+  }
+
+  /** User and system time of all living nodes, with all their threads. */
+  public Duration cpu() {
+    return living().map(Processes::cpuOf).reduce(Duration.ZERO, Duration::plus);
+  }
+
+  public static Duration cpuOf(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  /** Resident memory of all living nodes, native memory included. */
+  public long residentBytes() {
+    return living().mapToLong(node -> residentBytes(node.pid())).sum();
+  }
+
+  public long diskBytes() {
+    return cluster.members().stream().mapToLong(node -> size(new File(node.data()))).sum();
+  }
+
+  /** Has each node collect its garbage, so that resident memory is near what it really needs. */
+  public void collectGarbage() throws IOException {
+    var jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    for (var node : living().toList()) {
+      Cores.run(jcmd, Long.toString(node.pid()), "GC.run");
+    }
+  }
+
+  private Stream<ProcessHandle> living() {
+    return cluster.members().stream().flatMap(node -> ProcessHandle.of(node.pid()).stream());
+  }
+
+  private static long residentBytes(long pid) {
+    try (var lines = Files.lines(Path.of("/proc", Long.toString(pid), "status"))) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Memory is measured through /proc, which needs Linux.", e);
+    }
+  }
+
+  /** Unlike a walk, this doesn't mind files that a compaction deletes meanwhile. */
+  private static long size(File file) {
+    var children = file.listFiles();
+    return children == null ? file.length() : Stream.of(children).mapToLong(Processes::size).sum();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.fermata.proving.driver;
+
+import dev.fermata.client.Client;
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.proving.checker.Checker;
+import dev.fermata.proving.checker.Limits;
+import dev.fermata.proving.checker.Model;
+import dev.fermata.proving.checker.Verdict;
+import dev.fermata.proving.history.Event;
+import dev.fermata.proving.history.History;
+import dev.fermata.proving.history.HistoryFile;
+import dev.fermata.stubs.Clock;
+import dev.fermata.stubs.Stubs;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A cluster with a program deployed, the stubs and a driver, all recorded in one history. A run is
+ * a series of chapters, each on channels of its own and each checked alone.
+ */
+public final class Rig implements AutoCloseable {
+  private final Scratch scratch;
+  private final Optional<Processes> processes;
+  private final List<URI> urls;
+  private final Stubs stubs;
+  private final Driver driver;
+  private final String run = Integer.toString(ThreadLocalRandom.current().nextInt(1 << 30), 36);
+  private volatile HistoryFile history;
+  private int chapter = 1;
+
+  private Rig(Setup setup, Scratch scratch) throws IOException {
+    this.scratch = scratch;
+    this.history = new HistoryFile(scratch.history(chapter));
+    if (setup.existing().isEmpty()) {
+      var cluster = LocalCluster.up(setup.plan().apply(scratch.cluster()));
+      this.urls = cluster.urls().stream().map(URI::create).toList();
+      this.processes = Optional.of(new Processes(cluster, this::record));
+    } else {
+      this.urls = setup.existing();
+      this.processes = Optional.empty();
+    }
+    this.stubs = Stubs.start(setup.stubsHost(), 0, setup.loops(), urls, new Scribe(this::record));
+    this.driver = new Driver(urls, setup.loops(), Clock.LOCAL, this::record);
+  }
+
+  public static Rig start(Setup setup, Example program) throws IOException {
+    var jar = program.jar();
+    var scratch = new Scratch(setup.scratch(), setup.keep());
+    try {
+      var rig = new Rig(setup, scratch);
+      rig.deploy(jar, setup.callScheme());
+      return rig;
+    } catch (IOException | RuntimeException e) {
+      scratch.close();
+      throw e;
+    }
+  }
+
+  public Driver driver() {
+    return driver;
+  }
+
+  public Stubs stubs() {
+    return stubs;
+  }
+
+  public long now() {
+    return driver.clock().now();
+  }
+
+  /** Whether the nodes are this rig's own, and so can be measured and harmed. */
+  public boolean isLocal() {
+    return processes.isPresent();
+  }
+
+  public Processes processes() {
+    return processes.orElseThrow(
+        () ->
+            new IllegalArgumentException("This run needs nodes of its own. Leave out --cluster."));
+  }
+
+  /** A prefix for keys and ids that no other chapter or run has. */
+  public String chapter() {
+    scratch.unproven();
+    return run + chapter;
+  }
+
+  /** Lets open work end, reads the books back, and returns the chapter's history. */
+  public History endChapter(Books... books) throws IOException {
+    driver.drain(Patience.AMPLE);
+    for (var each : books) {
+      var _ = each.audit();
+    }
+    var _ = Patience.until(Patience.AMPLE, () -> stubs.owed() == stubs.held());
+    var ended = history;
+    history = new HistoryFile(scratch.history(chapter + 1));
+    ended.close();
+    return HistoryFile.read(List.of(scratch.history(chapter++)));
+  }
+
+  /** Checks a chapter. The rig's folder is kept, as evidence, unless every chapter has passed. */
+  public Verdict check(History chapter, long minCommits, Map<String, Model> models) {
+    var verdict = Checker.check(chapter, Limits.atLeast(minCommits), models);
+    scratch.proven(verdict.passed());
+    return verdict;
+  }
+
+  public Verdict check(History chapter, long minCommits) {
+    return check(chapter, minCommits, Map.of());
+  }
+
+  @Override
+  public void close() {
+    try (scratch) {
+      driver.close();
+      stubs.close();
+      history.close();
+    }
+  }
+
+  private void deploy(byte[] jar, String scheme) {
+    try (var client = Client.of(urls.stream().map(URI::toString).toList())) {
+      client.deploy(jar, Stubs.services(URI.create(scheme + "://" + stubs.url().getAuthority())));
+    }
+  }
+
+  private void record(Event event) {
+    history.accept(event);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.fermata.proving.scenario;
+
+import dev.fermata.proving.bench.Scorecard;
+import dev.fermata.proving.checker.Case;
+import dev.fermata.proving.checker.Footprint;
+import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.driver.Books;
+import dev.fermata.proving.driver.Books.Put;
+import dev.fermata.proving.driver.Example;
+import dev.fermata.proving.driver.Rig;
+import dev.fermata.proving.driver.Status;
+import dev.fermata.proving.history.Event.Window;
+import dev.fermata.proving.history.Json;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Thousands of parked workflows have all staged the same increment, which does not commute. */
+final class HotCounter implements Scenario {
+  private static final String TYPE = "drawNumber";
+  private static final String CHANNEL = "counters";
+  private static final int CROWD = 5000;
+  private static final double REWINDS = 3;
+
+  @Override
+  public void run(Terms terms, Scorecard card) throws IOException {
+    try (var rig = Rig.start(terms.setup(), Example.CLASSICS)) {
+      var counter = rig.chapter();
+      var books = new Books(rig.driver(), counter);
+      books.put(List.of(new Put(CHANNEL, counter, Map.of("value", 0), 1)));
+      books.watch(CHANNEL, counter);
+      int size = terms.scaled(CROWD);
+      var ids = Crowd.names(counter + "-", size);
+      var crowd = Crowd.submit(rig, ids, TYPE, _ -> Map.of("counter", counter)).parked(1).watched();
+
+      long releasedAt = crowd.release();
+      card.note("settledSeconds", new Window(releasedAt, crowd.settledAt()).seconds());
+      card.atLeast("committed", crowd.ended().stream().filter(Status::isCommitted).count(), size);
+      card.atMost("rewindsEach", crowd.meanRewinds(), REWINDS);
+      card.note("mostRewinds", crowd.ended().stream().mapToLong(Status::rewinds).max().orElse(0));
+      var verdict = rig.check(rig.endChapter(books), size, Map.of(TYPE, HotCounter::judge));
+      card.atMost("fetchedAgain", verdict.repeats(), 0);
+      card.checked(verdict);
+    }
+  }
+
+  private static Footprint judge(Case ended) {
+    if (!ended.outcome().committed()) {
+      return ended.abortedWithoutReason();
+    }
+    var counter = ended.input().path("counter").asText();
+    long drawn = ended.result().path("number").asLong();
+    var _ = ended.used("approve", ended.result().path("approval").asText());
+    return Footprint.changing(List.of(value(counter, drawn, -1), value(counter, drawn + 1, 1)));
+  }
+
+  private static Delta value(String counter, long value, int count) {
+    return new Delta(CHANNEL, counter, Json.write(Map.of("value", value)), count);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.fermata.proving.scenario;
+
+import dev.fermata.proving.bench.Scorecard;
+import dev.fermata.proving.checker.Case;
+import dev.fermata.proving.checker.Footprint;
+import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.driver.Books;
+import dev.fermata.proving.driver.Books.Put;
+import dev.fermata.proving.driver.Driver;
+import dev.fermata.proving.driver.Example;
+import dev.fermata.proving.driver.Patience;
+import dev.fermata.proving.driver.Rig;
+import dev.fermata.proving.history.Json;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Hundreds of workers each take any job from one channel, a workflow for each job. */
+final class WorkQueue implements Scenario {
+  private static final String TYPE = "doJob";
+  private static final String WAITING = "jobs";
+  private static final String DONE = "jobs-done";
+  private static final int WORKERS = 200;
+  private static final int JOBS = 100_000;
+  private static final int FEW_JOBS = 1000;
+  private static final int SHORT_QUEUES = 10;
+  private static final double REWIND_SHARE = 0.05;
+
+  /** What counts as the same cost, given the noise of a few seconds' CPU time. */
+  private static final double SAME_COST = 1.25;
+
+  @Override
+  public void run(Terms terms, Scorecard card) throws IOException {
+    try (var rig = Rig.start(terms.setup(), Example.CLASSICS)) {
+      var name = rig.chapter();
+      var books = new Books(rig.driver(), name);
+      int jobs = terms.scaled(JOBS);
+      fill(books, name + "-warm-up", jobs / 3);
+      new Shift(rig.driver(), name + "-warm-up", jobs / 3).work(rig);
+
+      double fewMillis = 0;
+      for (var queue : Crowd.names(name + "-short", SHORT_QUEUES)) {
+        fill(books, queue, FEW_JOBS);
+        fewMillis += new Shift(rig.driver(), queue, FEW_JOBS).work(rig) / SHORT_QUEUES;
+      }
+
+      fill(books, name, jobs);
+      var shift = new Shift(rig.driver(), name, jobs);
+      long beganAt = rig.now();
+      double manyMillis = shift.work(rig);
+      card.note("jobsPerSecond", jobs * 1e6 / (rig.now() - beganAt));
+      card.atLeast("jobsDone", shift.done.get(), jobs);
+      card.atMost("rewindShare", (double) shift.rewinds.get() / jobs, REWIND_SHARE);
+      card.note("cpuMsPerJobOfFew", fewMillis);
+      card.note("cpuMsPerJobOfMany", manyMillis);
+      card.atMost("costRatio", manyMillis / fewMillis, SAME_COST);
+      card.checked(rig.check(rig.endChapter(books), jobs, Map.of(TYPE, WorkQueue::judge)));
+    }
+  }
+
+  private static void fill(Books books, String queue, int jobs) {
+    books.put(IntStream.range(0, jobs).mapToObj(n -> new Put(WAITING, queue, job(n), 1)).toList());
+    books.watch(WAITING, queue);
+    books.watch(DONE, queue);
+  }
+
+  private static Object job(long number) {
+    return Map.of("number", number);
+  }
+
+  /** A job that was done twice is taken twice, which the replay doesn't allow. */
+  private static Footprint judge(Case ended) {
+    if (!ended.outcome().committed()) {
+      return ended.abortedWithoutReason();
+    }
+    var queue = ended.input().path("queue").asText();
+    var job = Json.write(ended.result());
+    return Footprint.changing(
+        List.of(new Delta(WAITING, queue, job, -1), new Delta(DONE, queue, job, 1)));
+  }
+
+  /** The workers of one queue. Each starts its next workflow when its last has ended. */
+  private static final class Shift {
+    private final Driver driver;
+    private final String queue;
+    private final int jobs;
+    private final AtomicInteger started = new AtomicInteger();
+    private final AtomicInteger done = new AtomicInteger();
+    private final AtomicLong rewinds = new AtomicLong();
+
+    Shift(Driver driver, String queue, int jobs) {
+      this.driver = driver;
+      this.queue = queue;
+      this.jobs = jobs;
+    }
+
+    /** Empties the queue, and returns the nodes' CPU milliseconds for each job. */
+    double work(Rig rig) {
+      var before = rig.processes().cpu();
+      for (int worker = 0; worker < WORKERS; worker++) {
+        next();
+      }
+      Patience.follow("jobs to be done", done::get, jobs);
+      return (double) rig.processes().cpu().minus(before).toMillis() / jobs;
+    }
+
+    private void next() {
+      int number = started.getAndIncrement();
+      if (number < jobs) {
+        var _ =
+            driver
+                .run(queue + "-" + number, TYPE, Map.of("queue", queue))
+                .thenAccept(
+                    status -> {
+                      rewinds.addAndGet(status.rewinds());
+                      done.incrementAndGet();
+                      next();
+                    });
+      }
+    }
+  }
+}
