@@ -55,7 +55,7 @@ final class Watches implements Duty {
       }
       watches.forEach(
           (shard, watch) -> {
-            watch.setWorkflow(workflow).setWaitMillis(waitMillis);
+            watch.setWaitMillis(waitMillis);
             var request = SpaceRequest.newBuilder().setWatch(watch);
             asked.put(
                 shard, router.askSpace(shard, request, waitMillis, r -> onWatched(r, ifUnchanged)));

@@ -93,7 +93,7 @@ final class Watchers {
         topic.floors.add(interest);
       }
       if (interest.bounds().hasCeiling()) {
-        (watch.getWorkflow().isEmpty() ? topic.readers : topic.takers).add(interest);
+        (claim.getForTake() ? topic.takers : topic.readers).add(interest);
       }
     }
   }

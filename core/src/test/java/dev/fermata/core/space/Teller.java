@@ -79,12 +79,10 @@ final class Teller {
                   .setCopies(Long.parseLong(words[0]))
                   .setPattern(Terms.pattern(words[1], words[2]))
                   .setTaker(verb.equals("take") ? workflow : ""));
-      case "await", "await-to-take" ->
-          request.setWatch(
-              Watch.newBuilder()
-                  .addAllClaims(part(rest).getClaimsList())
-                  .setWaitMillis(5_000)
-                  .setWorkflow(verb.equals("await") ? "" : workflow));
+      case "await", "await-to-take" -> {
+        var claim = part(rest).getClaims(0).toBuilder().setForTake(!verb.equals("await"));
+        yield request.setWatch(Watch.newBuilder().addClaims(claim).setWaitMillis(5_000));
+      }
       case "check" ->
           request.setCheck(
               Check.newBuilder()

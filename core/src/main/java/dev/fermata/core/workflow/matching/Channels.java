@@ -84,7 +84,10 @@ public final class Channels {
 
   /** Claims on the space under which a match that has failed would fail again. */
   public List<Claim> blockedOn(Finding failed, List<Want> wants) {
-    return claimsBehind(failed, wants, (_, _, _) -> 0);
+    var taken = wants.stream().filter(Want::takes).map(Want::pattern).toList();
+    return claimsBehind(failed, wants, (_, _, _) -> 0).stream()
+        .map(claim -> claim.toBuilder().setForTake(taken.contains(claim.getPattern())).build())
+        .toList();
   }
 
   public void merge(int branch, int parent) {
