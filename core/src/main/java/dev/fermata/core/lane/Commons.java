@@ -96,7 +96,7 @@ public final class Commons {
     return self;
   }
 
-  ProgramCache programs() {
+  public ProgramCache programs() {
     return programs;
   }
 

@@ -7,6 +7,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.port.Records;
+import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.util.ArrayList;
@@ -75,6 +76,10 @@ public final class MemoryNode {
 
   public View view() {
     return commons.view();
+  }
+
+  public ProgramCache programs() {
+    return commons.programs();
   }
 
   /** Why it stopped of its own accord, if it did. */

@@ -71,6 +71,11 @@ public final class Scheduler {
     return task;
   }
 
+  /** Lets time pass with no task running, as if every process were frozen. */
+  public void leap(long millis) {
+    micros += millis * 1_000;
+  }
+
   public void runFor(long millis) {
     runUntil(() -> false, millis);
   }
@@ -84,7 +89,7 @@ public final class Scheduler {
         return false;
       }
       var task = tasks.remove();
-      micros = task.dueMicros;
+      micros = Math.max(micros, task.dueMicros);
       if (task.work != null) {
         task.work.run();
       }

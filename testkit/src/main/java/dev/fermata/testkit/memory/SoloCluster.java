@@ -43,6 +43,10 @@ public final class SoloCluster {
     return scheduler;
   }
 
+  public MemoryNode node() {
+    return node;
+  }
+
   public Lane lane() {
     return node.lane(0);
   }

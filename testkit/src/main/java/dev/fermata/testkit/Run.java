@@ -1,0 +1,74 @@
+package dev.fermata.testkit;
+
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.testkit.memory.SoloCluster;
+import java.time.Duration;
+
+/** One workflow in a {@link TestCluster}. Asking how it ends lets time pass until it has. */
+public final class Run {
+  private static final Duration PATIENCE = Duration.ofDays(3_650);
+
+  private final String id;
+  private final SoloCluster cluster;
+  private final SkippedTime time;
+
+  Run(String id, SoloCluster cluster, SkippedTime time) {
+    this.id = id;
+    this.cluster = cluster;
+    this.time = time;
+  }
+
+  public String id() {
+    return id;
+  }
+
+  /** Its status now. Fails if one of its checkpoints was refused. */
+  public Status status() {
+    Status status = cluster.done(then -> cluster.lane().desk().status(id, 0, then));
+    if (!status.getWarning().isEmpty()) {
+      throw new AssertionError(id + " cannot be checkpointed. " + status.getWarning());
+    }
+    return status;
+  }
+
+  public boolean isRunning() {
+    return !status().hasEnding();
+  }
+
+  /** Fails unless it commits. */
+  public Run committed() {
+    var ending = ending();
+    if (!ending.getCommitted()) {
+      throw new AssertionError(id + " aborted: " + ending.getReason() + ". " + ending.getDetail());
+    }
+    return this;
+  }
+
+  /** What it returned. Fails unless it commits. */
+  public <R extends Record> R result(Class<R> type) {
+    return Decoder.TUPLE.decode(committed().ending().getResult(), type);
+  }
+
+  /** Why it aborted. Fails if it commits. */
+  public String abortReason() {
+    var ending = ending();
+    if (ending.getCommitted()) {
+      throw new AssertionError(id + " committed, with " + ending.getResult().toStringUtf8());
+    }
+    return ending.getReason();
+  }
+
+  public Ending ending() {
+    if (!time.passUntil(() -> !isRunning(), PATIENCE)) {
+      throw new AssertionError(id + " never ends. Is it waiting for a tuple, or for a stub?");
+    }
+    return status().getEnding();
+  }
+
+  /** As a client's {@code DELETE} would. */
+  public void cancel() {
+    cluster.<Status>done(then -> cluster.lane().desk().cancel(id, then));
+  }
+}

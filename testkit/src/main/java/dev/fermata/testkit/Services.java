@@ -1,0 +1,32 @@
+package dev.fermata.testkit;
+
+import dev.fermata.api.Operation;
+import dev.fermata.core.port.Outside;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The outside world of a test: hands each call to its stub. */
+final class Services implements Outside {
+  private final Map<String, String> addresses = new TreeMap<>();
+  private final Map<String, Stub<?, ?>> stubs = new HashMap<>();
+
+  void add(Operation<?, ?> operation, Stub<?, ?> stub) {
+    addresses.put(operation.service(), "http://" + operation.service() + ".test");
+    stubs.put(operation.service() + "/" + operation.name(), stub);
+  }
+
+  Map<String, String> addresses() {
+    return addresses;
+  }
+
+  @Override
+  public void send(Post post, Consumer<Result> then) {
+    var name = post.service() + "/" + post.operation();
+    if (!(stubs.get(name) instanceof Stub<?, ?> stub)) {
+      throw new AssertionError(post.workflow() + " calls " + name + ", which has no stub.");
+    }
+    stub.receive(post, then);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.fermata.testkit;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.api.Channel;
+import dev.fermata.api.Copies;
+import dev.fermata.api.Operation;
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Encoder;
+import dev.fermata.testkit.memory.SoloCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * A cluster of one node, with a program deployed. Make a new one for each test; there is nothing to
+ * close. Things happen only while the test waits for them, and always in the same order.
+ *
+ * <pre>{@code
+ * var cluster = TestCluster.resumingAtEveryWait(Purchase.class);
+ * cluster.put(STOCK.at("i7"), new Unit(), 10);
+ * cluster.stub(QUOTE, Enquiry.class).answer(enquiry -> new Quote("q1", 950));
+ * var approver = cluster.stub(APPROVE, Summary.class);
+ *
+ * var purchase = cluster.start("purchase", request);
+ * cluster.skip(Duration.ofHours(5));
+ * approver.next().answer(new Verdict("a1", true));
+ * assertEquals(950, purchase.result(Order.class).amount());
+ * }</pre>
+ */
+public final class TestCluster {
+  private static final int SHARDS = 4;
+  private static final long SEED = 1;
+
+  private final ByteString jar;
+  private final Services services = new Services();
+  private final SoloCluster cluster = new SoloCluster(SEED, SHARDS, _ -> services);
+  private final SkippedTime time = new SkippedTime(cluster.scheduler());
+  private int deployedServices = -1;
+  private int ids;
+
+  private TestCluster(List<Class<?>> classes, Function<Program, Program> mode) {
+    jar = Program.pack(classes);
+    try {
+      cluster.node().programs().keep(mode.apply(Program.load(jar)));
+    } catch (Program.Refused refused) {
+      throw new AssertionError("The program is refused:\n" + refused.getMessage(), refused);
+    }
+  }
+
+  /** Deploys these classes with all that they use, which must not include the test itself. */
+  public static TestCluster of(Class<?>... workflows) {
+    return new TestCluster(List.of(workflows), program -> program);
+  }
+
+  /**
+   * The same, but each workflow is saved, forgotten and restored at every wait, and the test fails
+   * if it holds something that cannot be saved.
+   */
+  public static TestCluster resumingAtEveryWait(Class<?>... workflows) {
+    return new TestCluster(List.of(workflows), Program::resumingAtEveryWait);
+  }
+
+  /** Stands in for an operation of an outside service. A call of one without a stub fails. */
+  public <Q extends Record, A extends Record> Stub<Q, A> stub(Operation<Q, A> operation, Class<Q> request) {
+    var stub = new Stub<Q, A>(operation.name(), request, cluster, time);
+    services.add(operation, stub);
+    return stub;
+  }
+
+  public Run start(String type, Record input) {
+    return start(type + "-" + ++ids, type, json(input).toStringUtf8());
+  }
+
+  /** Throws an {@link AssertionError} if the input is refused. */
+  public Run start(String id, String type, String json) {
+    deploy();
+    var input = ByteString.copyFromUtf8(json);
+    cluster.<Status>done(then -> cluster.lane().desk().start(id, type, input, "", then));
+    return find(id);
+  }
+
+  /** A workflow by its id, such as one that another has started. */
+  public Run find(String id) {
+    return new Run(id, cluster, time);
+  }
+
+  public <T extends Record> void put(Channel<T> channel, T tuple) {
+    put(channel, tuple, 1);
+  }
+
+  public <T extends Record> void put(Channel<T> channel, T tuple, long copies) {
+    transact("put", "tuple", channel, tuple, copies);
+  }
+
+  /** Takes copies of tuples that have the fields of this one, as another client might. */
+  public <T extends Record> void take(Channel<T> channel, T tuple, long copies) {
+    transact("take", "match", channel, tuple, copies);
+  }
+
+  /** The committed tuples. */
+  public <T extends Record> List<Copies<T>> readAll(Channel<T> channel) {
+    var pattern = Patterns.any(Limits.channel(channel.name(), channel.key()));
+    var queries = List.of(Query.newBuilder().setPattern(pattern).build());
+    var all = new ArrayList<Copies<T>>();
+    String next = null;
+    do {
+      var after = next;
+      Snapshots.Reading page =
+          cluster.done(then -> cluster.lane().desk().read(queries, Snapshots.MOST_ROWS, after, then));
+      for (var row : page.results().getFirst()) {
+        all.add(new Copies<>(Decoder.TUPLE.decode(row.getTuple(), channel.type()), row.getCount()));
+      }
+      next = page.next();
+    } while (next != null);
+    return all;
+  }
+
+  public long count(Channel<?> channel) {
+    return readAll(channel).stream().mapToLong(Copies::count).sum();
+  }
+
+  /** Lets time pass, which takes next to none. */
+  public void skip(Duration duration) {
+    time.passUntil(() -> false, duration);
+  }
+
+  /** Gives every shard a new leader, which knows only what was durable. */
+  public void failOver() {
+    cluster.failOver();
+  }
+
+  static ByteString json(Object value) {
+    return Encoder.encode(value).canonical();
+  }
+
+  private void transact(String verb, String field, Channel<?> channel, Record tuple, long copies) {
+    var op = Map.of("channel", channel.name(), "key", channel.key(), field, tuple, "count", copies);
+    var body = json(Map.of(verb, List.of(op)));
+    var id = verb + "-" + ++ids;
+    cluster.<Status>done(then -> cluster.lane().desk().transact(id, body, then));
+    find(id).committed();
+  }
+
+  private void deploy() {
+    var addresses = services.addresses();
+    if (addresses.size() != deployedServices) {
+      cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, addresses, then));
+      deployedServices = addresses.size();
+    }
+  }
+}
