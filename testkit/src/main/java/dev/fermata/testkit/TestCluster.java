@@ -70,7 +70,8 @@ public final class TestCluster {
   }
 
   /** Stands in for an operation of an outside service. A call of one without a stub fails. */
-  public <Q extends Record, A extends Record> Stub<Q, A> stub(Operation<Q, A> operation, Class<Q> request) {
+  public <Q extends Record, A extends Record> Stub<Q, A> stub(
+      Operation<Q, A> operation, Class<Q> request) {
     var stub = new Stub<Q, A>(operation.name(), request, cluster, time);
     services.add(operation, stub);
     return stub;
@@ -115,7 +116,8 @@ public final class TestCluster {
     do {
       var after = next;
       Snapshots.Reading page =
-          cluster.done(then -> cluster.lane().desk().read(queries, Snapshots.MOST_ROWS, after, then));
+          cluster.done(
+              then -> cluster.lane().desk().read(queries, Snapshots.MOST_ROWS, after, then));
       for (var row : page.results().getFirst()) {
         all.add(new Copies<>(Decoder.TUPLE.decode(row.getTuple(), channel.type()), row.getCount()));
       }

@@ -140,8 +140,11 @@ public final class ClassFiles {
       try (var in = root.getClassLoader().getResourceAsStream(name + SUFFIX)) {
         if (in != null) { // Otherwise the loader reports the line that uses it, if there is one.
           byte[] bytes = in.readAllBytes();
-          files.put(name, bytes);
-          new ClassReader(bytes).accept(new ClassRemapper(new ClassNode(), noteNames), 0);
+          var reader = new ClassReader(bytes);
+          if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0) { // A program runs without them.
+            files.put(name, bytes);
+            reader.accept(new ClassRemapper(new ClassNode(), noteNames), 0);
+          }
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -47,7 +47,8 @@ class PurchaseTest {
   private final Stub<Report, Noted> auditor;
 
   PurchaseTest(boolean resuming) {
-    cluster = resuming ? TestCluster.resumingAtEveryWait(Purchase.class) : TestCluster.of(Purchase.class);
+    cluster =
+        resuming ? TestCluster.resumingAtEveryWait(Purchase.class) : TestCluster.of(Purchase.class);
     suppliers = cluster.stub(Partners.QUOTE, Enquiry.class);
     bureau = cluster.stub(Partners.CHECK_CREDIT, Summary.class).answer(_ -> new Rating("c", true));
     approver = cluster.stub(Partners.APPROVE, Summary.class);
@@ -74,7 +75,8 @@ class PurchaseTest {
 
     approver.next().answer(new Verdict("a", true));
 
-    var order = new Order(purchase.id(), LINES, 2800, "s3", List.of("q3", "q1", "q2"), "c", "a", null);
+    var order =
+        new Order(purchase.id(), LINES, 2800, "s3", List.of("q3", "q1", "q2"), "c", "a", null);
     assertThat(purchase.result(Order.class)).isEqualTo(order);
     assertThat(cluster.readAll(ORDERS.at("b3"))).containsExactly(new Copies<>(order, 1));
     assertThat(cluster.readAll(RESERVATIONS.at("i7")))
@@ -114,7 +116,9 @@ class PurchaseTest {
     suppliers.breakConnections(3);
 
     assertThat(start(1, 0, 0).result(Order.class).quotes()).containsExactlyInAnyOrder("s1", "s3");
-    assertThat(suppliers.requests()).filteredOn(enquiry -> enquiry.supplier().equals("s2")).hasSize(1);
+    assertThat(suppliers.requests())
+        .filteredOn(enquiry -> enquiry.supplier().equals("s2"))
+        .hasSize(1);
   }
 
   @Test
@@ -214,7 +218,8 @@ class PurchaseTest {
 
   private Run start(int minQuotes, int firstQuotes, int rounds) {
     return cluster.start(
-        "purchase", new Request("b3", LINES, SUPPLIERS, minQuotes, firstQuotes, 30_000, DAY, rounds, 1_000));
+        "purchase",
+        new Request("b3", LINES, SUPPLIERS, minQuotes, firstQuotes, 30_000, DAY, rounds, 1_000));
   }
 
   private void everyoneAgrees(long amount) {
