@@ -68,7 +68,7 @@ final class Engine {
             .setGroupId(group)
             .setConfig(config((int) (log.last() - lastRun)))
             .setRestoredState(Models.restored(host.self, log, applied))
-            .setStore(new EngineStore(log))
+            .setStore(new EngineStore(log, this::checked))
             .setExecutor(tasks)
             .setClock(tasks.clock())
             .setRandom(new Random(0))
@@ -166,6 +166,16 @@ final class Engine {
     return voters().contains(name) || members().getLearnersList().contains(name);
   }
 
+  /** The library would only log a failure of our code, so it is kept for {@link #settle}. */
+  private void checked(Runnable callback) {
+    try {
+      callback.run();
+    } catch (RuntimeException | Error e) {
+      failure = failure == null ? e : failure;
+      throw e;
+    }
+  }
+
   private Models.Parcel wrap(Entry.Builder entry) {
     return new Models.Parcel(entry.setTerm(log.term()).setPriorTerm(log.lastTerm()).build());
   }
@@ -179,11 +189,7 @@ final class Engine {
   private final class Callbacks implements Transport, StateMachine {
     @Override
     public void send(RaftEndpoint to, RaftMessage message) {
-      try {
-        listener.onSend(Peer.nameOf(to), message);
-      } catch (RuntimeException | Error e) {
-        failure = e;
-      }
+      checked(() -> listener.onSend(Peer.nameOf(to), message));
     }
 
     @Override
@@ -199,7 +205,7 @@ final class Engine {
 
     @Override
     public Object getNewTermOperation() {
-      listener.onElected();
+      checked(listener::onElected);
       return wrap(Entry.newBuilder());
     }
 

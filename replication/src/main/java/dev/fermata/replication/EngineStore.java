@@ -10,6 +10,7 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Passes MicroRaft's term, vote and entries to the log, and never blocks. Its snapshots and its
@@ -17,9 +18,12 @@ import java.util.List;
  */
 final class EngineStore implements RaftStore {
   private final DurableLog log;
+  private final Executor checked;
 
-  EngineStore(DurableLog log) {
+  /** {@code checked} runs each change, so that a failure is not lost inside the library. */
+  EngineStore(DurableLog log, Executor checked) {
     this.log = log;
+    this.checked = checked;
   }
 
   @Override
@@ -31,7 +35,7 @@ final class EngineStore implements RaftStore {
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
     for (LogEntry entry : entries) {
-      log.append(entry.getIndex(), unwrap(entry));
+      checked.execute(() -> log.append(entry.getIndex(), unwrap(entry)));
     }
   }
 
@@ -49,7 +53,7 @@ final class EngineStore implements RaftStore {
 
   @Override
   public void truncateLogEntriesFrom(long index) {
-    log.truncateFrom(index);
+    checked.execute(() -> log.truncateFrom(index));
   }
 
   @Override

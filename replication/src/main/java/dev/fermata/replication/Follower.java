@@ -48,6 +48,7 @@ final class Follower {
 
   long fedAt;
   long pingedAt;
+  long sentAtRealMillis;
 
   /** A large append is not sent again to the same place before this time. */
   long largeUntil;

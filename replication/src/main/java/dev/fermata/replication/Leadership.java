@@ -22,6 +22,9 @@ final class Leadership {
 
   private static final long PING_MILLIS = 100;
 
+  /** Heartbeats are counted in ticks, which a busy loop makes slow. This limit is in real time. */
+  private static final long MAX_UNHEARD_MILLIS = 200;
+
   /** A leader whose own disk is stuck for this long makes way for another. */
   private static final long MAX_STALL_MILLIS = 5000;
 
@@ -94,6 +97,7 @@ final class Leadership {
   /** Does not wait for the leader's entries to be durable, but a lone voter's term may not be. */
   void send(Follower follower, Envelope.Builder envelope, boolean bulk) {
     if (log.isTermDurable()) {
+      follower.sentAtRealMillis = host.loop.millis();
       guard.post.sendNow(follower.name, envelope, bulk);
     }
   }
@@ -105,7 +109,8 @@ final class Leadership {
 
   void pingIfQuiet(Follower follower) {
     long now = host.now();
-    if (now - follower.answeredAt >= QUIET_MILLIS && now - follower.pingedAt >= PING_MILLIS) {
+    if ((now - follower.answeredAt >= QUIET_MILLIS && now - follower.pingedAt >= PING_MILLIS)
+        || host.loop.millis() - follower.sentAtRealMillis >= MAX_UNHEARD_MILLIS) {
       ping(follower);
     }
   }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds out what a replica's disk is worth. The state is the starting point, and the log counts as
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * mistake can still be taken out.
  */
 final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  /** No cause for alarm: it is how every replica but a founder begins. */
+  private static final String EMPTY = "its disk is empty";
+
   private final Host host;
   private final int group;
   private final StateHead state;
@@ -43,7 +50,7 @@ final class Recovery {
     } else {
       head = LogHead.newBuilder().setFloor(reached).setLast(reached).setLastTerm(reachedTerm);
       if (!founds) {
-        lose(reached == StateStore.GENESIS ? "its disk is empty" : "its log is missing");
+        lose(reached == StateStore.GENESIS ? EMPTY : "its log is missing");
       }
     }
   }
@@ -95,6 +102,9 @@ final class Recovery {
     }
     if (reachedTerm > head.getTerm()) {
       head.setTerm(reachedTerm).clearVote();
+    }
+    if (!damage.isEmpty() && !damage.equals(EMPTY)) {
+      LOG.warn("This replica of group {} must be refilled before it counts: {}", group, damage);
     }
     head.setCommit(reached - tail.size());
     var log = new DurableLog(host, group, head.build(), tail, afterSync);

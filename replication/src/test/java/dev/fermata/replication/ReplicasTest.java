@@ -85,6 +85,14 @@ class ReplicasTest {
   }
 
   @Test
+  void aLeaderWhoseLoopIsVeryBusyStaysInOffice() {
+    s = new Script(3, Settings.DEFAULT);
+    s.a.slowness = 12;
+    s.runFor(10_000);
+    assertThat(s.figure("elections")).isEqualTo(1);
+  }
+
+  @Test
   void aDeadLeaderIsReplacedAfterOneTimeout() {
     s = new Script(3, Settings.DEFAULT);
     assertThat(millisUntil("elections", () -> s.a.stop(MemoryDisk::crash))).isBetween(500L, 750L);

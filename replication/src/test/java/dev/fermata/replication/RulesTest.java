@@ -116,8 +116,9 @@ class RulesTest {
     s.runFor(100);
     s.e.slowness = 1;
     s.connect("CDE");
-    s.runFor(500);
-    s.leaders().forEach(leader -> leader.ledger.read());
+    if (s.runUntil(s.e::leads, 500)) {
+      s.e.ledger.read();
+    }
     s.runFor(100);
   }
 

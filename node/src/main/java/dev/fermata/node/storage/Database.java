@@ -135,7 +135,7 @@ final class Database implements Disk.Reader, AutoCloseable {
       if (Salvage.isDamage(e)) {
         condemn(e);
       }
-      throw Halt.because(folder, e);
+      throw DiskFailure.halt(folder, e);
     } finally {
       use.readLock().unlock();
     }

@@ -29,9 +29,9 @@ public final class Storage implements AutoCloseable {
   private final Records records;
   private final Database log;
   private final Database state;
-  private final Lane logSyncs;
-  private final Lane stateWrites;
-  private final Lane stateFlushes;
+  private final DiskThread logSyncs;
+  private final DiskThread stateWrites;
+  private final DiskThread stateFlushes;
 
   private Storage(Path folder, FileChannel lock) throws IOException {
     this.folder = folder;
@@ -45,9 +45,9 @@ public final class Storage implements AutoCloseable {
     // The folders may be new, and a power cut must not take their names away.
     Records.sync(folder, READ);
     Records.sync(folder.resolve(".."), READ);
-    logSyncs = new Lane("log-sync", folder, log::write);
-    stateWrites = new Lane("state-write", folder, state::write);
-    stateFlushes = new Lane("state-flush", folder, _ -> state.flush());
+    logSyncs = new DiskThread("log-sync", folder, log::write);
+    stateWrites = new DiskThread("state-write", folder, state::write);
+    stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush());
   }
 
   /**
@@ -91,7 +91,7 @@ public final class Storage implements AutoCloseable {
     try {
       marks.claim(identity);
     } catch (IOException e) {
-      throw Halt.because(folder, e);
+      throw DiskFailure.halt(folder, e);
     }
   }
 
@@ -105,7 +105,7 @@ public final class Storage implements AutoCloseable {
     try {
       return records.read(name);
     } catch (IOException e) {
-      throw Halt.because(folder, e);
+      throw DiskFailure.halt(folder, e);
     }
   }
 
@@ -114,14 +114,14 @@ public final class Storage implements AutoCloseable {
     try {
       records.write(name, value);
     } catch (IOException e) {
-      throw Halt.because(folder, e);
+      throw DiskFailure.halt(folder, e);
     }
   }
 
   /** Stop the loops first: a read after this throws. */
   @Override
   public void close() {
-    List.of(logSyncs, stateWrites, stateFlushes).forEach(Lane::close);
+    List.of(logSyncs, stateWrites, stateFlushes).forEach(DiskThread::close);
     log.close();
     state.close();
     tuning.close();

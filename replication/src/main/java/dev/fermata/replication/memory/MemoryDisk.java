@@ -131,9 +131,9 @@ public final class MemoryDisk {
   private final class Mount implements Disk {
     private final Loop loop;
     private final int owner = process;
-    private final Lane syncs = new Lane();
-    private final Lane writes = new Lane();
-    private final Lane flushes = new Lane();
+    private final InOrder syncs = new InOrder();
+    private final InOrder writes = new InOrder();
+    private final InOrder flushes = new InOrder();
 
     Mount(Loop loop) {
       this.loop = loop;
@@ -181,8 +181,8 @@ public final class MemoryDisk {
       sync(flushes, () -> persist(unflushedState, stateWrites - upTo, flushedState), durable);
     }
 
-    private void sync(Lane lane, Runnable persist, Runnable durable) {
-      lane.add(
+    private void sync(InOrder line, Runnable persist, Runnable durable) {
+      line.add(
           syncMillis - syncMillis / 2 + random.nextLong(syncMillis / 2 * 2 + 1),
           () -> {
             if (failing) {
@@ -213,7 +213,7 @@ public final class MemoryDisk {
     }
 
     /** Work that ends in the order in which it began, whichever timer fires first. */
-    private final class Lane {
+    private final class InOrder {
       private final ArrayDeque<Runnable> work = new ArrayDeque<>();
 
       void add(long millis, Runnable task) {

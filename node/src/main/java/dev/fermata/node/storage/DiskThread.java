@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * A thread that serves all the requests that are waiting with one operation on the disk. Its queue
  * is bounded by its callers: a replica stops taking entries while too many bytes are on their way.
  */
-final class Lane implements AutoCloseable {
+final class DiskThread implements AutoCloseable {
   private record Request(List<Change> changes, Executor loop, Runnable done) {}
 
   private static final Request STOP = new Request(List.of(), Runnable::run, () -> {});
@@ -23,14 +23,14 @@ final class Lane implements AutoCloseable {
   private final Thread thread;
   private volatile boolean closing;
 
-  Lane(String name, Path folder, Consumer<List<Change>> operation) {
+  DiskThread(String name, Path folder, Consumer<List<Change>> operation) {
     thread =
         Thread.ofPlatform()
             .name(name)
             .daemon()
             .uncaughtExceptionHandler(
                 (_, failure) -> {
-                  throw Halt.because(folder, failure);
+                  throw DiskFailure.halt(folder, failure);
                 })
             .unstarted(() -> serve(operation));
     thread.start();
@@ -52,7 +52,7 @@ final class Lane implements AutoCloseable {
       queue.drainTo(requests);
       requests.forEach(request -> changes.addAll(request.changes));
       operation.accept(changes);
-      requests.forEach(Lane::answer);
+      requests.forEach(DiskThread::answer);
       requests.clear();
       changes.clear();
     }

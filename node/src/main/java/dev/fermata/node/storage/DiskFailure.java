@@ -4,13 +4,13 @@ import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /** Ends the process when its disk fails. After a failed fsync, no later one can be believed. */
-final class Halt {
+final class DiskFailure {
   private static final int IO_ERROR = 74;
 
-  private Halt() {}
+  private DiskFailure() {}
 
   /** Never returns. The result is there to be thrown, so that the compiler knows. */
-  static Error because(Path where, Throwable cause) {
+  static Error halt(Path where, Throwable cause) {
     String message =
         "The disk failed at %s: %s. This node stops, and has acknowledged nothing that is not on disk. Free some space or replace the disk, then start it again: it will catch up from the other replicas."
             .formatted(where, cause.getMessage() == null ? cause : cause.getMessage());

@@ -1,0 +1,110 @@
+package dev.fermata.node.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
+import dev.fermata.replication.Replicas;
+import dev.fermata.replication.Settings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A real data folder with one replica, whose machine keeps each command as a key. */
+final class Holder implements Machine<BytesValue, Boolean>, AutoCloseable {
+  private final String name;
+  private final Map<String, Holder> group;
+  private final Storage storage;
+  private final ThreadLoop loop = new ThreadLoop();
+  private final Replicas replicas;
+  private final Log<BytesValue, Boolean> log;
+  private Store store;
+  private boolean leads;
+
+  Holder(
+      String name, Path folder, Map<String, Holder> group, List<String> founders, boolean founds) {
+    this.name = name;
+    this.group = group;
+    storage = Storage.open(folder);
+    storage.claim(founders + " " + name + " " + folder.getParent());
+    replicas = new Replicas(name, loop, storage.diskFor(loop), Settings.TINY);
+    log =
+        loop.call(
+            () -> {
+              replicas.connect((to, _, message, _) -> send(to, message));
+              return replicas.open(0, founders, founds, BytesValue.parser(), this::on);
+            });
+    group.put(name, this);
+  }
+
+  private Holder on(Log<BytesValue, Boolean> unused, Store newStore) {
+    store = newStore;
+    return this;
+  }
+
+  private void send(String to, ByteString message) {
+    Holder receiver = group.get(to);
+    if (receiver != null) {
+      receiver.loop.execute(() -> receiver.replicas.receive(name, 0, message));
+    }
+  }
+
+  /** Stays open if this replica does not lead. */
+  CompletableFuture<Boolean> add(String key) {
+    var added = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          if (leads) {
+            log.propose(BytesValue.of(ByteString.copyFromUtf8(key)), added::complete);
+          }
+        });
+    return added;
+  }
+
+  int keys() {
+    return loop.call(
+        () -> {
+          int[] count = {0};
+          store.scan(new byte[0], new byte[] {-1}, (_, _) -> ++count[0] > 0);
+          return count[0];
+        });
+  }
+
+  boolean leads() {
+    return loop.call(() -> leads);
+  }
+
+  Log.Report report() {
+    return loop.call(log::report);
+  }
+
+  @Override
+  public Boolean apply(BytesValue command) {
+    byte[] key = command.getValue().toByteArray();
+    boolean isNew = store.get(key) == null;
+    store.put(key, key);
+    return isNew;
+  }
+
+  @Override
+  public void save() {}
+
+  @Override
+  public void lead(long term) {
+    leads = true;
+  }
+
+  @Override
+  public void follow() {
+    leads = false;
+  }
+
+  @Override
+  public void close() {
+    group.remove(name);
+    loop.close();
+    storage.close();
+  }
+}
