@@ -93,6 +93,14 @@ public class Library {
     return values + day.format(formatter) + String.format("%05d", desk.take()) + Math.sqrt(2);
   }
 
+  public static Object text(Desk desk) {
+    String[] words = "a1 b22,c".split("[ ,]");
+    var digits = Pattern.compile("\\d+").matcher(words[1]);
+    String found = digits.find() ? digits.group() : "";
+    desk.take();
+    return found + words[0].replaceAll("(\\d)", "<$1>").toUpperCase() + words[2].matches("\\w");
+  }
+
   public static Object writingThroughIterators(Desk desk) {
     Map<Integer, Long> map = new HashMap<>();
     IntStream.range(0, 4).forEach(i -> map.put(i, (long) i));

@@ -34,6 +34,7 @@ class BudgetTest {
           "var n = BigInteger.TEN; while (true) { n = n.multiply(n); }",
           "return BigInteger.TEN.pow(100_000_000);",
           "return \"xx\".repeat(1_000_000_000);",
+          "return \"a\".repeat(60).matches(\"(.*a){30}b\");",
           "return new long[Integer.MAX_VALUE];",
           "return new byte[100_000][100_000];",
           "return new ArrayList<>(2_000_000_000);",

@@ -25,6 +25,7 @@ import dev.fermata.continuations.library.Hashes;
 import dev.fermata.continuations.library.Linker;
 import dev.fermata.continuations.library.Ordered;
 import dev.fermata.continuations.library.Recipe;
+import dev.fermata.continuations.library.Regexes;
 import dev.fermata.continuations.library.StandsIn;
 import dev.fermata.continuations.library.Text;
 import dev.fermata.continuations.library.Weights;
@@ -59,7 +60,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  */
 final class Substitutions {
   private static final List<Method> STAND_INS =
-      Stream.of(Ordered.class, Hashes.class, Text.class, Weights.class)
+      Stream.of(Ordered.class, Hashes.class, Text.class, Regexes.class, Weights.class)
           .flatMap(type -> Arrays.stream(type.getMethods()))
           .filter(method -> method.isAnnotationPresent(StandsIn.class))
           .toList();
