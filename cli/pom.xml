@@ -41,12 +41,6 @@
       <scope>test</scope>
     </dependency>
     <!-- The demo deploys this JAR, so it must be built first. -->
-    <dependency>
-      <groupId>dev.fermata</groupId>
-      <artifactId>fermata-tidewell</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

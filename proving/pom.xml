@@ -34,6 +34,11 @@
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
+      <artifactId>fermata-tidewell</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.fermata</groupId>
       <artifactId>fermata-tidewell-stubs</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       StubsCommand.class,
       BenchCommand.class,
       CheckCommand.class,
+      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class Fermata {

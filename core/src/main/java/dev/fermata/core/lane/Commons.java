@@ -37,7 +37,7 @@ public final class Commons {
   private final Owner self;
   private final Records records;
   private final Listener listener;
-  private final ProgramCache programs = new ProgramCache();
+  private final ProgramCache programs;
   private volatile NodeRecord saved;
   private volatile boolean inTouch;
   private volatile boolean stopping;
@@ -51,6 +51,7 @@ public final class Commons {
     this.settings = settings;
     this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
     this.records = records;
+    this.programs = new ProgramCache(settings.loader());
     this.listener = listener;
     this.saved = recall(records, self.getNode());
     if (saved.hasView()) {

@@ -41,7 +41,7 @@ final class Deployment {
   }
 
   void start() {
-    errands.loop.offload(() -> Loading.of(jar), this::onLoaded);
+    errands.loop.offload(() -> errands.commons.programs().open(jar), this::onLoaded);
   }
 
   private void onLoaded(Loading loading) {

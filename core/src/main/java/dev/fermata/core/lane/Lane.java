@@ -70,6 +70,11 @@ public final class Lane implements Network.Receiver {
     return router;
   }
 
+  /** How many continuations its worker holds. */
+  public int workflowsInMemory() {
+    return worker.size();
+  }
+
   public Desk desk() {
     return desk;
   }

@@ -1,9 +1,12 @@
 package dev.fermata.core.lane;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.program.Loading;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * What a node is told when it starts.
@@ -11,9 +14,15 @@ import java.util.List;
  * @param self its id, addresses, zone and roles
  * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
  * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
+ * @param loader turns a JAR into a program
  */
 public record Settings(
-    NodeInfo self, List<String> seeds, Lanes lanes, long rebuildAfterMillis, Shard.Settings shard) {
+    NodeInfo self,
+    List<String> seeds,
+    Lanes lanes,
+    long rebuildAfterMillis,
+    Shard.Settings shard,
+    Function<ByteString, Loading> loader) {
   public static final long REBUILD_AFTER_MILLIS = 20_000;
 
   public Settings {
@@ -24,14 +33,19 @@ public record Settings(
   }
 
   public static Settings of(NodeInfo self, List<String> seeds, Lanes lanes) {
-    return new Settings(self, seeds, lanes, REBUILD_AFTER_MILLIS, Shard.Settings.DEFAULT);
+    return new Settings(
+        self, seeds, lanes, REBUILD_AFTER_MILLIS, Shard.Settings.DEFAULT, Loading::of);
   }
 
   public Settings withRebuildAfterMillis(long millis) {
-    return new Settings(self, seeds, lanes, millis, shard);
+    return new Settings(self, seeds, lanes, millis, shard, loader);
   }
 
   public Settings withShard(Shard.Settings other) {
-    return new Settings(self, seeds, lanes, rebuildAfterMillis, other);
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, other, loader);
+  }
+
+  public Settings withLoader(Function<ByteString, Loading> other) {
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, shard, other);
   }
 }

@@ -69,7 +69,7 @@ public final class Library {
       return;
     }
     loop.offload(
-        () -> Loading.of(jar),
+        () -> cache.open(jar),
         loading -> {
           switch (loading) {
             case Loading.Accepted(var program) when program.hash().equals(hash) ->

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.workflow.Program;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The programs that a process has used most lately. All its lanes share them, so it locks. */
@@ -11,6 +12,17 @@ public final class ProgramCache {
   private static final int MOST_PROGRAMS = 64;
 
   private final SequencedMap<ByteString, Program> byLastUse = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Function<ByteString, Loading> loader;
+
+  public ProgramCache(Function<ByteString, Loading> loader) {
+    this.loader = loader;
+  }
+
+  /** Slow: keep it off the loop. */
+  public Loading open(ByteString jar) {
+    return loader.apply(jar);
+  }
 
   synchronized @Nullable Program find(ByteString hash) {
     return byLastUse.get(hash);

@@ -48,6 +48,10 @@ final class Hosted {
     server.serve(packet.getRequest(), reply);
   }
 
+  int unanswered() {
+    return open.size();
+  }
+
   /** Sends everyone who is still waiting to look for the next leader. */
   void close() {
     var deposed = Redirect.newBuilder().setDeposed(true).build();

@@ -151,6 +151,13 @@ public final class Router {
     return stranded.containsKey(group);
   }
 
+  /** The requests to a group that this lane waits for or has yet to answer. Slow: for checks. */
+  public int openRequests(int group) {
+    var server = hosted.get(group);
+    long asked = asking.values().stream().filter(ask -> ask.group == group).count();
+    return (int) asked + (server == null ? 0 : server.unanswered());
+  }
+
   /** Sends a packet once. It never arrives inside this call. */
   public void send(String node, Packet packet) {
     if (!node.equals(self.getNode()) || lanes.of(packet) != lane) {

@@ -121,17 +121,20 @@ public final class Checker {
         ended.violates(Rule.ONE_OUTCOME, "%s changed to %s", ended.outcome(), later);
       }
     }
-    return judge(ended, submission);
+    return judge(ended, submission, story.cancelledBy(ended.outcome().seenAt()));
   }
 
-  private Finding judge(Case ended, Submission submission) {
+  private Finding judge(Case ended, Submission submission, boolean mayBeCancelled) {
     var model =
         Objects.requireNonNull(
             models.get(submission.type()),
             () -> "Give the checker a model of " + submission.type());
-    var footprint = model.judge(ended);
+    boolean cancelled = mayBeCancelled && "cancelled".equals(ended.outcome().reason());
+    var footprint = cancelled ? Footprint.NONE : model.judge(ended);
     if (ended.outcome().committed()) {
       majorities.judge(ended, footprint);
+    } else if (ended.calls().stream().anyMatch(model::followsCommit)) {
+      ended.violates(Rule.TRUE_RESULT, "it aborted, and yet made a call that waits for the commit");
     }
     int repeated = repeats.judge(ended, model);
     return new Finding(ended.violations(), place(ended, submission, footprint), repeated);

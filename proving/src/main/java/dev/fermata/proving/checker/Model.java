@@ -16,4 +16,9 @@ public interface Model {
   default boolean isOnce(Case ended, Call call) {
     return false;
   }
+
+  /** Whether the program stages this call, to be made once it has committed. */
+  default boolean followsCommit(Call call) {
+    return false;
+  }
 }

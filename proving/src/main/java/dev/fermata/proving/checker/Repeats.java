@@ -14,20 +14,20 @@ record Repeats(Faults faults, long inFlightMicros) {
     for (var call : ended.calls()) {
       var earlier = latest.put(List.of(call.operation(), call.subject()), call);
       if (earlier != null) {
-        judge(ended, model.isOnce(ended, call), earlier, call);
+        judge(ended, model, earlier, call);
       }
     }
     return ended.calls().size() - latest.size();
   }
 
-  private void judge(Case ended, boolean once, Call earlier, Call repeat) {
-    if (once) {
+  private void judge(Case ended, Model model, Call earlier, Call repeat) {
+    if (model.isOnce(ended, repeat)) {
       ended.violates(Rule.SENT_ONCE, "a once call came twice: %s, then %s", earlier, repeat);
     } else if (!isSameRequest(earlier, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s came again, changed: %s", earlier, repeat);
     } else if (!mayHaveBeenLost(earlier, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s was not lost, yet came again: %s", earlier, repeat);
-    } else if (wasDecidedAfterRecording(ended, repeat)) {
+    } else if (wasDecidedAfterRecording(ended, model, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s came after its answer was recorded", repeat);
     }
   }
@@ -51,8 +51,9 @@ record Repeats(Faults faults, long inFlightMicros) {
   /**
    * A send that was decided in time may arrive a little late, or very late from a frozen worker.
    */
-  private boolean wasDecidedAfterRecording(Case ended, Call repeat) {
-    long recordedBy = ended.confirmedAt(repeat).orElse(ended.outcome().seenAt());
+  private boolean wasDecidedAfterRecording(Case ended, Model model, Call repeat) {
+    long closedBy = model.followsCommit(repeat) ? repeat.arrivedAt() : ended.outcome().seenAt();
+    long recordedBy = ended.confirmedAt(repeat).orElse(closedBy);
     long lastArrival = recordedBy + inFlightMicros;
     return repeat.arrivedAt() > lastArrival
         && !faults.frozenThroughout(lastArrival, repeat.arrivedAt());

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @Type(Event.Submission.class),
   @Type(Event.Refusal.class),
+  @Type(Event.Cancellation.class),
   @Type(Event.Outcome.class),
   @Type(Event.Read.class),
   @Type(Event.Call.class),
@@ -39,6 +40,9 @@ public sealed interface Event {
 
   /** Every try at a submission was refused, so that it must have left no trace. */
   record Refusal(String workflow, long seenAt) implements OfWorkflow {}
+
+  /** A client set out to cancel a workflow. */
+  record Cancellation(String workflow, long beganAt) implements OfWorkflow {}
 
   /** A client saw a final status: a commit if there is no reason, otherwise an abort. */
   record Outcome(

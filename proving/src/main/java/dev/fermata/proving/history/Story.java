@@ -1,6 +1,7 @@
 package dev.fermata.proving.history;
 
 import dev.fermata.proving.history.Event.Call;
+import dev.fermata.proving.history.Event.Cancellation;
 import dev.fermata.proving.history.Event.Outcome;
 import dev.fermata.proving.history.Event.Refusal;
 import dev.fermata.proving.history.Event.Reply;
@@ -35,6 +36,12 @@ public final class Story {
 
   public boolean refused() {
     return events.stream().anyMatch(Refusal.class::isInstance);
+  }
+
+  /** Whether a client had set out to cancel it by this time. */
+  public boolean cancelledBy(long time) {
+    return events.stream()
+        .anyMatch(event -> event instanceof Cancellation cancel && cancel.beganAt() <= time);
   }
 
   /** The final status, as it was first seen. */

@@ -118,6 +118,11 @@ public final class MemoryDisk {
     onFailure = stopProcess;
   }
 
+  /** Whether all that was written to the log is durable. */
+  public boolean isSynced() {
+    return unsyncedLog.isEmpty();
+  }
+
   /** How many records the log holds, over all groups. */
   public int logRecords() {
     return log.size();

@@ -43,6 +43,8 @@ public final class MemoryLoop implements Loop {
   private final RandomGenerator random;
   private final Queue<Turn> overdue = new ArrayDeque<>();
   private long wallOffsetMillis = FIRST_WALL_MILLIS;
+  private long originMillis;
+  private long lagMillis;
   private boolean paused;
   private boolean stopped;
 
@@ -69,13 +71,23 @@ public final class MemoryLoop implements Loop {
     }
   }
 
+  /** No two processes agree on monotonic time. Set this before anything has asked for it. */
+  public void setOrigin(long millis) {
+    originMillis = millis;
+  }
+
+  /** Makes it report overload, though its tasks run as promptly as ever. */
+  public void setLagMillis(long millis) {
+    lagMillis = millis;
+  }
+
   public void jumpWallClock(long millis) {
     wallOffsetMillis += millis;
   }
 
   @Override
   public long millis() {
-    return scheduler.millis();
+    return originMillis + scheduler.millis();
   }
 
   @Override
@@ -114,6 +126,6 @@ public final class MemoryLoop implements Loop {
 
   @Override
   public long lagMillis() {
-    return 0;
+    return lagMillis;
   }
 }

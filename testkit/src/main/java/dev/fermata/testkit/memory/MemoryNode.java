@@ -29,7 +29,7 @@ public final class MemoryNode {
       MemoryNetwork network,
       Settings settings,
       Records records,
-      Function<Loop, Logs> logs,
+      Function<? super MemoryLoop, Logs> logs,
       Function<Loop, Outside> outside) {
     var self = settings.self();
     commons = new Commons(settings, scheduler.newRandom().nextLong(), records, new Listener());

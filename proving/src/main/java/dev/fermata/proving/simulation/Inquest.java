@@ -1,0 +1,144 @@
+package dev.fermata.proving.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.lane.Overview;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.schema.Census;
+import dev.fermata.core.space.channel.Tables;
+import dev.fermata.proving.simulation.world.Check;
+import dev.fermata.proving.simulation.world.Fleet;
+import dev.fermata.proving.simulation.world.Resident;
+import dev.fermata.proving.simulation.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Looks over a cluster that should have come to rest. */
+final class Inquest {
+  private static final long PATIENCE_MILLIS = 120_000;
+  private static final long ROUND_MILLIS = 250;
+
+  private final World world;
+  private final Fleet fleet;
+
+  Inquest(Fleet fleet) {
+    this.world = fleet.world;
+    this.fleet = fleet;
+  }
+
+  /**
+   * Waits until nothing is left, and then compares the replicas.
+   *
+   * @param thorough also waits out the half minute for which workers may cache a workflow
+   */
+  void hold(boolean thorough) {
+    long deadline = world.scheduler.millis() + PATIENCE_MILLIS;
+    for (var left = leftovers(thorough);
+        !left.isEmpty() && !world.hasFailed();
+        left = leftovers(thorough)) {
+      if (world.scheduler.millis() > deadline) {
+        world.fail(Check.NOTHING_LEFT, String.join("; ", left));
+      }
+      world.runUntil(() -> false, ROUND_MILLIS);
+    }
+    for (int group = 0; group <= fleet.shape.shards() && !world.hasFailed(); group++) {
+      compareReplicas(group);
+    }
+  }
+
+  /** Why groups are not serving, in the replicas' own words. */
+  List<String> troubles() {
+    var troubles = new ArrayList<String>();
+    var view = fleet.view();
+    for (int group = 0; group < view.getGroupsCount(); group++) {
+      var info = view.getGroups(group);
+      if (info.getMoving()) {
+        troubles.add(
+            "group %d is moving from %s to %s"
+                .formatted(group, info.getReplicasList(), info.getWantedList()));
+      }
+      for (var computer : fleet.replicasOf(group)) {
+        var trouble =
+            computer.resident(group).map(Inquest::troubleWith).orElse("it is not running");
+        if (!trouble.isEmpty()) {
+          troubles.add("group %d on %s: %s".formatted(group, computer, trouble));
+        }
+      }
+    }
+    return troubles;
+  }
+
+  private static String troubleWith(Resident<?, ?> resident) {
+    var report = resident.report();
+    return report.waitingFor().isEmpty() && resident.isCurrent() ? "" : report.toString();
+  }
+
+  private List<String> leftovers(boolean thorough) {
+    var left = new ArrayList<>(censuses());
+    left.addAll(troubles());
+    for (var computer : fleet.all()) {
+      for (var lane : computer.lanes()) {
+        for (int shard = 0; shard < fleet.shape.shards(); shard++) {
+          int open = lane.router().openRequests(Groups.ofShard(shard));
+          if (open > 0) {
+            left.add("%s has %d requests open with shard %d".formatted(computer, open, shard));
+          }
+        }
+        if (thorough && lane.workflowsInMemory() > 0) {
+          left.add("%s still holds %d workflows".formatted(computer, lane.workflowsInMemory()));
+        }
+      }
+    }
+    return left;
+  }
+
+  private List<String> censuses() {
+    var answer = new ArrayList<Overview>();
+    fleet.all().getFirst().visit(lane -> lane.admin().cluster(answer::add));
+    world.runUntil(() -> !answer.isEmpty(), PATIENCE_MILLIS);
+    if (answer.isEmpty() || answer.getFirst().shards().isEmpty()) {
+      return List.of(fleet.all().getFirst() + " knows of no cluster");
+    }
+    return answer.getFirst().shards().stream()
+        .filter(shard -> shard.leader() == null || !isIdle(shard.census()))
+        .map(shard -> shard.toString().replace('\n', ' '))
+        .toList();
+  }
+
+  private static boolean isIdle(Census census) {
+    return census.getCommitting() == 0 && census.getActive() == 0 && census.getHolds() == 0;
+  }
+
+  private void compareReplicas(int group) {
+    var replicas = fleet.replicasOf(group);
+    var contents = replicas.stream().map(c -> c.resident(group).orElseThrow().contents()).toList();
+    for (int i = 1; i < replicas.size(); i++) {
+      var differences = differences(contents.getFirst(), contents.get(i));
+      if (!differences.isEmpty()) {
+        world.fail(
+            Check.ONE_STATE,
+            "in group %d, %s and %s differ under %s"
+                .formatted(group, replicas.getFirst(), replicas.get(i), differences));
+      }
+    }
+  }
+
+  private static List<String> differences(
+      Map<ByteString, ByteString> one, Map<ByteString, ByteString> other) {
+    return Stream.concat(one.keySet().stream(), other.keySet().stream())
+        .distinct()
+        .filter(key -> !isArrangedLocally(key.toByteArray()))
+        .filter(key -> !Objects.equals(one.get(key), other.get(key)))
+        .map(key -> HexFormat.of().formatHex(key.toByteArray()))
+        .toList();
+  }
+
+  /** Each replica cuts its recent deltas into segments when it saves. Paged reads check those. */
+  private static boolean isArrangedLocally(byte[] key) {
+    return key[0] == Tables.RECENT.bytes()[0] || Arrays.equals(key, Tables.HORIZON.bytes());
+  }
+}

@@ -1,0 +1,202 @@
+package dev.fermata.proving.simulation.load;
+
+import dev.fermata.proving.driver.Purchase;
+import dev.fermata.proving.history.Event;
+import dev.fermata.proving.simulation.programs.Accounts;
+import dev.fermata.proving.simulation.programs.Counters;
+import dev.fermata.proving.simulation.programs.Errands;
+import dev.fermata.proving.simulation.programs.Queues;
+import dev.fermata.proving.simulation.programs.Rooms;
+import dev.fermata.proving.simulation.programs.Rota;
+import dev.fermata.proving.simulation.world.Dice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Makes up inputs and queries. They share a handful of keys, so that they collide. */
+final class Catalogue {
+  /** A type of workflow and its input. */
+  record Item(String type, Object input) {}
+
+  private record Put(String channel, String key, Object tuple, long count) {}
+
+  private record Take(String channel, String key, Object match, long count) {}
+
+  private static final List<String> CHANNELS =
+      List.of(
+          "stock",
+          "escrow",
+          "reservations",
+          "orders",
+          "counters",
+          "rota",
+          "guests",
+          "jobs",
+          "coins",
+          "forgeries",
+          "notes");
+  private static final Map<String, Object> UNIT = Map.of();
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  final List<String> keys;
+
+  private final Dice dice;
+  private final boolean longWinded;
+  private final List<Supplier<List<Item>>> kinds;
+  private int jobs;
+
+  /**
+   * Only a long-winded catalogue has workflows long enough to take checkpoints of their own accord.
+   */
+  Catalogue(Dice dice, boolean longWinded) {
+    this.dice = dice;
+    this.longWinded = longWinded;
+    this.keys = IntStream.range(0, dice.between(2, 5)).mapToObj(n -> "k" + n).toList();
+    var kinds = new ArrayList<>(List.of(one(this::purchase)));
+    kinds.addAll(
+        dice.some(
+            List.of(
+                one(this::purchase),
+                one(this::restocking),
+                one(this::increment),
+                one(this::swap),
+                one(this::booking),
+                this::shiftAndItsJobs,
+                one(this::transfer),
+                one(this::transaction),
+                one(() -> new Item("inspect", new Accounts.Inspection(keys))),
+                one(() -> new Item("nap", new Errands.Nap(dice.scale(1, 4_000)))),
+                one(() -> new Item("promise", new Errands.Promise(key(), dice.chance(0.2)))))));
+    this.kinds = kinds;
+  }
+
+  /** Little enough that some of it runs out. */
+  Item opening() {
+    var puts = new ArrayList<Put>();
+    for (var key : keys) {
+      puts.add(new Put("stock", key, UNIT, dice.scale(15, 200)));
+      puts.add(new Put("escrow", key, UNIT, dice.scale(60, 1_000)));
+      puts.add(new Put("coins", key, UNIT, dice.between(3, 12)));
+      puts.add(new Put("counters", key, new Counters.Counter(0), 1));
+      puts.add(new Put("rota", key, UNIT, 1));
+    }
+    return putting(puts);
+  }
+
+  /** One item, or several of which the first waits for the others. */
+  List<Item> next() {
+    return dice.pick(kinds).get();
+  }
+
+  /** An item that commits whatever else has happened. */
+  Item certainty() {
+    return new Item("increment", new Counters.Increment(List.of(key()), 0, false));
+  }
+
+  List<Event.Query> someQueries() {
+    var channel = dice.pick(CHANNELS);
+    return switch (dice.between(0, 3)) {
+      case 0 -> List.of(Event.Query.all(channel, null), Event.Query.all("stock", null));
+      case 1 -> keys.stream().map(key -> Event.Query.all(channel, key)).toList();
+      case 2 ->
+          List.of(
+              new Event.Query("guests", key(), "{\"night\":1}"), Event.Query.all("coins", null));
+      default -> List.of(Event.Query.all("stock", key()), Event.Query.all("counters", key()));
+    };
+  }
+
+  List<Event.Query> everything() {
+    return CHANNELS.stream().map(channel -> Event.Query.all(channel, null)).toList();
+  }
+
+  private Item purchase() {
+    var lines =
+        Stream.generate(() -> new Purchase.Line(key(), dice.between(1, 3), 5))
+            .limit(dice.between(1, 3))
+            .toList();
+    int count = dice.between(1, 3);
+    var suppliers = new ArrayList<>(Purchase.suppliers(count, dice.between(0, count)));
+    boolean hasty = dice.chance(0.2);
+    if (hasty && dice.chance(0.5)) {
+      suppliers.add(new Purchase.Supplier(Services.MUTE, dice.chance(0.5)));
+    }
+    int rounds = dice.chance(0.85) ? 0 : (int) dice.scale(2, longWinded ? 1_200 : 20);
+    return new Item(
+        Purchase.TYPE,
+        new Purchase(
+            key(),
+            lines,
+            suppliers,
+            dice.between(1, Math.min(2, count)),
+            dice.chance(0.3) ? 2 : 0,
+            hasty ? dice.scale(5, 2_000) : DAY_MILLIS,
+            dice.chance(0.1) ? dice.scale(5, 3_000) : DAY_MILLIS,
+            rounds,
+            rounds / dice.between(1, 4)));
+  }
+
+  private Item restocking() {
+    return putting(List.of(new Put("stock", key(), UNIT, 5), new Put("escrow", key(), UNIT, 30)));
+  }
+
+  private Item increment() {
+    int busywork = longWinded && dice.chance(0.15) ? dice.between(200, 700) : 0;
+    var counters = pair().subList(0, dice.between(1, 2));
+    return new Item("increment", new Counters.Increment(counters, busywork, dice.chance(0.4)));
+  }
+
+  private Item swap() {
+    var doctors = dice.shuffled(keys.subList(0, 2));
+    return new Item("swap", new Rota.Swap(doctors.getFirst(), doctors.getLast()));
+  }
+
+  private Item booking() {
+    return new Item("book", new Rooms.Booking(keys.get(dice.between(0, 1)), dice.between(1, 2), 3));
+  }
+
+  private List<Item> shiftAndItsJobs() {
+    var queues = Stream.generate(this::key).limit(dice.between(1, 2)).toList();
+    var items =
+        new ArrayList<>(List.of(new Item("work", new Queues.Shift(queues, dice.chance(0.5)))));
+    for (var queue : queues) {
+      items.add(putting(List.of(new Put("jobs", queue, new Queues.Job("j" + jobs++), 1))));
+    }
+    return items;
+  }
+
+  private Item transfer() {
+    var pair = pair();
+    return new Item(
+        "transfer", new Accounts.Transfer(pair.getFirst(), pair.getLast(), dice.between(1, 5)));
+  }
+
+  private Item transaction() {
+    var pair = pair();
+    int coins = dice.between(1, 5);
+    return new Item(
+        Event.Submission.TRANSACTION,
+        Map.of(
+            "take", List.of(new Take("coins", pair.getFirst(), UNIT, coins)),
+            "put", List.of(new Put("coins", pair.getLast(), UNIT, coins))));
+  }
+
+  private static Item putting(List<Put> puts) {
+    return new Item(Event.Submission.TRANSACTION, Map.of("put", puts));
+  }
+
+  private static Supplier<List<Item>> one(Supplier<Item> kind) {
+    return () -> List.of(kind.get());
+  }
+
+  private String key() {
+    return dice.pick(keys);
+  }
+
+  private List<String> pair() {
+    return dice.shuffled(keys).subList(0, 2);
+  }
+}

@@ -1,0 +1,208 @@
+package dev.fermata.proving.simulation.load;
+
+import dev.fermata.proving.checker.Case;
+import dev.fermata.proving.checker.Footprint;
+import dev.fermata.proving.checker.Model;
+import dev.fermata.proving.checker.Rule;
+import dev.fermata.proving.history.Event;
+import dev.fermata.proving.history.Json;
+import dev.fermata.proving.simulation.programs.Accounts;
+import dev.fermata.proving.simulation.programs.Counters;
+import dev.fermata.proving.simulation.programs.Errands;
+import dev.fermata.proving.simulation.programs.Queues;
+import dev.fermata.proving.simulation.programs.Rooms;
+import dev.fermata.proving.simulation.programs.Rota;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What each of the simulation's own programs would do, were it to run alone. */
+public final class Models {
+  private static final String UNIT = "{}";
+
+  private Models() {}
+
+  public static Map<String, Model> byType() {
+    return Map.of(
+        "increment", new Increments(),
+        "swap", Models::swap,
+        "book", committed(Models::book),
+        "work", committed(Models::work),
+        "transfer", Models::transfer,
+        "inspect", committed(Models::inspect),
+        "nap", committed(Models::nap),
+        "promise", new Promises(),
+        "note", committed(Models::note));
+  }
+
+  /** The model of a program that has no reason to abort. */
+  private static Model committed(Model model) {
+    return ended -> ended.outcome().committed() ? model.judge(ended) : ended.abortedWithoutReason();
+  }
+
+  private static final class Increments implements Model {
+    @Override
+    public Footprint judge(Case ended) {
+      return committed(Increments::increment).judge(ended);
+    }
+
+    @Override
+    public boolean isOnce(Case ended, Event.Call call) {
+      return true;
+    }
+
+    private static Footprint increment(Case ended) {
+      var keys = input(ended, Counters.Increment.class).keys();
+      var result = result(ended, Counters.Incremented.class);
+      var deltas = new ArrayList<Footprint.Delta>();
+      for (int i = 0; i < keys.size(); i++) {
+        long from = result.from().get(i);
+        deltas.add(delta("counters", keys.get(i), new Counters.Counter(from), -1));
+        deltas.add(delta("counters", keys.get(i), new Counters.Counter(from + 1), 1));
+      }
+      for (int i = 0; i < result.refs().size(); i++) {
+        judgeAnswer(ended, keys.get(i), result.refs().get(i));
+      }
+      return Footprint.changing(deltas);
+    }
+
+    private static void judgeAnswer(Case ended, String key, String ref) {
+      var calls = about(ended, "once", key);
+      boolean mishandled =
+          calls.stream()
+              .map(Event.Call::handling)
+              .anyMatch(how -> how == Event.Handling.FAILED || how == Event.Handling.DROPPED);
+      boolean confirmed = calls.stream().anyMatch(call -> ended.confirmedAt(call).isPresent());
+      if (!ref.isEmpty()) {
+        var _ = ended.used("once", ref);
+      } else if (confirmed || !(mishandled || ended.wasDisturbed())) {
+        ended.violates(Rule.TRUE_RESULT, "it missed the answer to %s", calls);
+      }
+    }
+  }
+
+  private static Footprint swap(Case ended) {
+    var swap = input(ended, Rota.Swap.class);
+    var doctor = Event.Query.all("rota", swap.doctor());
+    var colleague = Event.Query.all("rota", swap.colleague());
+    if ("last-on-duty".equals(ended.outcome().reason())) {
+      return new Footprint(List.of(exactly(1, doctor), exactly(0, colleague)), List.of());
+    }
+    if (!ended.outcome().committed()) {
+      return ended.abortedWithoutReason();
+    }
+    boolean left = result(ended, Rota.Swapped.class).left();
+    return new Footprint(
+        List.of(left ? exactly(1, colleague) : exactly(0, doctor)),
+        List.of(new Footprint.Delta("rota", swap.doctor(), UNIT, left ? -1 : 1)));
+  }
+
+  private static Footprint book(Case ended) {
+    var booking = input(ended, Rooms.Booking.class);
+    var booked = result(ended, Rooms.Booked.class);
+    if (booked.evicted().size() != (booked.found() >= booking.beds() ? booked.found() : 0)) {
+      ended.violates(Rule.TRUE_RESULT, "%s does not follow from %s", booked, booking);
+    }
+    var deltas = new ArrayList<Footprint.Delta>();
+    booked.evicted().forEach(guest -> deltas.add(delta("guests", booking.room(), guest, -1)));
+    deltas.add(delta("guests", booking.room(), new Rooms.Guest(ended.id(), booking.night()), 1));
+    var night = Json.write(Map.of("night", booking.night()));
+    return new Footprint(
+        List.of(exactly(booked.found(), new Event.Query("guests", booking.room(), night))), deltas);
+  }
+
+  private static Footprint work(Case ended) {
+    var queues = input(ended, Queues.Shift.class).queues();
+    var jobs = result(ended, Queues.Done.class).jobs();
+    return Footprint.changing(
+        IntStream.range(0, queues.size())
+            .mapToObj(i -> delta("jobs", queues.get(i), jobs.get(i), -1))
+            .toList());
+  }
+
+  private static Footprint transfer(Case ended) {
+    var transfer = input(ended, Accounts.Transfer.class);
+    return switch (ended.outcome().reason()) {
+      case null ->
+          Footprint.changing(
+              List.of(
+                  new Footprint.Delta("coins", transfer.from(), UNIT, -transfer.coins()),
+                  new Footprint.Delta("coins", transfer.to(), UNIT, transfer.coins())));
+      case "too-poor" ->
+          Footprint.observing(
+              Footprint.Count.fewerThan(
+                  transfer.coins(), Event.Query.all("coins", transfer.from())));
+      default -> ended.abortedWithoutReason();
+    };
+  }
+
+  private static Footprint inspect(Case ended) {
+    var accounts = input(ended, Accounts.Inspection.class).accounts();
+    var coins = result(ended, Accounts.Balances.class).coins();
+    return new Footprint(
+        IntStream.range(0, accounts.size())
+            .mapToObj(i -> exactly(coins.get(i), Event.Query.all("coins", accounts.get(i))))
+            .toList(),
+        List.of());
+  }
+
+  private static Footprint nap(Case ended) {
+    var before = about(ended, "keyed", "before");
+    var after = about(ended, "keyed", "after");
+    long micros = input(ended, Errands.Nap.class).millis() * 1_000;
+    if (before.isEmpty()
+        || after.isEmpty()
+        || after.getFirst().arrivedAt() - before.getFirst().arrivedAt() < micros) {
+      ended.violates(
+          Rule.TRUE_RESULT, "it did not sleep %d µs from %s to %s", micros, before, after);
+    }
+    return Footprint.NONE;
+  }
+
+  private static final class Promises implements Model {
+    @Override
+    public Footprint judge(Case ended) {
+      var promise = input(ended, Errands.Promise.class);
+      if (ended.outcome().committed() == promise.regretted()) {
+        ended.violates(Rule.TRUE_RESULT, "%s does not follow from %s", ended.outcome(), promise);
+      }
+      return ended.outcome().committed()
+          ? Footprint.changing(
+              List.of(delta("notes", promise.key(), new Errands.Note(promise.key(), ""), 1)))
+          : "regretted".equals(ended.outcome().reason())
+              ? Footprint.NONE
+              : ended.abortedWithoutReason();
+    }
+
+    @Override
+    public boolean followsCommit(Event.Call call) {
+      return true;
+    }
+  }
+
+  private static Footprint note(Case ended) {
+    var note = input(ended, Errands.Note.class);
+    return Footprint.changing(List.of(delta("notes", note.key(), note, 1)));
+  }
+
+  private static List<Event.Call> about(Case ended, String operation, String subject) {
+    return ended.calls(operation).stream().filter(call -> call.subject().equals(subject)).toList();
+  }
+
+  private static Footprint.Observation exactly(long count, Event.Query query) {
+    return new Footprint.Count(query, count, count);
+  }
+
+  private static Footprint.Delta delta(String channel, String key, Record tuple, long count) {
+    return new Footprint.Delta(channel, key, Json.write(tuple), count);
+  }
+
+  private static <T> T input(Case ended, Class<T> type) {
+    return Json.parse(ended.input().toString(), type);
+  }
+
+  private static <T> T result(Case ended, Class<T> type) {
+    return Json.parse(ended.result().toString(), type);
+  }
+}

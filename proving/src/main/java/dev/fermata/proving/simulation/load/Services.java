@@ -1,0 +1,156 @@
+package dev.fermata.proving.simulation.load;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.proving.history.Event;
+import dev.fermata.proving.history.Json;
+import dev.fermata.proving.simulation.world.Check;
+import dev.fermata.proving.simulation.world.Clients;
+import dev.fermata.proving.simulation.world.Dice;
+import dev.fermata.proving.simulation.world.Path;
+import dev.fermata.proving.simulation.world.World;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every outside service. They answer at once or later, fail, drop requests, and write it all down.
+ */
+public final class Services {
+  /** The supplier that never answers. */
+  static final String MUTE = "mute";
+
+  private static final int OK = 200;
+  private static final int ACCEPTED = 202;
+  private static final int FAILED = 500;
+
+  private final World world;
+  private final Dice dice;
+  private final double mishapRate;
+  private final double deferralRate;
+  private final long slowestMillis;
+  private final Set<String> keysSeen = new HashSet<>();
+  private final Set<String> notifiedOf = new HashSet<>();
+  private @Nullable Clients clients;
+  private long refs;
+
+  public Services(World world) {
+    this.world = world;
+    this.dice = Dice.of(world);
+    this.mishapRate = dice.pick(List.of(0.0, 0.02, 0.08));
+    this.deferralRate = dice.pick(List.of(0.0, 0.3, 0.8));
+    this.slowestMillis = dice.scale(10, 4_000);
+  }
+
+  /** Deferred answers are posted the way that clients ask. */
+  public void replyThrough(Clients clients) {
+    this.clients = clients;
+  }
+
+  /** A request that has left arrives, even if its sender is dead by then. */
+  public Outside seenFrom(Loop loop) {
+    return (post, then) ->
+        world.scheduler.afterMicros(
+            dice.between(500, 2_000),
+            () -> serve(post, (millis, result) -> loop.after(millis, () -> then.accept(result))));
+  }
+
+  /** Whether the call that a workflow's commit promised has come, and was not dropped. */
+  boolean wasNotifiedOf(String workflow) {
+    return notifiedOf.contains(workflow);
+  }
+
+  private void serve(Outside.Post post, BiConsumer<Long, Outside.Result> respond) {
+    long millis = dice.scale(1, dice.chance(0.7) ? 10 : slowestMillis);
+    var call = take(post, millis);
+    world.record(call);
+    if (!keysSeen.add(call.key())) {
+      world.reach(Path.REPEATED_CALL);
+    }
+    if (call.operation().equals("notify") && call.handling() != Event.Handling.DROPPED) {
+      notifiedOf.add(call.workflow());
+    }
+    switch (call.handling()) {
+      case ANSWERED -> respond.accept(millis, new Outside.Responded(OK, answerTo(call)));
+      case FAILED -> respond.accept(millis, new Outside.Responded(FAILED, ByteString.EMPTY));
+      case DROPPED -> respond.accept(millis, new Outside.Broken("dropped"));
+      case IGNORED -> respond.accept(post.patienceMillis(), new Outside.Broken("no response"));
+      case DEFERRED -> {
+        respond.accept(millis, new Outside.Responded(ACCEPTED, ByteString.EMPTY));
+        clients().later("an answer", dice.scale(1, slowestMillis), () -> reply(call));
+      }
+    }
+  }
+
+  private Event.Call take(Outside.Post post, long millis) {
+    var body = post.body().toStringUtf8();
+    var asked = Json.parse(body);
+    var subject =
+        asked.path("supplier").asText()
+            + asked.path("round").asText()
+            + asked.path("subject").asText();
+    boolean isQuote = post.operation().equals("quote");
+    return new Event.Call(
+        post.workflow(),
+        post.operation(),
+        subject,
+        post.idempotencyKey(),
+        post.replyToken(),
+        body.hashCode(),
+        world.micros(),
+        world.micros() + millis * 1_000,
+        handling(subject),
+        asked.has("digest") ? asked.path("digest").asText() : "r" + ++refs,
+        isQuote ? dice.between(1, 20) : dice.chance(mishapRate) ? 0 : 1);
+  }
+
+  private Event.Handling handling(String subject) {
+    if (subject.equals(MUTE)) {
+      return Event.Handling.IGNORED;
+    }
+    if (dice.chance(2 * mishapRate)) {
+      return dice.chance(0.7) ? Event.Handling.DROPPED : Event.Handling.FAILED;
+    }
+    return dice.chance(deferralRate) ? Event.Handling.DEFERRED : Event.Handling.ANSWERED;
+  }
+
+  private void reply(Event.Call call) {
+    long sentAt = world.micros();
+    clients()
+        .<Receipt>insist(
+            "the reply to " + call.workflow(),
+            (lane, then) -> lane.desk().reply(call.token(), OK, answerTo(call), then),
+            outcome -> {
+              if (outcome instanceof Outcome.Refused<Receipt>(var why, _)
+                  && why != Outcome.Why.GONE) {
+                world.fail(Check.HONEST_ANSWERS, "the reply to %s met %s".formatted(call, outcome));
+              }
+              boolean recorded = outcome instanceof Outcome.Done;
+              if (!recorded) {
+                world.reach(Path.LATE_REPLY);
+              }
+              world.record(
+                  new Event.Reply(
+                      call.workflow(), call.key(), call.ref(), sentAt, world.micros(), recorded));
+            });
+  }
+
+  /**
+   * One form does for all operations, since a program ignores the fields that it has no use for.
+   */
+  private static ByteString answerTo(Event.Call call) {
+    boolean yes = call.value() != 0;
+    var answer = Json.object().put("ref", call.ref()).put("amount", call.value());
+    return ByteString.copyFromUtf8(Json.write(answer.put("ok", yes).put("approved", yes)));
+  }
+
+  private Clients clients() {
+    return Objects.requireNonNull(clients, "no workflow runs before there are clients");
+  }
+}

@@ -1,0 +1,34 @@
+package dev.fermata.proving.simulation.programs;
+
+import dev.fermata.api.CallFailed;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+
+/** The one outside service of these programs. It answers anything, each time with a new ref. */
+public final class Oracle {
+  /**
+   * @param subject tells a workflow's questions apart
+   * @param detail what must not change, however often the program runs this line
+   */
+  public record Question(String subject, String detail) {}
+
+  public record Answer(String ref) {}
+
+  static final Operation<Question, Answer> ASK_ONCE = Operation.of("oracle", "once", Answer.class);
+  static final Operation<Question, Answer> ASK =
+      Operation.<Question, Answer>of("oracle", "keyed", Answer.class).keyed();
+  static final Operation<Question, Answer> NOTIFY =
+      Operation.<Question, Answer>of("oracle", "notify", Answer.class).keyed();
+
+  private Oracle() {}
+
+  /** The answer's ref; empty if the call failed. */
+  static String ask(Flow flow, Operation<Question, Answer> operation, String subject) {
+    var detail = flow.now() + " " + flow.random(Long.MAX_VALUE);
+    try {
+      return flow.call(operation, new Question(subject, detail)).ref();
+    } catch (CallFailed e) {
+      return "";
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.fermata.proving.simulation.storm;
+
+import dev.fermata.proving.simulation.world.Computer;
+import dev.fermata.proving.simulation.world.Dice;
+import dev.fermata.proving.simulation.world.Fleet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One fault, from when it strikes until it is undone. */
+final class Blow {
+  final Fleet fleet;
+  final Dice dice;
+  final Computer victim;
+  final long millis;
+
+  private final long endsAtMicros;
+  private final List<Runnable> undos = new ArrayList<>();
+
+  Blow(Fleet fleet, Dice dice, Computer victim, long millis) {
+    this.fleet = fleet;
+    this.dice = dice;
+    this.victim = victim;
+    this.millis = millis;
+    this.endsAtMicros = fleet.world.micros() + millis * 1_000;
+  }
+
+  long microsLeft() {
+    return Math.max(1, endsAtMicros - fleet.world.micros());
+  }
+
+  /** Takes a further step some time before the fault ends. */
+  void midway(Runnable step) {
+    atEnd(fleet.world.scheduler.afterMicros(dice.random().nextLong(microsLeft()), step)::cancel);
+  }
+
+  void atEnd(Runnable undo) {
+    undos.add(undo);
+  }
+
+  void end() {
+    undos.forEach(Runnable::run);
+    undos.clear();
+  }
+}

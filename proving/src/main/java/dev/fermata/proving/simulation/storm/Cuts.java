@@ -1,0 +1,118 @@
+package dev.fermata.proving.simulation.storm;
+
+import dev.fermata.core.schema.Packet;
+import dev.fermata.proving.simulation.world.Computer;
+import dev.fermata.proving.simulation.world.Links;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Faults of the network. No packet is held up for longer than its fault lasts. */
+final class Cuts {
+  private static final long[] LOST = {};
+
+  /** Picks packets. */
+  interface Traffic {
+    boolean includes(String from, String to, Packet packet);
+  }
+
+  private Cuts() {}
+
+  static boolean isolate(Blow blow, List<Computer> side) {
+    var ids = side.stream().map(computer -> computer.id).toList();
+    return cut(blow, (from, to, _) -> ids.contains(from) != ids.contains(to));
+  }
+
+  static boolean oneWay(Blow blow) {
+    boolean deaf = blow.dice.chance(0.5);
+    return cut(blow, (from, to, _) -> blow.victim.id.equals(deaf ? to : from));
+  }
+
+  static boolean partial(Blow blow) {
+    var foes = blow.dice.some(blow.fleet.all()).stream().map(computer -> computer.id).toList();
+    return cut(
+        blow,
+        (from, to, _) ->
+            (from.equals(blow.victim.id) && foes.contains(to))
+                || (to.equals(blow.victim.id) && foes.contains(from)));
+  }
+
+  static boolean mutiny(Blow blow) {
+    int group = blow.dice.between(0, blow.fleet.shape.shards());
+    var leaders = blow.fleet.leadersOf(group);
+    return !leaders.isEmpty() && cut(blow, replication(leaders.getFirst(), group));
+  }
+
+  static Traffic replication(Computer member, int group) {
+    return (from, to, packet) ->
+        packet.hasReplication()
+            && packet.getGroup() == group
+            && (from.equals(member.id) || to.equals(member.id));
+  }
+
+  /**
+   * A cut either loses packets or, like a connection that survives it, delivers them afterwards.
+   */
+  static boolean cut(Blow blow, Traffic traffic) {
+    boolean holds = blow.dice.chance(0.3);
+    return impose(
+        blow,
+        (from, to, packet, delays) ->
+            !traffic.includes(from, to, packet)
+                ? delays
+                : holds ? later(delays, blow.microsLeft()) : LOST);
+  }
+
+  static boolean lose(Blow blow) {
+    return sometimes(blow, _ -> LOST);
+  }
+
+  static boolean duplicate(Blow blow) {
+    return sometimes(
+        blow, delays -> delays.length == 1 ? new long[] {delays[0], someTime(blow)} : delays);
+  }
+
+  static boolean reorder(Blow blow) {
+    return sometimes(blow, delays -> later(delays, someTime(blow)));
+  }
+
+  /** Connections break for an instant, and take what was in them along. */
+  static boolean reset(Blow blow) {
+    var victim = blow.victim;
+    var other = blow.dice.pick(blow.fleet.all());
+    if (other == victim) {
+      return false;
+    }
+    long untilMicros = blow.fleet.world.micros() + Math.min(5_000, blow.microsLeft());
+    var ends = List.of(victim.id, other.id);
+    blow.fleet.world.scheduler.afterMicros(
+        untilMicros - blow.fleet.world.micros(),
+        () -> {
+          victim.visit(lane -> lane.linkLost(other.id));
+          other.visit(lane -> lane.linkLost(victim.id));
+        });
+    return cut(
+        blow,
+        (from, to, _) ->
+            blow.fleet.world.micros() < untilMicros && ends.contains(from) && ends.contains(to));
+  }
+
+  private static boolean sometimes(Blow blow, UnaryOperator<long[]> mishap) {
+    double rate = blow.dice.scale(2, 50) / 100.0;
+    return impose(
+        blow, (_, _, _, delays) -> blow.dice.chance(rate) ? mishap.apply(delays) : delays);
+  }
+
+  private static boolean impose(Blow blow, Links.Hazard hazard) {
+    blow.atEnd(blow.fleet.links.impose(hazard));
+    return blow.fleet.all().size() > 1;
+  }
+
+  private static long someTime(Blow blow) {
+    return blow.dice.scale(Math.min(500, blow.microsLeft()), blow.microsLeft());
+  }
+
+  private static long[] later(long[] delays, long micros) {
+    return Arrays.stream(delays).map(delay -> delay + micros).toArray();
+  }
+}

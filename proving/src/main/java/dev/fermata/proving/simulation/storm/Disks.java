@@ -1,0 +1,162 @@
+package dev.fermata.proving.simulation.storm;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Loop;
+import dev.fermata.proving.simulation.world.Computer;
+import dev.fermata.proving.simulation.world.Dice;
+import dev.fermata.proving.simulation.world.Fleet;
+import dev.fermata.proving.simulation.world.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Faults of disks. Data is lost on no more machines at a time than a minority of a shard, which is
+ * as far as the promise goes.
+ */
+final class Disks {
+  private static final long ROUND_MILLIS = 100;
+  private static final int ROUNDS_BETWEEN_BACKUPS = 15;
+
+  private final Fleet fleet;
+  private final Dice dice;
+  private final Map<Computer, List<Computer.Backup>> backups = new HashMap<>();
+
+  /** Machines whose data is gone, and has not been made up for. */
+  private final Set<Computer> bereft = new LinkedHashSet<>();
+
+  private long rounds;
+
+  Disks(Fleet fleet) {
+    this.fleet = fleet;
+    this.dice = Dice.of(fleet.world);
+  }
+
+  /** Takes backups now and then, and notices who has recovered. Returns what stops that. */
+  Loop.Timer attend() {
+    backUp();
+    return fleet.world.scheduler.newLoop().every(ROUND_MILLIS, this::round);
+  }
+
+  /** Whether a machine may lose its data now. If so, it is taken to have. */
+  boolean bereave(Computer victim) {
+    if (victim.info.getStorage()
+        && (bereft.contains(victim) || bereft.size() < fleet.shape.minority())) {
+      bereft.add(victim);
+    }
+    return !victim.info.getStorage() || bereft.contains(victim);
+  }
+
+  boolean isHonest(Computer computer) {
+    return !bereft.contains(computer);
+  }
+
+  boolean slow(Blow blow) {
+    blow.victim.disk.setSyncMillis(blow.dice.scale(Math.min(20, blow.millis), blow.millis));
+    blow.atEnd(blow.victim::mendDisk);
+    return true;
+  }
+
+  /** The process ends at its next sync. If it makes none, it is ended with the blow. */
+  boolean failSyncs(Blow blow) {
+    blow.victim.disk.failSyncs();
+    blow.atEnd(blow.victim::crash);
+    blow.atEnd(blow.victim::start);
+    return true;
+  }
+
+  boolean wipe(Blow blow) {
+    return damage(blow, blow.victim, () -> blow.victim.restore(Computer.Backup.EMPTY));
+  }
+
+  boolean rollBack(Blow blow) {
+    return damage(blow, blow.victim, () -> blow.victim.restore(oldFolder(blow.victim)));
+  }
+
+  boolean corrupt(Blow blow) {
+    return damage(blow, blow.victim, blow.victim.disk::corruptLog);
+  }
+
+  /** Entries commit on a bare majority, of which all but the leader then forget them. */
+  boolean trap(Blow blow) {
+    int group = blow.dice.between(0, fleet.shape.shards());
+    var leaders = fleet.leadersOf(group);
+    var followers = blow.dice.shuffled(fleet.replicasOf(group));
+    followers.removeIf(follower -> leaders.contains(follower) || follower.isRetired());
+    if (leaders.isEmpty() || followers.size() < 2 || fleet.shape.minority() == 0) {
+      return false;
+    }
+    var lag = new Blow(fleet, dice, blow.victim, blow.millis);
+    int laggards = followers.size() / 2;
+    followers.subList(0, laggards).forEach(slow -> Cuts.cut(lag, Cuts.replication(slow, group)));
+    var forgetful = followers.subList(laggards, followers.size());
+    var folders = forgetful.stream().map(Computer::backUp).toList();
+    blow.atEnd(lag::end);
+    blow.midway(
+        () -> {
+          lag.end();
+          Cuts.isolate(blow, leaders);
+          for (int i = 0; i < forgetful.size(); i++) {
+            var victim = forgetful.get(i);
+            var folder = dice.chance(0.7) ? folders.get(i) : Computer.Backup.EMPTY;
+            damage(blow, victim, () -> victim.restore(folder));
+            victim.start();
+          }
+        });
+    return true;
+  }
+
+  /** After a power cut no mark is left to give an old disk away. */
+  private boolean damage(Blow blow, Computer victim, Runnable damage) {
+    if (victim.isRetired() || !bereave(victim)) {
+      return false;
+    }
+    Processes.stop(blow, List.of(victim), dice.chance(0.5) ? Computer::crash : Computer::cutPower);
+    damage.run();
+    return true;
+  }
+
+  /**
+   * A copy that was made while the node ran may have its log and its state from different times.
+   */
+  private Computer.Backup oldFolder(Computer victim) {
+    var known = backups.getOrDefault(victim, List.of(Computer.Backup.EMPTY));
+    var backup = dice.pick(known);
+    var state = dice.chance(0.25) ? dice.pick(known) : backup;
+    return new Computer.Backup(backup.disk().withStateOf(state.disk()), backup.records());
+  }
+
+  private void round() {
+    if (++rounds % ROUNDS_BETWEEN_BACKUPS == 0) {
+      backUp();
+    }
+    for (var computer : List.copyOf(bereft)) {
+      if (isMadeUpFor(computer)) {
+        bereft.remove(computer);
+        fleet.world.reach(computer.isRetired() ? Path.NODE_REPLACED : Path.DISK_RECOVERED);
+      }
+    }
+  }
+
+  private void backUp() {
+    fleet.all().forEach(c -> backups.computeIfAbsent(c, _ -> new ArrayList<>()).add(c.backUp()));
+  }
+
+  /**
+   * The control group must have noticed a lost machine: until then it may still be given replicas.
+   */
+  private boolean isMadeUpFor(Computer computer) {
+    var view = fleet.view();
+    var groups = Views.groupsOn(view, computer.id);
+    if (computer.isRetired()) {
+      return groups.isEmpty() && !Views.isUp(view, computer.id);
+    }
+    return computer.view().getVersion() == view.getVersion()
+        && computer.disk.isSynced()
+        && groups.stream()
+            .allMatch(g -> computer.resident(g).filter(r -> r.report().proven()).isPresent());
+  }
+}

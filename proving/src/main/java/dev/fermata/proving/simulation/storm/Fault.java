@@ -1,0 +1,40 @@
+package dev.fermata.proving.simulation.storm;
+
+/** All that a storm can do. */
+public enum Fault {
+  CRASH,
+  POWER_CUT,
+  /** Every machine loses its power at the same instant. */
+  BLACKOUT,
+  /** A majority of some group crashes. */
+  OUTAGE,
+  /** It hands over its leads, stops and starts again. */
+  RESTART,
+  PAUSE,
+  /** One lane of the process stands still. */
+  STALL,
+  OVERLOAD,
+  CLOCK_JUMP,
+  ISOLATION,
+  SPLIT,
+  ONE_WAY,
+  /** Some links are cut, so that nodes disagree about who is there. */
+  PARTIAL,
+  /** A leader loses touch with its followers, but with nobody else. */
+  MUTINY,
+  LOSS,
+  DUPLICATION,
+  REORDERING,
+  RESET,
+  SLOW_DISK,
+  FAILED_SYNC,
+  WIPE,
+  ROLLBACK,
+  CORRUPTION,
+  /** One follower lags, the others forget, and then the leader is cut off. */
+  TRAP,
+  ADDITION,
+  DRAIN,
+  /** A machine is lost for good, and another is bought. */
+  REPLACEMENT
+}

@@ -1,0 +1,79 @@
+package dev.fermata.proving.simulation.storm;
+
+import dev.fermata.proving.simulation.world.Computer;
+import dev.fermata.testkit.memory.MemoryLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Faults of processes and machines. Each returns whether it could strike. */
+final class Processes {
+  private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
+  private static final long OVERLOADED_LAG_MILLIS = 500;
+
+  private Processes() {}
+
+  static boolean stop(Blow blow, List<Computer> victims, Consumer<Computer> how) {
+    boolean anyUp = victims.stream().anyMatch(Computer::isUp);
+    for (var victim : victims) {
+      how.accept(victim);
+      blow.atEnd(victim::start);
+      if (victims.size() > 1) {
+        blow.midway(victim::start);
+      }
+    }
+    return anyUp;
+  }
+
+  static boolean outage(Blow blow) {
+    int group = blow.dice.between(0, blow.fleet.shape.shards());
+    var replicas = blow.dice.shuffled(blow.fleet.replicasOf(group));
+    return stop(blow, replicas.subList(0, replicas.size() / 2 + 1), Computer::crash);
+  }
+
+  /**
+   * A process that has begun to stop never leads again, so it is ended at the latest with the blow.
+   */
+  static boolean restart(Blow blow) {
+    var victim = blow.victim;
+    var loops = victim.loops();
+    Runnable exit =
+        () -> {
+          if (victim.loops().equals(loops)) {
+            victim.crash();
+          }
+        };
+    victim.visit(
+        lane -> lane.admin().handOverLeads(() -> blow.fleet.world.scheduler.after(0, exit)));
+    blow.atEnd(exit);
+    blow.atEnd(victim::start);
+    return victim.isUp();
+  }
+
+  static boolean pause(Blow blow, List<MemoryLoop> loops) {
+    for (var loop : loops) {
+      loop.pause();
+      blow.atEnd(loop::resume);
+    }
+    return !loops.isEmpty();
+  }
+
+  static boolean stall(Blow blow) {
+    return blow.victim.isUp() && pause(blow, List.of(blow.dice.pick(blow.victim.loops())));
+  }
+
+  static boolean overload(Blow blow) {
+    for (var loop : blow.victim.loops()) {
+      loop.setLagMillis(OVERLOADED_LAG_MILLIS);
+      blow.atEnd(() -> loop.setLagMillis(0));
+    }
+    return blow.victim.isUp();
+  }
+
+  /** The clock stays wrong. */
+  static boolean jumpClock(Blow blow) {
+    long millis = blow.dice.scale(10, YEAR_MILLIS);
+    blow.victim.jumpWallClock(blow.dice.chance(0.5) ? millis : -millis);
+    return true;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.fermata.proving.simulation.world;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.program.Loading;
+import dev.fermata.core.schema.View;
+import dev.fermata.testkit.memory.MemoryNetwork;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The machines of one run, and the network between them. */
+public final class Fleet {
+  /** Rewriting a JAR costs more than a whole run, and a program has no state, so runs share it. */
+  private static final Map<ByteString, Loading> LOADED = new ConcurrentHashMap<>();
+
+  public final World world;
+  public final Shape shape;
+  public final Links links;
+  public final Ledger ledger;
+
+  final MemoryNetwork network;
+  final Function<Loop, Outside> outside;
+
+  private final Map<String, Computer> computers = new LinkedHashMap<>();
+  private final Outages outages;
+  private View newest = View.getDefaultInstance();
+
+  /** Starts the machines that the shape asks for. They are in no cluster yet. */
+  public Fleet(World world, Shape shape, Function<Loop, Outside> outside) {
+    this.world = world;
+    this.shape = shape;
+    this.outside = outside;
+    this.links = new Links(world);
+    this.ledger = new Ledger(world);
+    this.network = new MemoryNetwork(world.scheduler);
+    this.outages = new Outages(this);
+    network.setWeather(links);
+    for (int n = 0; n < shape.stores() + shape.workers(); n++) {
+      buy(n < shape.stores());
+    }
+    all().forEach(Computer::start);
+  }
+
+  public void found(Clients clients) {
+    clients.<String>demand(
+        "the founding",
+        (lane, then) -> lane.admin().found(addresses(), shape.shards(), shape.replicas(), then),
+        _ -> {});
+  }
+
+  /** A new machine, which has not been started. */
+  public Computer buy(boolean storage) {
+    var computer = new Computer("n" + (computers.size() + 1), storage, this);
+    computers.put(computer.id, computer);
+    return computer;
+  }
+
+  /** Those that are up or will be again. */
+  public List<Computer> all() {
+    return computers.values().stream().filter(computer -> !computer.isRetired()).toList();
+  }
+
+  public Computer get(String id) {
+    return Objects.requireNonNull(computers.get(id));
+  }
+
+  public List<String> addresses() {
+    return all().stream().map(computer -> computer.info.getPeer()).toList();
+  }
+
+  /** The newest view that any node has been seen with. */
+  public View view() {
+    for (var computer : computers.values()) {
+      if (computer.view().getVersion() > newest.getVersion()) {
+        newest = computer.view();
+      }
+    }
+    return newest;
+  }
+
+  public List<Computer> replicasOf(int group) {
+    return view().getGroups(group).getReplicasList().stream().map(this::get).toList();
+  }
+
+  /** Those that believe that they lead the group. */
+  public List<Computer> leadersOf(int group) {
+    return all().stream()
+        .filter(computer -> computer.resident(group).filter(Resident::isLeading).isPresent())
+        .toList();
+  }
+
+  void onStarted(Computer computer) {
+    world.tell(() -> computer + " starts");
+    outages.end();
+    outages.begin();
+  }
+
+  void onStopped(Computer computer) {
+    world.tell(() -> computer + " stops");
+    outages.begin();
+  }
+
+  Loading load(ByteString jar) {
+    var loading = LOADED.computeIfAbsent(jar, Loading::of);
+    return shape.checkpointsAlways() && loading instanceof Loading.Accepted(var program)
+        ? new Loading.Accepted(program.resumingAtEveryWait())
+        : loading;
+  }
+}

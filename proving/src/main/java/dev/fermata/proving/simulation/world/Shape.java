@@ -1,0 +1,51 @@
+package dev.fermata.proving.simulation.world;
+
+import dev.fermata.core.home.Policy;
+import dev.fermata.core.route.Lanes;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The cluster that a run begins with.
+ *
+ * @param stores how many nodes may hold replicas
+ * @param workers how many more only run workflows
+ * @param mostLanes each start of a node has up to this many
+ * @param checkpointsAlways workflows are saved and restored at every wait
+ */
+public record Shape(
+    int replicas,
+    int stores,
+    int workers,
+    int shards,
+    int mostLanes,
+    boolean tinyLogs,
+    boolean checkpointsAlways,
+    Policy homes,
+    long rebuildAfterMillis) {
+
+  public static Shape draw(Dice dice) {
+    int replicas = dice.pick(List.of(1, 3, 3, 3, 3, 5, 5));
+    var journalRetention = dice.chance(0.5) ? Duration.ofSeconds(1) : Duration.ofDays(1);
+    return new Shape(
+        replicas,
+        replicas + dice.pick(List.of(0, 0, 1, 2)),
+        dice.pick(List.of(0, 0, 1, 2)),
+        dice.between(1, 4),
+        dice.pick(List.of(1, 1, 2, 3)),
+        dice.chance(0.7),
+        dice.chance(0.15),
+        new Policy(journalRetention, Duration.ofDays(7), dice.chance(0.4)),
+        dice.pick(List.of(2_500L, 4_000L, 20_000L)));
+  }
+
+  /** How many disks may be lost at a time. */
+  public int minority() {
+    return replicas / 2;
+  }
+
+  Lanes lanes(Dice dice) {
+    int count = dice.between(1, mostLanes);
+    return new Lanes(count, dice.between(1, count), dice.between(1, count));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.fermata.proving.simulation.world;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** Real replicas, each of whose machines is wrapped in a {@link Resident} and listed by group. */
+record WatchedLogs(String node, Logs real, Ledger ledger, Map<Integer, Resident<?, ?>> residents)
+    implements Logs {
+  @Override
+  public void connect(Wire wire) {
+    real.connect(wire);
+  }
+
+  @Override
+  public <C extends MessageLite, R> Log<C, R> open(
+      int group,
+      List<String> founders,
+      boolean founding,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+    return real.open(
+        group,
+        founders,
+        founding,
+        commands,
+        (log, store) -> {
+          var resident =
+              new Resident<>(node, group, ledger, log, store, machines.apply(log, store));
+          var earlier = residents.put(group, resident);
+          if (earlier != null && earlier.belongsTo(log)) {
+            ledger.copied(node, group);
+          }
+          return resident;
+        });
+  }
+
+  @Override
+  public void receive(String from, int group, ByteString message) {
+    real.receive(from, group, message);
+  }
+}
