@@ -54,7 +54,7 @@ loader has to change what the program does. The choices that followed:
 
 ## What it costs
 
-`Measurements` in the module's tests prints these. Temurin 25, G1, a JVM limited to two processors on a shared 32-core machine
+`Measurements` in the module's tests prints these. Temurin 25, G1, a JVM sized for two processors (not pinned) on a shared 32-core machine
 (load average 18). Each is the range of three warm rounds. The experiment ran on a busier machine, so compare loosely.
 
 | | The experiment | Now |
@@ -73,7 +73,7 @@ Our small checkpoint is larger and slower to save than Kryo's. At 2 µs we left 
 
 A timer would stop a replay at another place than the first run, so work is counted: a method pays for its code on entry, and a
 loop at each turn. Counting only the program's own instructions would miss `text += text` or `list.contains` in a loop, so
-the JDK's work is charged by the size of its operands. Twenty-two runaways ended after 0 to 139 ms of CPU, except
+the JDK's work is charged by the size of its operands. Twenty-two runaways ended after 0 to 146 ms of CPU, except
 `list.addAll(list)`, which took 109 to 269 ms over three runs.
 
 The first prices were wrong in the other direction: at 25 units for every call of the JDK, boxing included, sorting 100,000
