@@ -116,14 +116,13 @@ final class Roll implements Planner.Reach {
 
   void enterInto(Draft draft) {
     entries.forEach((id, entry) -> draft.enter(id, entry.node, entry.isUp()));
-    for (var id : List.copyOf(entries.keySet())) {
-      if (entries.get(id).silentTicks >= ticksUntilLost) {
-        draft.giveUpOn(id);
-        if (draft.forgetIfDrained(id)) {
-          entries.remove(id);
-        }
-      }
-    }
+    var lost =
+        entries.entrySet().stream()
+            .filter(entry -> entry.getValue().silentTicks >= ticksUntilLost)
+            .map(Map.Entry::getKey)
+            .toList();
+    lost.forEach(draft::giveUpOn);
+    lost.stream().filter(draft::forgetIfDrained).forEach(entries::remove);
   }
 
   @Override
