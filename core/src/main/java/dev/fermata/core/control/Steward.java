@@ -23,14 +23,15 @@ public final class Steward {
   /** How long the preferred node must look well before it gets the lead back. */
   static final int TICKS_OF_CALM = 50;
 
-  private static final int TICKS_BETWEEN_OFFERS = 10;
+  private static final int TICKS_BETWEEN_OFFERS = 5;
 
   /** Nobody is disturbed if the first elections of a new cluster are corrected at once. */
-  private static final int EAGER_TICKS = 20;
+  private static final int EAGER_TICKS = 50;
 
   /** What holds for one term as leader. */
   private static final class Term {
     @Nullable Asking asking;
+    boolean eager;
     boolean viewIsFresh;
     long reportedSince;
     int calmTicks;
@@ -64,6 +65,7 @@ public final class Steward {
       @Override
       public void lead(long number) {
         term = new Term();
+        term.eager = eagerTicks > 0;
         machine.lead(number);
       }
 
@@ -134,9 +136,7 @@ public final class Steward {
   private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
     if (!isWell(preferred)) {
       now.calmTicks = 0;
-    } else if (eagerTicks > 0) {
-      log.handOver(preferred);
-    } else if (++now.calmTicks > TICKS_OF_CALM) {
+    } else if (++now.calmTicks > (now.eager ? 0 : TICKS_OF_CALM)) {
       now.calmTicks -= TICKS_BETWEEN_OFFERS;
       log.handOver(preferred);
     }

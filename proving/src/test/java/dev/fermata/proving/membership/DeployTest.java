@@ -7,6 +7,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.program.Library;
+import dev.fermata.core.program.Loading;
 import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
@@ -65,7 +66,9 @@ class DeployTest {
       }
 
       var node = fleet.node("n1");
-      var library = new Library(node.lane(0).router(), node.loops().getFirst(), new ProgramCache());
+      var library =
+          new Library(
+              node.lane(0).router(), node.loops().getFirst(), new ProgramCache(Loading::of));
       Program program = fleet.await(then -> library.load(view.getTypesOrThrow("greet"), then));
       assertThat(program.types()).containsExactly("greet");
     }
