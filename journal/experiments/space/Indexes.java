@@ -2,12 +2,21 @@ package experiments;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Settle;
+import dev.fermata.core.schema.SpaceCommand;
+import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -39,6 +48,31 @@ public final class Indexes implements Store {
     for (int i = 0; i < 10; i++) run.measure("warm" + i, 2_000, false);
     run.measure("small", 1_000, true);
     run.measure("large", 100_000, true);
+    run.purchases();
+  }
+
+  /** A prepare and a settle with all four deltas, over 1,000 items and buyers. */
+  void purchases() {
+    var space = new Space(this);
+    var unit = ByteString.copyFromUtf8("{}");
+    IntConsumer purchase =
+        i -> {
+          var key = "k" + i % 1_000;
+          var order = ByteString.copyFromUtf8("{\"order\":" + i + ",\"text\":\"" + "x".repeat(480) + "\"}");
+          var part = Part.newBuilder();
+          for (var name : List.of("stock", "escrow")) {
+            part.addDeltasBuilder().setChannel(Limits.channel(name, key)).setTuple(unit).setChange(i < 1_000 ? 1_000 : -1);
+          }
+          part.addDeltasBuilder().setChannel(Limits.channel("reservations", key)).setTuple(job(i)).setChange(1);
+          part.addDeltasBuilder().setChannel(Limits.channel("orders", key)).setTuple(order).setChange(1);
+          var attempt = AttemptId.newBuilder().setCounter(i).build();
+          var decision = Decision.newBuilder().setAttempt(attempt).setPosition(Position.newBuilder().setCounter(i));
+          space.apply(SpaceCommand.newBuilder().setPrepare(Prepare.newBuilder().setAttempt(attempt).setPart(part)).build(), i / 3);
+          space.apply(SpaceCommand.newBuilder().setSettle(Settle.newBuilder().addDecisions(decision).setLowWater(attempt)).build(), i / 3);
+          if (i % 3_000 == 0) space.save();
+        };
+    micros(100_000, purchase);
+    System.out.printf("a purchase: %.1f µs%n", micros(100_000, i -> purchase.accept(100_000 + i)));
   }
 
   void measure(String name, int n, boolean print) {

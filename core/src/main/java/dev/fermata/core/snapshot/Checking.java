@@ -49,18 +49,24 @@ final class Checking {
     var check = Check.newBuilder().setPosition(position);
     indexes.forEach(index -> check.addClaims(claims.get(index)));
     var request = SpaceRequest.newBuilder().setCheck(check);
-    shards.ask(shard, request, response -> onChecked(indexes, response.getChecked()));
+    shards.ask(
+        shard, request, response -> onChecked(indexes, response.getChecked()), this::abandon);
   }
 
   private void onChecked(List<Integer> indexes, Checked checked) {
     if (checked.getExpired()) {
-      shards.cancelAll();
-      startAgain.run();
+      abandon();
       return;
     }
     checked.getStaleList().forEach(index -> stale.add(indexes.get(index)));
     unanswered--;
     finishIfAnswered();
+  }
+
+  /** Any position will do for a check, and an old one costs the shards more to undo. */
+  private void abandon() {
+    shards.cancelAll();
+    startAgain.run();
   }
 
   private void finishIfAnswered() {

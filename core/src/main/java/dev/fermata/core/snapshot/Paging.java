@@ -131,7 +131,8 @@ final class Paging {
             .setLimit(Math.max(rows, 1))
             .setAfter(leg.after);
     var request = SpaceRequest.newBuilder().setRead(read);
-    shards.ask(leg.shard, request, response -> onPage(leg, response.getPage()));
+    shards.ask(
+        leg.shard, request, response -> onPage(leg, response.getPage()), () -> ask(leg, rows));
   }
 
   private void onPage(Leg leg, Page page) {

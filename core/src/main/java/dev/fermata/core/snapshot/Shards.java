@@ -12,9 +12,6 @@ import java.util.function.Consumer;
 
 /** The requests that one check or read has out at the shards. */
 final class Shards {
-  /** How long a shard may wait for holds before it says that it is held up. */
-  private static final long HOLD_MILLIS = 1_000;
-
   private static final long PAUSE_MILLIS = 50;
 
   private final Router router;
@@ -39,28 +36,20 @@ final class Shards {
     return router.shardOf(pattern.getChannel().getKey());
   }
 
-  /** Asks until the shard is no longer held up. */
-  void ask(int shard, SpaceRequest.Builder request, Consumer<SpaceResponse> answered) {
+  /** If the shard is held up by undecided holds, calls {@code again} after a pause instead. */
+  void ask(
+      int shard, SpaceRequest.Builder request, Consumer<SpaceResponse> answered, Runnable again) {
     long number = nextNumber++;
-    var asking =
-        router.askSpace(
-            shard,
-            request,
-            HOLD_MILLIS,
-            answer -> {
-              if (answer.getChecked().getHeldUp() || answer.getPage().getHeldUp()) {
-                Runnable again =
-                    () -> {
-                      cancellations.remove(number);
-                      ask(shard, request, answered);
-                    };
-                cancellations.put(number, loop.after(PAUSE_MILLIS, again)::cancel);
-              } else {
-                cancellations.remove(number);
-                answered.accept(answer);
-              }
-            });
-    cancellations.put(number, asking::cancel);
+    Consumer<SpaceResponse> onAnswer =
+        answer -> {
+          cancellations.remove(number);
+          if (answer.getChecked().getHeldUp() || answer.getPage().getHeldUp()) {
+            cancellations.put(number, loop.after(PAUSE_MILLIS, again)::cancel);
+          } else {
+            answered.accept(answer);
+          }
+        };
+    cancellations.put(number, router.askSpace(shard, request, 0, onAnswer)::cancel);
   }
 
   void cancelAll() {

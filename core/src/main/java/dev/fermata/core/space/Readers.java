@@ -10,7 +10,6 @@ import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.tuple.Patterns;
@@ -30,7 +29,7 @@ import java.util.function.Consumer;
  */
 final class Readers {
   /** After this long the asker is told to ask again, so that none pile up behind a dead home. */
-  static final long PATIENCE_MILLIS = 1_000;
+  static final long PATIENCE_MILLIS = 4_000;
 
   private static final int MOST_WAITING = 50_000;
 
@@ -134,7 +133,7 @@ final class Readers {
       reply.accept(Checked.newBuilder().setExpired(true).build());
       return 0;
     }
-    var later = changesAbove(check.getPosition());
+    var later = changesAbove(check);
     var checked = Checked.newBuilder();
     for (int i = 0; i < check.getClaimsCount(); i++) {
       var pattern = check.getClaims(i).getPattern();
@@ -157,18 +156,24 @@ final class Readers {
     return 0;
   }
 
-  private Later changesAbove(Position position) {
+  private Later changesAbove(Check check) {
     var later = new Later(new HashMap<>());
-    space.recent.above(position, later::add);
+    for (var claim : check.getClaimsList()) {
+      later
+          .byChannel()
+          .computeIfAbsent(claim.getPattern().getChannel(), _ -> new LinkedHashMap<>());
+    }
+    space.recent.above(check.getPosition(), later::add);
     return later;
   }
 
-  /** The net changes that were committed above a position. */
+  /** The net changes that were committed above a position, on the channels that matter. */
   private record Later(Map<ChannelId, Map<ByteString, Long>> byChannel) {
     void add(Delta delta) {
-      byChannel
-          .computeIfAbsent(delta.getChannel(), _ -> new LinkedHashMap<>())
-          .merge(delta.getTuple(), delta.getChange(), Long::sum);
+      var changes = byChannel.get(delta.getChannel());
+      if (changes != null) {
+        changes.merge(delta.getTuple(), delta.getChange(), Long::sum);
+      }
     }
 
     long net(Pattern pattern) {

@@ -147,6 +147,20 @@ class SnapshotsTest {
     assertThat(answers).containsExactly(List.of(claims.get(7)));
   }
 
+  @Test
+  void aReadAndACheckOutlastAHoldWhoseHomeIsSilentForAWhile() {
+    rig.commitNow(openAccounts());
+    var decide = rig.hold(Terms.delta("money/a1", "{}", -10));
+    var answers = new ArrayList<List<Claim>>();
+    var claim = Terms.atLeast(1, Terms.pattern("money/a1", "{}"));
+    rig.snapshots.check(List.of(claim), (_, stale) -> answers.add(stale));
+    rig.loop.after(6_000, decide);
+
+    assertThat(readAll(rig, ALL_MONEY, 100).getFirst().results().getFirst()).hasSize(ACCOUNTS);
+    rig.loop.runFor(100);
+    assertThat(answers).containsExactly(List.of());
+  }
+
   private static void transfer(Rig rig, Random random, List<Transfer> transfers) {
     int from = random.nextInt(ACCOUNTS);
     int to = random.nextInt(ACCOUNTS);

@@ -190,6 +190,14 @@ public final class Rig {
     loop.runFor(20);
   }
 
+  /** Leaves a hold undecided, and returns what aborts it. */
+  public Runnable hold(Delta delta) {
+    var attempt = Terms.attempt(0, ++lastAttempt);
+    var space = space(router.shardOf(delta.getChannel().getKey()));
+    space.apply(Terms.prepare(attempt, Part.newBuilder().addDeltas(delta).build()), loop.millis());
+    return () -> space.apply(Terms.settle(attempt, null), loop.millis());
+  }
+
   /** Starts something that calls back, and lets time pass until it has. */
   public <T> T await(Consumer<Consumer<T>> start) {
     var answers = new ArrayList<T>();
