@@ -78,7 +78,7 @@ public class Measure {
     load("warm-up", 20_000, 256, 8);
     load("1k/s", 1000, 256, 5);
     load("20k/s", 20_000, 256, 8);
-    load("100k/s", 100_000, 256, 8);
+    load("40k/s", 40_000, 256, 8);
     load("4 KB at 10k/s", 10_000, 4096, 20);
     Thread.sleep(15_000);
     long cpu = os.getProcessCpuTime();

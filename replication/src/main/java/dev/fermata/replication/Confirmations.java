@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 
 /**
  * Calls that wait to hear that their leader still leads. Any answer from a proven voter will do, if
- * it is to a message sent after the call. Those that come while a ping is out share the next.
+ * it is to a message sent after the call. The calls of one turn share a ping.
  */
 final class Confirmations {
   /** Waits for answers to anything later than {@code round}. */
@@ -25,10 +25,6 @@ final class Confirmations {
     waiters.add(new Waiter(guard.post.round(), confirmed));
   }
 
-  boolean hasWaiting() {
-    return !waiters.isEmpty();
-  }
-
   /** Answers those that may be. Calls that they make in turn wait for the next time. */
   void release() {
     if (waiters.isEmpty()) {
@@ -40,11 +36,11 @@ final class Confirmations {
     }
   }
 
-  /** Pings the voters, unless an earlier ping can still be expected back. */
+  /** Pings the voters, unless a recent ping already speaks for every waiter. */
   void ask() {
     long now = guard.host.now();
     if (waiters.isEmpty()
-        || (confirmedRound() <= pingedAfterRound && now - pingedAt <= Host.TICK_MILLIS)) {
+        || (waiters.getLast().round <= pingedAfterRound && now - pingedAt <= Host.TICK_MILLIS)) {
       return;
     }
     pingedAfterRound = guard.post.round();

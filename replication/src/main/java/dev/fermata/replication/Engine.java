@@ -50,6 +50,7 @@ final class Engine {
   private final Listener listener;
   private final EngineTasks tasks;
   private final RaftNode node;
+  private final int uncommittedAtStart;
   private @Nullable RaftGroupMembers translated;
   private Members members;
   private long lastRun;
@@ -62,11 +63,12 @@ final class Engine {
     tasks = new EngineTasks(host, log);
     members = applied.getMembers();
     lastRun = applied.getIndex();
+    uncommittedAtStart = (int) (log.last() - lastRun);
     var callbacks = new Callbacks();
     node =
         RaftNode.newBuilder()
             .setGroupId(group)
-            .setConfig(config((int) (log.last() - lastRun)))
+            .setConfig(config(uncommittedAtStart))
             .setRestoredState(Models.restored(host.self, log, applied))
             .setStore(new EngineStore(log, this::checked))
             .setExecutor(tasks)
@@ -125,6 +127,11 @@ final class Engine {
       throw new IllegalStateException("replication failed inside MicroRaft", failure);
     }
     invariant(!RaftNodeStatus.isTerminal(node.getStatus()), "MicroRaft has stopped itself");
+  }
+
+  /** The library's ring cannot grow, so a long run of terms without a commit needs a new engine. */
+  boolean isCramped() {
+    return log.last() - commit() > uncommittedAtStart + MAX_UNCOMMITTED / 2;
   }
 
   long commit() {

@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import static dev.fermata.core.port.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.Log;
@@ -87,6 +88,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       receiver.tick();
     }
     if (!stopped) {
+      if (guard.engine.isCramped()
+          && leadership() == null
+          && host.enforces(Rule.ROOM_FOR_NEW_TERMS)) {
+        restartEngine();
+      }
       log.tick();
       applier.saveIfDue(log);
       guard.tick();
@@ -132,7 +138,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     leadership.confirmations.release();
     boolean hasWork = proposals.hasWaiting() || leadership.reshaper.isHandingOver();
-    if (leadership.confirmations.hasWaiting() || (hasWork && isAllCommitted())) {
+    if (hasWork && isAllCommitted()) {
       pumpSoon();
     }
   }
@@ -154,12 +160,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   void confirm(Runnable confirmed) {
-    Leadership leadership = serving;
-    invariant(leadership != null, "only a leader may confirm");
-    if (leadership != null) {
-      leadership.confirmations.add(confirmed);
-      pumpSoon();
-    }
+    requireNonNull(serving, "only a leader may confirm").confirmations.add(confirmed);
+    pumpSoon();
   }
 
   void reshape(Consumer<Reshaper> request) {
@@ -308,8 +310,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     host.disk.writeState(List.of(applier.store.erasure()), () -> {});
     log.restartAfter(copy.getApplied());
     applier = appliers.apply(copy);
-    guard = new Guard(host, group, log, this);
     stopped = closed;
+    restartEngine();
+  }
+
+  private void restartEngine() {
+    guard = new Guard(host, group, log, this);
     start();
   }
 

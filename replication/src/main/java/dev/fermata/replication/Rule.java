@@ -35,6 +35,8 @@ public enum Rule {
    * MicroRaft ignores the term in a refused pre-vote, so the best log can stay at too low a term.
    */
   LEARN_TERM_FROM_PRE_VOTE,
+  /** A leader whose log is full cannot append the entry of its term, and so never commits. */
+  ROOM_FOR_NEW_TERMS,
   /**
    * MicroRaft looks for a follower's position one entry in each round trip, and only on its heap.
    */

@@ -50,6 +50,7 @@ class RulesTest {
       case ONLY_VOTERS_STAND -> new Story(4, RulesTest::formerVoterCampaigns, "lost write");
       case LEARNER_YIELDS -> new Story(3, RulesTest::learnerHasTheBestLog, "no progress");
       case LEARN_TERM_FROM_PRE_VOTE -> new Story(3, RulesTest::bestLogHasLowerTerm, "no progress");
+      case ROOM_FOR_NEW_TERMS -> new Story(3, RulesTest::anHourOfBarrenTerms, "no progress");
       case SYNC_BEFORE_REPLY -> new Story(3, s -> twoDisksFail(s, s.b, s.c), "ack without sync");
       case LEADER_COUNTS_ONLY_SYNCED ->
           new Story(3, s -> twoDisksFail(s, s.a, s.b), "ack without sync");
@@ -220,6 +221,16 @@ class RulesTest {
     s.c.restart(MemoryDisk::crash);
     s.connect("BC");
     if (!s.writeOn("BC")) {
+      s.fail("no progress");
+    }
+  }
+
+  /** Votes get through and nothing else does, so each term adds an entry that is not committed. */
+  private static void anHourOfBarrenTerms(Script s) {
+    s.links = (_, _, sent) -> !sent.hasAppend() && !sent.hasPing();
+    s.runFor(3_600_000);
+    s.connectAll();
+    if (!s.writeOn("ABC")) {
       s.fail("no progress");
     }
   }
