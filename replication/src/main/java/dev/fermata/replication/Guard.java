@@ -86,7 +86,10 @@ final class Guard implements Engine.Listener {
       }
       case PRE_VOTE_REQUEST, VOTE_REQUEST -> elections.onRequest(from, envelope);
       case PRE_VOTE, VOTE -> elections.onVote(from, envelope);
-      case TAKE_OVER -> engine.deliver(Models.takeOver(from, term, envelope.getTakeOver()));
+      case TAKE_OVER -> {
+        elections.holdBack(0);
+        engine.deliver(Models.takeOver(from, term, envelope.getTakeOver()));
+      }
       case FETCH, CHUNK, BODY_NOT_SET -> {}
     }
     handling = Envelope.getDefaultInstance();

@@ -36,8 +36,11 @@ final class Layout {
     if (group != Groups.CONTROL) {
       return draft.replicasPerShard();
     }
-    int nodes = draft.nodesThatTakeReplicas();
-    return nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
+    // A lost node is no reason to have five, but its loss is none to fall below three, or a shard.
+    long present =
+        draft.nodes().stream().filter(node -> Draft.takesReplicas(node) && !node.getLost()).count();
+    int least = Math.max(draft.replicasPerShard(), draft.nodesThatTakeReplicas() >= 3 ? 3 : 1);
+    return present >= 5 ? 5 : least;
   }
 
   /** How many replicas a node will have once all moves are done. */

@@ -78,20 +78,34 @@ final class Planner {
         spareFor(group, voter).ifPresent(spare -> replace(group, voter, spare));
       }
     }
+    if (draft.group(group).getWantedList().stream()
+        .anyMatch(voter -> draft.node(voter).getLost())) {
+      shrink(group);
+    }
+  }
+
+  private void shrink(int group) {
+    var voters = byNeedToLeave(group);
+    var staying = voters.subList(Math.max(0, voters.size() - layout.size(group)), voters.size());
+    if (staying.size() < voters.size() && areUp(staying)) {
+      layout.want(group, staying);
+    }
+  }
+
+  private List<String> byNeedToLeave(int group) {
+    return draft.group(group).getWantedList().stream()
+        .sorted(comparingInt(voter -> -needToLeave(voter)))
+        .toList();
   }
 
   private void improve(int group) {
     var voters = draft.group(group).getWantedList();
-    var byNeedToLeave = voters.stream().sorted(comparingInt(voter -> -needToLeave(voter))).toList();
     if (voters.size() > layout.size(group)) {
-      var staying = byNeedToLeave.subList(voters.size() - layout.size(group), voters.size());
-      if (areUp(staying)) {
-        layout.want(group, staying);
-      }
+      shrink(group);
     } else if (voters.size() < layout.size(group)) {
       grow(group);
     } else {
-      for (var voter : byNeedToLeave) {
+      for (var voter : byNeedToLeave(group)) {
         var spare = spareFor(group, voter).filter(node -> isBetter(group, node, voter));
         if (spare.isPresent()) {
           replace(group, voter, spare.get());

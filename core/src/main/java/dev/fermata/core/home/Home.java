@@ -106,8 +106,10 @@ public final class Home {
     }
     boolean wasFinished = workflow.isFinished();
     var response = change.apply(workflow);
+    // Even a finished workflow changes when a call that its commit promised is answered after a
+    // 202.
+    workflows.changed(workflow);
     if (!wasFinished) {
-      workflows.changed(workflow);
       if (workflow.isFinished()) {
         retention.finished(id, time);
       }

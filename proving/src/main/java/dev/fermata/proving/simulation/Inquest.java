@@ -1,21 +1,14 @@
 package dev.fermata.proving.simulation;
 
-import com.google.protobuf.ByteString;
 import dev.fermata.core.lane.Overview;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.schema.Census;
-import dev.fermata.core.space.channel.Tables;
 import dev.fermata.proving.simulation.world.Check;
 import dev.fermata.proving.simulation.world.Fleet;
 import dev.fermata.proving.simulation.world.Resident;
 import dev.fermata.proving.simulation.world.World;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Looks over a cluster that should have come to rest. */
 final class Inquest {
@@ -115,9 +108,10 @@ final class Inquest {
 
   private void compareReplicas(int group) {
     var replicas = fleet.replicasOf(group);
-    var contents = replicas.stream().map(c -> c.resident(group).orElseThrow().contents()).toList();
+    var contents =
+        replicas.stream().map(c -> Contents.of(c.resident(group).orElseThrow())).toList();
     for (int i = 1; i < replicas.size(); i++) {
-      var differences = differences(contents.getFirst(), contents.get(i));
+      var differences = contents.getFirst().differences(contents.get(i));
       if (!differences.isEmpty()) {
         world.fail(
             Check.ONE_STATE,
@@ -125,20 +119,5 @@ final class Inquest {
                 .formatted(group, replicas.getFirst(), replicas.get(i), differences));
       }
     }
-  }
-
-  private static List<String> differences(
-      Map<ByteString, ByteString> one, Map<ByteString, ByteString> other) {
-    return Stream.concat(one.keySet().stream(), other.keySet().stream())
-        .distinct()
-        .filter(key -> !isArrangedLocally(key.toByteArray()))
-        .filter(key -> !Objects.equals(one.get(key), other.get(key)))
-        .map(key -> HexFormat.of().formatHex(key.toByteArray()))
-        .toList();
-  }
-
-  /** Each replica cuts its recent deltas into segments when it saves. Paged reads check those. */
-  private static boolean isArrangedLocally(byte[] key) {
-    return key[0] == Tables.RECENT.bytes()[0] || Arrays.equals(key, Tables.HORIZON.bytes());
   }
 }

@@ -6,7 +6,7 @@ import dev.fermata.core.schema.ChannelId;
 /** Every table of the space, which owns the keys that begin with 0x10 to 0x3f. */
 public final class Tables {
   /** Channel's name, key: a {@code StoredChannel}. */
-  static final Key CHANNELS = Key.of(0x10);
+  public static final Key CHANNELS = Key.of(0x10);
 
   /** Channel, tuple's name: a {@code StoredTuple}. */
   static final Key TUPLES = Key.of(0x11);
@@ -15,7 +15,7 @@ public final class Tables {
   static final Key AGES = Key.of(0x12);
 
   /** Channel, index's number, field's value, age: a tuple's name. */
-  static final Key INDEXES = Key.of(0x13);
+  public static final Key INDEXES = Key.of(0x13);
 
   /** The age of the youngest tuple that there has been. */
   static final Key LAST_AGE = Key.of(0x14);

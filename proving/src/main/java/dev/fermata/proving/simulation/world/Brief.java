@@ -5,7 +5,7 @@ import com.google.protobuf.TextFormat;
 
 /** Messages as lines of a trace. */
 final class Brief {
-  private static final int MOST_CHARACTERS = 1_500;
+  private static final int MOST_CHARACTERS = 4_000;
 
   private Brief() {}
 

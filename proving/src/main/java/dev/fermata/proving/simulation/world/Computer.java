@@ -106,6 +106,7 @@ public final class Computer {
 
   private void stop(Consumer<MemoryNode> how) {
     if (process != null) {
+      fleet.notice(process.view());
       how.accept(process);
       process = null;
       residents.clear();

@@ -75,12 +75,14 @@ public final class Fleet {
 
   /** The newest view that any node has been seen with. */
   public View view() {
-    for (var computer : computers.values()) {
-      if (computer.view().getVersion() > newest.getVersion()) {
-        newest = computer.view();
-      }
-    }
+    computers.values().forEach(computer -> notice(computer.view()));
     return newest;
+  }
+
+  void notice(View view) {
+    if (view.getVersion() > newest.getVersion()) {
+      newest = view;
+    }
   }
 
   public List<Computer> replicasOf(int group) {

@@ -1,0 +1,46 @@
+package dev.fermata.proving.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Key;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.StoredChannel;
+import dev.fermata.core.space.channel.Tables;
+import dev.fermata.proving.simulation.world.Resident;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** What a replica stores, without what each arranges for itself. Reads check those parts. */
+record Contents(Map<ByteString, ByteString> records) {
+  /** Deltas are cut into segments when a replica saves, and only a leader builds indexes. */
+  private static final List<Key> LOCAL = List.of(Tables.RECENT, Tables.HORIZON, Tables.INDEXES);
+
+  static Contents of(Resident<?, ?> replica) {
+    var records = new LinkedHashMap<>(replica.contents());
+    records.keySet().removeIf(key -> LOCAL.stream().anyMatch(table -> isIn(table, key)));
+    records.replaceAll((key, value) -> isIn(Tables.CHANNELS, key) ? withoutHints(value) : value);
+    return new Contents(records);
+  }
+
+  /** The keys under which the two differ, in hexadecimal. */
+  List<String> differences(Contents other) {
+    return Stream.concat(records.keySet().stream(), other.records.keySet().stream())
+        .distinct()
+        .filter(key -> !Objects.equals(records.get(key), other.records.get(key)))
+        .map(key -> HexFormat.of().formatHex(key.toByteArray()))
+        .toList();
+  }
+
+  private static boolean isIn(Key table, ByteString key) {
+    return key.startsWith(ByteString.copyFrom(table.bytes()));
+  }
+
+  private static ByteString withoutHints(ByteString record) {
+    var channel = Stored.parse(StoredChannel.parser(), record.toByteArray()).toBuilder();
+    channel.getManyBuilder().clearHead().clearIndexed();
+    return channel.build().toByteString();
+  }
+}
