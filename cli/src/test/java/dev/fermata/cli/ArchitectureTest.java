@@ -35,9 +35,9 @@ class ArchitectureTest {
     "node,          core replication",
     "client,        ''",
     "testkit,       api continuations core replication",
-    "tidewell,      api",
+    "examples,      api",
     "stubs,         ''",
-    "proving,       api continuations core replication node client testkit tidewell stubs",
+    "proving,       api continuations core replication node client testkit examples stubs",
   })
   void eachModuleUsesOnlyThoseAboveIt(String module, String allowed) {
     var own = "dev.fermata." + module + "..";

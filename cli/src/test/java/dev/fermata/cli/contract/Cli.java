@@ -1,0 +1,44 @@
+package dev.fermata.cli.contract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.cli.Fermata;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A command that has run in a process of its own, as it does for a user. */
+record Cli(int exitCode, String output) {
+  static Cli fermata(Object... arguments) {
+    var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    var command = new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Fermata.class.getName()));
+    List.of(arguments).forEach(argument -> command.add(argument.toString()));
+    return run(command);
+  }
+
+  static Cli run(List<String> command) {
+    try {
+      var process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      var output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      return new Cli(process.onExit().join().exitValue(), output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  String succeeds() {
+    assertThat(exitCode).as(output).isZero();
+    return output;
+  }
+
+  /** What it said, which must be meant for people. */
+  String fails() {
+    assertThat(exitCode).as(output).isEqualTo(1);
+    assertThat(output).doesNotContain("\tat ");
+    return output;
+  }
+}
