@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     name = "check",
     description = "Merges recorded histories, checks them, and prints their figures.",
     footer = {
-      "%nA load from many machines:",
+      "%nExample, a load from many machines:",
       "  fermata stubs --host S --cluster URLS --history stubs.history     on one machine",
       "  fermata deploy ...                                                as the stubs print it",
       "  fermata bench --cluster URLS --stubs http://S:7000 --market m1    on each driver, at once",

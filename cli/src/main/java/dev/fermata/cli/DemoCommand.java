@@ -9,7 +9,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "demo",
-    description = "Runs purchases on three nodes, kills one, checks the books, and cleans up.")
+    description = "Runs purchases on three nodes, kills one, checks the books, and cleans up.",
+    footer = {"%nExample:", "  fermata demo"})
 final class DemoCommand implements Callable<Integer> {
   @Option(names = "--dir", description = "Where to make the scratch folder.")
   Path scratch = Path.of(System.getProperty("java.io.tmpdir"));

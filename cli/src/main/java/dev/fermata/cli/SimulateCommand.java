@@ -9,7 +9,12 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "simulate",
-    description = "Runs whole clusters through faults in virtual time, and checks every promise.")
+    description = "Runs whole clusters through faults in virtual time, and checks every promise.",
+    footer = {
+      "%nExamples:",
+      "  fermata simulate --seeds 1000",
+      "  fermata simulate --seed 42 --trace"
+    })
 final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seeds", description = "How many seeds to run.")
   long seeds = 200;

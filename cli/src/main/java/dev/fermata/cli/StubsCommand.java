@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
     name = "stubs",
     description = "Serves Tidewell's suppliers, credit bureau, approver and auditor, until Ctrl-C.",
     footer = {
-      "%nWhile they run:",
+      "%nExample, while they run:",
       "  GET  /counts, /counts/KEY    requests by service, or with one idempotency key",
       "  POST /release                posts all held answers",
       "  PUT  /behaviour/SERVICE      {\"delivery\": \"DIRECT\" | \"CALLBACK\" | \"HELD\", and any of",

@@ -42,7 +42,8 @@ class BadInputIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "{", "[]", "null", "{} {}", "{'a': 1, 'a': 2}", "{'x': 1e999999999}", "\0"})
+  @ValueSource(
+      strings = {"", "{", "[]", "null", "{} {}", "{'a': 1, 'a': 2}", "{'x': 1e999999999}", "\0"})
   void malformedJson(String body) {
     http.put("/v1/workflows/bad", body).isProblem(400);
     http.put("/v1/transactions/bad", body).isProblem(400);
@@ -81,7 +82,8 @@ class BadInputIT {
     http.put("/v1/workflows/bad", "{'type': 'purchase', 'input': [1]}").isProblem(400);
     for (var quantity : List.of("'two'", "-2", "2.5", "1e30", "null")) {
       var body = purchase("bad").replace("'quantity': 2", "'quantity': " + quantity);
-      assertThat(http.put("/v1/workflows/bad", body).isProblem(400)).containsIgnoringCase("quantity");
+      assertThat(http.put("/v1/workflows/bad", body).isProblem(400))
+          .containsIgnoringCase("quantity");
     }
   }
 
@@ -98,7 +100,8 @@ class BadInputIT {
     var put = "{'put': [{'channel': 'full', 'key': 'k', 'tuple': {}, 'count': 9007199254740992}]}";
     http.transact("full-1", put);
     assertThat(http.transact("full-2", put).path("state").asText()).isEqualTo("aborted");
-    assertThat(http.read("{'channel': 'full'}").at("/results/0/0/count").asLong()).isEqualTo(1L << 53);
+    assertThat(http.read("{'channel': 'full'}").at("/results/0/0/count").asLong())
+        .isEqualTo(1L << 53);
   }
 
   @ParameterizedTest
@@ -146,7 +149,9 @@ class BadInputIT {
 
   @Test
   void aPageOfAnotherSite() {
-    http.send("POST", "/v1/admin/vouch", "", "Origin", "https://evil.example").join().isProblem(403);
+    http.send("POST", "/v1/admin/vouch", "", "Origin", "https://evil.example")
+        .join()
+        .isProblem(403);
   }
 
   @Test
@@ -176,7 +181,9 @@ class BadInputIT {
   void aJarThatIsNotOne(@TempDir Path dir) throws IOException {
     var jar = Files.writeString(dir.resolve("letter.jar"), "Dear cluster,");
     assertThat(fermata("deploy", jar, "--cluster", rig.url()).fails()).containsIgnoringCase("jar");
-    assertThat(fermata("deploy", Rig.TIDEWELL, "--cluster", rig.url(), "--service", "credit=bank").fails())
+    assertThat(
+            fermata("deploy", Rig.TIDEWELL, "--cluster", rig.url(), "--service", "credit=bank")
+                .fails())
         .contains("base URL");
   }
 

@@ -113,7 +113,8 @@ class CommandsIT {
     var plan = Plan.of(dir).nodes(1).replicas(1).shards(1).port(0).hosts(List.of("127.0.1.1"));
     int port = URI.create(LocalCluster.up(plan).urls().getFirst()).getPort();
     assertThatThrownBy(() -> new Socket("127.0.0.1", port)).isInstanceOf(ConnectException.class);
-    assertThatThrownBy(() -> new Socket("127.0.0.1", port + 1)).isInstanceOf(ConnectException.class);
+    assertThatThrownBy(() -> new Socket("127.0.0.1", port + 1))
+        .isInstanceOf(ConnectException.class);
   }
 
   @Test

@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /**
  * Tidewell's services, written from the contract alone. Quotes and credit are answered at once. The
  * approver says 202, and leaves the answer to the test. A supplier named "flaky" hangs up on its
- * first request, and one named "failing" says 500.
+ * first request, one named "failing" says 500, and one named "slow" says 202.
  */
 final class Partners implements AutoCloseable {
   record Call(String path, Headers headers, JsonNode body) {
@@ -28,7 +28,7 @@ final class Partners implements AutoCloseable {
 
   private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 512);
   private final List<Call> calls = new CopyOnWriteArrayList<>();
-  private final Map<String, CompletableFuture<String>> approvals = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<String>> tokens = new ConcurrentHashMap<>();
 
   Partners() throws IOException {
     server.createContext("/", this::serve);
@@ -41,7 +41,11 @@ final class Partners implements AutoCloseable {
 
   /** Waits until the approver has been asked, and gives the path for its answer. */
   String approvalPath(String order) {
-    return "/v1/replies/" + approval(order).join();
+    return "/v1/replies/" + token(order).join();
+  }
+
+  String slowQuotePath(String order) {
+    return "/v1/replies/" + token(order + "/quote").join();
   }
 
   List<Call> calls(String order) {
@@ -54,8 +58,8 @@ final class Partners implements AutoCloseable {
         .toList();
   }
 
-  private CompletableFuture<String> approval(String order) {
-    return approvals.computeIfAbsent(order, _ -> new CompletableFuture<>());
+  private CompletableFuture<String> token(String call) {
+    return tokens.computeIfAbsent(call, _ -> new CompletableFuture<>());
   }
 
   private void serve(HttpExchange exchange) throws IOException {
@@ -69,7 +73,7 @@ final class Partners implements AutoCloseable {
         case "/credit/check" -> answer(exchange, 200, "{'ref': 'credit', 'ok': true}");
         case "/approver/approve" -> {
           answer(exchange, 202, "{}");
-          approval(order).complete(call.header("Fermata-Reply-Token"));
+          token(order).complete(call.header("Fermata-Reply-Token"));
         }
         default -> answer(exchange, 200, "{}");
       }
@@ -77,7 +81,11 @@ final class Partners implements AutoCloseable {
   }
 
   private void quote(HttpExchange exchange, String order, String supplier) throws IOException {
-    if (supplier.equals("failing")) {
+    if (supplier.equals("slow")) {
+      answer(exchange, 202, "{}");
+      token(order + "/quote")
+          .complete(exchange.getRequestHeaders().getFirst("Fermata-Reply-Token"));
+    } else if (supplier.equals("failing")) {
       answer(exchange, 500, "out to lunch");
     } else if (!supplier.equals("flaky") || quotes(order, supplier).size() > 1) {
       int amount = 100 * supplier.length();

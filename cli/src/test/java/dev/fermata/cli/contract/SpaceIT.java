@@ -41,7 +41,8 @@ class SpaceIT {
     http.put("/v1/transactions/once-put", put.replace("3", "4")).isProblem(409);
 
     var read = http.read("{'channel': 'once'}");
-    assertThat(read.path("results")).isEqualTo(json("[[{'key': 'k', 'tuple': {'a': 1}, 'count': 3}]]"));
+    assertThat(read.path("results"))
+        .isEqualTo(json("[[{'key': 'k', 'tuple': {'a': 1}, 'count': 3}]]"));
     assertThat(read.path("next").isNull()).isTrue();
   }
 
@@ -100,7 +101,9 @@ class SpaceIT {
       pages.add(http.post("/v1/reads", read.formatted(pages.getLast().path("next"))).is(200));
     }
     assertThat(pages).allMatch(page -> page.at("/results/0").size() <= 10);
-    assertThat(pages).extracting(page -> page.path("position")).containsOnly(pages.getFirst().path("position"));
+    assertThat(pages)
+        .extracting(page -> page.path("position"))
+        .containsOnly(pages.getFirst().path("position"));
     assertThat(pages).flatExtracting(page -> page.findValuesAsText("count")).containsOnly("1");
     assertThat(pages)
         .flatExtracting(page -> page.findValuesAsText("key"))
@@ -147,7 +150,8 @@ class SpaceIT {
       http.get("/health/ready").is(200);
     }
     assertThat(http.get("/metrics").raw().body())
-        .contains("fermata_http_requests_seconds_count{", "fermata_lane_lag_seconds{", "jvm_memory");
+        .contains(
+            "fermata_http_requests_seconds_count{", "fermata_lane_lag_seconds{", "jvm_memory");
   }
 
   @Test
@@ -155,7 +159,9 @@ class SpaceIT {
     var vertx = Vertx.vertx();
     try {
       var options =
-          new HttpClientOptions().setProtocolVersion(HttpVersion.HTTP_2).setHttp2ClearTextUpgrade(false);
+          new HttpClientOptions()
+              .setProtocolVersion(HttpVersion.HTTP_2)
+              .setHttp2ClearTextUpgrade(false);
       var client = vertx.createHttpClient(options);
       var version =
           client

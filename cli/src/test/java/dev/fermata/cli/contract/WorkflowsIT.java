@@ -75,7 +75,10 @@ class WorkflowsIT {
   @Test
   void theSameIdWithAnEqualValueIsTheSameWorkflow() {
     awaitingApproval("same", purchase("same"));
-    var respelt = purchase("same").replace("'minQuotes': 1,", "").replace("{'buyer'", "{'minQuotes':1.0,'buyer'");
+    var respelt =
+        purchase("same")
+            .replace("'minQuotes': 1,", "")
+            .replace("{'buyer'", "{'minQuotes':1.0,'buyer'");
     http.put("/v1/workflows/same", respelt).is(202);
     http.put("/v1/workflows/same", purchase("other")).isProblem(409);
     http.put("/v1/transactions/same", "{'take': [], 'put': []}").isProblem(409);
@@ -108,10 +111,12 @@ class WorkflowsIT {
 
   @Test
   void theFirstAnswerStands() {
-    var approval = awaitingApproval("twice", purchase("twice"));
+    var approval = awaitingApproval("twice", purchase("twice", "{'name': 'slow', 'keyed': false}"));
     http.post(approval, "{'ref': 'boss', 'approved'").isProblem(400);
     http.post(approval, APPROVED).is(200);
     http.post(approval, "{'ref': 'other', 'approved': false}").is(200);
+    http.post(rig.partners.slowQuotePath("twice"), "{'ref': 'q', 'amount': 1, 'terms': ''}")
+        .is(200);
     assertThat(http.ending("twice").at("/result/approval").asText()).isEqualTo("boss");
   }
 
@@ -137,7 +142,8 @@ class WorkflowsIT {
       assertThat(http.post(forged.toString(), APPROVED).raw().statusCode()).isBetween(400, 499);
     }
     http.post("/v1/replies/nonsense", APPROVED).isProblem(404);
-    assertThat(http.get("/v1/workflows/forged").is(200).path("state").asText()).isEqualTo("running");
+    assertThat(http.get("/v1/workflows/forged").is(200).path("state").asText())
+        .isEqualTo("running");
   }
 
   @Test
