@@ -18,8 +18,10 @@ public record Layout(List<Group> shards, Group sequencer) {
           json.path("committing").asLong());
     }
 
-    public boolean keepsMajorityWithout(List<String> nodes) {
-      return 2 * replicas.stream().filter(node -> !nodes.contains(node)).count() > replicas.size();
+    /** How many more replicas it could lose without these nodes; negative if it has no majority. */
+    public long slackWithout(List<String> nodes) {
+      long left = replicas.stream().filter(node -> !nodes.contains(node)).count();
+      return left - (replicas.size() / 2 + 1);
     }
   }
 

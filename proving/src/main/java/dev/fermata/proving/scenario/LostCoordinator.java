@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * A coordinator dies for good with thousands of commits open. The backlog is built by freezing the
- * majority of the shard that holds their item, which thaws once the coordinator is dead.
+ * majority of the shard that holds their item, which thaws only after the last death.
  */
 final class LostCoordinator implements Scenario {
   private static final int NODES = 7;
@@ -31,9 +31,17 @@ final class LostCoordinator implements Scenario {
   private static final Duration BACKLOG_TIME = Duration.ofSeconds(20);
 
   private enum Variant {
-    LEADER,
+    LEADER(3, 1),
     /** With five replicas, so that a majority outlives both deaths. */
-    SUCCESSOR_TOO
+    SUCCESSOR_TOO(5, 2);
+
+    final int replicas;
+    final int deaths;
+
+    Variant(int replicas, int deaths) {
+      this.replicas = replicas;
+      this.deaths = deaths;
+    }
   }
 
   /** While the frozen nodes are, the item's shard has no majority, but home and sequencer have. */
@@ -42,8 +50,8 @@ final class LostCoordinator implements Scenario {
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
     for (var variant : terms.chosen(Variant.values())) {
-      int replicas = variant == Variant.LEADER ? 3 : 5;
-      var setup = terms.setup().with(plan -> plan.nodes(NODES).shards(SHARDS).replicas(replicas));
+      var setup =
+          terms.setup().with(plan -> plan.nodes(NODES).shards(SHARDS).replicas(variant.replicas));
       try (var rig = Rig.start(setup, Example.TIDEWELL)) {
         lose(rig, variant, terms, card.section(Terms.label(variant)));
       }
@@ -51,7 +59,7 @@ final class LostCoordinator implements Scenario {
   }
 
   private void lose(Rig rig, Variant variant, Terms terms, Scorecard card) throws IOException {
-    var trap = trap(Layout.of(rig.driver()));
+    var trap = trap(Layout.of(rig.driver()), variant.deaths);
     var name = rig.chapter();
     var item = placed(rig, "key", name + "-i", trap.itemShard(), 1).getFirst();
     var buyer = placed(rig, "key", name + "-b", trap.home(), 1).getFirst();
@@ -62,24 +70,19 @@ final class LostCoordinator implements Scenario {
     var purchase = Purchase.of(buyer, List.of(new Line(item, 1, 1000)), Purchase.suppliers(10, 0));
     var crowd = Crowd.submit(rig, ids, Purchase.TYPE, _ -> purchase).parked(1).watched();
 
-    for (var node : trap.frozen()) {
-      rig.processes().freeze(node);
-    }
+    trap.frozen().forEach(rig.processes()::freeze);
     crowd.release();
     var _ = Patience.until(BACKLOG_TIME, () -> home(rig, trap).committing() >= ids.size());
-    var coordinator = ledHome(rig, trap, trap.frozen());
-    card.atLeast("backlog", coordinator.committing(), terms.scaled(BACKLOG));
-
-    var first = coordinator.leader().orElseThrow();
-    long killedAt = rig.processes().kill(first);
-    for (var node : trap.frozen()) {
-      rig.processes().thaw(node);
+    var dead = new ArrayList<String>();
+    long killedAt = 0;
+    while (dead.size() < variant.deaths) {
+      var coordinator = ledHome(rig, trap, dead);
+      card.atLeast(
+          "backlogAtDeath" + (dead.size() + 1), coordinator.committing(), terms.scaled(BACKLOG));
+      dead.add(coordinator.leader().orElseThrow());
+      killedAt = rig.processes().kill(dead.getLast());
     }
-    if (variant == Variant.SUCCESSOR_TOO) {
-      var successor = ledHome(rig, trap, List.of(first));
-      killedAt = rig.processes().kill(successor.leader().orElseThrow());
-      card.note("successorsBacklog", successor.committing());
-    }
+    trap.frozen().forEach(rig.processes()::thaw);
 
     card.atMost(
         "outcomesSeconds", new Window(killedAt, crowd.settledAt()).seconds(), SETTLED_SECONDS);
@@ -91,7 +94,7 @@ final class LostCoordinator implements Scenario {
     card.checked(rig.check(rig.endChapter(books), ids.size()));
   }
 
-  private static Trap trap(Layout layout) {
+  private static Trap trap(Layout layout, int deaths) {
     for (var itemShard : layout.shards()) {
       var replicas = itemShard.replicas();
       for (int first = 0; first < replicas.size(); first++) {
@@ -100,8 +103,8 @@ final class LostCoordinator implements Scenario {
                 .mapToObj(n -> replicas.get(n % replicas.size()))
                 .toList();
         for (var home : layout.shards()) {
-          if (home.keepsMajorityWithout(frozen)
-              && layout.sequencer().keepsMajorityWithout(frozen)) {
+          if (home.slackWithout(frozen) >= deaths - 1
+              && layout.sequencer().slackWithout(frozen) >= 0) {
             return new Trap(home, itemShard, frozen);
           }
         }
@@ -114,12 +117,15 @@ final class LostCoordinator implements Scenario {
     return Layout.of(rig.driver()).shard(trap.home().id());
   }
 
-  /** The home shard, as soon as it has a leader other than these. */
-  private static Group ledHome(Rig rig, Trap trap, List<String> gone) {
+  /** The home shard, as soon as it has a leader that is neither dead nor frozen. */
+  private static Group ledHome(Rig rig, Trap trap, List<String> dead) {
     return Patience.poll(
         "the home shard to elect a leader",
         () -> home(rig, trap),
-        home -> home.leader().filter(leader -> !gone.contains(leader)).isPresent());
+        home ->
+            home.leader()
+                .filter(node -> !dead.contains(node) && !trap.frozen().contains(node))
+                .isPresent());
   }
 
   /** Finds keys or workflow ids that lie on this shard. */

@@ -41,12 +41,6 @@ final class WorkQueue implements Scenario {
       fill(books, name + "-warm-up", jobs / 3);
       new Shift(rig.driver(), name + "-warm-up", jobs / 3).work(rig);
 
-      double fewMillis = 0;
-      for (var queue : Crowd.names(name + "-short", SHORT_QUEUES)) {
-        fill(books, queue, FEW_JOBS);
-        fewMillis += new Shift(rig.driver(), queue, FEW_JOBS).work(rig) / SHORT_QUEUES;
-      }
-
       fill(books, name, jobs);
       var shift = new Shift(rig.driver(), name, jobs);
       long beganAt = rig.now();
@@ -54,6 +48,13 @@ final class WorkQueue implements Scenario {
       card.note("jobsPerSecond", jobs * 1e6 / (rig.now() - beganAt));
       card.atLeast("jobsDone", shift.done.get(), jobs);
       card.atMost("rewindShare", (double) shift.rewinds.get() / jobs, REWIND_SHARE);
+
+      // The short queues go last, so that any warming up counts against the long one.
+      double fewMillis = 0;
+      for (var queue : Crowd.names(name + "-short", SHORT_QUEUES)) {
+        fill(books, queue, FEW_JOBS);
+        fewMillis += new Shift(rig.driver(), queue, FEW_JOBS).work(rig) / SHORT_QUEUES;
+      }
       card.note("cpuMsPerJobOfFew", fewMillis);
       card.note("cpuMsPerJobOfMany", manyMillis);
       card.atMost("costRatio", manyMillis / fewMillis, SAME_COST);
