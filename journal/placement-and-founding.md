@@ -82,6 +82,9 @@ move done. Views arrive late, which leaves three ways to delete a replica that i
 All three were found by reasoning. Random faults are too blunt for them: with the first two rules
 taken out, 60 seeds still passed. `StewardTest` pins those two, and `PlacementTest` the third.
 
+With all three in, 2,000 seeds of `MovingTest.movesSurviveFaults` (kills, a wipe, partitions and
+drains, with 2% loss) lost no write, kept positions in order, and came to rest.
+
 ## Wrong guesses
 
 - *How long a node has been down can live in the leader's memory.* Rebuilding the control group
