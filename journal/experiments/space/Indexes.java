@@ -5,6 +5,7 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
@@ -16,6 +17,7 @@ import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.rocksdb.BlockBasedTableConfig;
@@ -80,16 +82,21 @@ public final class Indexes implements Store {
     var indexed = Limits.channel(name, "indexed");
     double put = micros(n, i -> channels.change(plain, job(i), 1));
     micros(n, i -> channels.change(indexed, job(i), 1));
-    double first = micros(1, _ -> channels.count(withNumber(indexed, 0)));
-    double lookUp = micros(20, i -> channels.count(withNumber(indexed, i * 37)));
+    double scan = micros(3, _ -> channels.count(withNumber(indexed, 0)));
+    var steps = new ArrayList<Double>();
+    while (channels.lackingIndex(withNumber(indexed, 0)) instanceof ExtendIndex step) {
+      steps.add(micros(1, _ -> channels.extend(step)));
+    }
+    steps.sort(null);
+    double lookUp = micros(2_000, i -> channels.count(withNumber(indexed, i * 37 % n)));
     double putIndexed = micros(n / 10, i -> channels.change(indexed, job(n + i), 1));
     double fresh = micros(300, _ -> take(plain));
     for (int i = 300; i < n / 2; i++) channels.change(plain, job(i), -1);
     double worn = micros(300, _ -> take(plain));
     if (print) {
       System.out.printf(
-          "%d tuples, in µs: put %.1f, put with an index %.1f, first look-up %.0f, look-up %.1f, take %.1f, take after half have gone %.1f%n",
-          n, put, putIndexed, first, lookUp, fresh, worn);
+          "%d tuples, in µs: put %.1f, put with an index %.1f, scan %.0f, %d steps of %.0f (longest %.0f), look-up %.1f, take %.1f, take after half have gone %.1f%n",
+          n, put, putIndexed, scan, steps.size(), steps.get(steps.size() / 2), steps.getLast(), lookUp, fresh, worn);
     }
   }
 

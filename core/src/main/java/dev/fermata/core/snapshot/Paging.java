@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Paging {
   private static final long PATIENCE_MILLIS = 10_000;
+
+  /** A long search for few rows ends its page after this, so that each request gets somewhere. */
+  private static final long LONGEST_SEARCH_MILLIS = 3_000;
+
+  private static final long NOT_YET = Long.MIN_VALUE;
   private static final int LEGS_AT_ONCE = 64;
   private static final int MOST_BYTES = 8 << 20;
 
@@ -42,6 +47,7 @@ final class Paging {
   }
 
   private final Shards shards;
+  private final Loop loop;
   private final Snapshots.Sequencer sequencer;
   private final List<Query> queries;
   private final int limit;
@@ -53,6 +59,7 @@ final class Paging {
   private @Nullable Leg unasked;
   private boolean isContinued;
   private boolean isFinished;
+  private long searchingSince;
   private int room;
   private int bytes;
 
@@ -64,6 +71,7 @@ final class Paging {
       int limit,
       Consumer<Outcome<Snapshots.Reading>> then) {
     this.shards = shards;
+    this.loop = loop;
     this.sequencer = sequencer;
     this.queries = queries;
     this.limit = limit;
@@ -104,6 +112,7 @@ final class Paging {
     unasked = first;
     room = limit;
     bytes = 0;
+    searchingSince = NOT_YET;
     asked.clear();
     results.clear();
     queries.forEach(_ -> results.add(new ArrayList<>()));
@@ -177,7 +186,10 @@ final class Paging {
   }
 
   private void askAgainOrEnd(Leg leg) {
-    if (room > 0) {
+    if (searchingSince == NOT_YET) {
+      searchingSince = loop.millis();
+    }
+    if (room > 0 && loop.millis() - searchingSince < LONGEST_SEARCH_MILLIS) {
       ask(leg, room);
       return;
     }

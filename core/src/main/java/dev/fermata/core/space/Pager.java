@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Page;
-import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Makes one page of a snapshot: the current rows, less the deltas above its position. Rows come in
@@ -29,6 +29,7 @@ import java.util.TreeSet;
 final class Pager {
   private static final int MOST_ROWS = 2_000;
   private static final int MOST_BYTES = 1 << 20;
+  private static final int MOST_EXAMINED = 4_000;
   private static final int MOST_KEYS = 1_000;
   private static final Comparator<String> BY_CODE_POINT =
       Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
@@ -42,14 +43,17 @@ final class Pager {
 
   private final Space space;
   private final Query query;
+  private final Predicate<ByteString> matches;
   private final int limit;
   private final Map<String, List<Delta>> laterByKey = new LinkedHashMap<>();
   private final Page.Builder page = Page.newBuilder();
   private int bytes;
+  private int examined;
 
   private Pager(Space space, Read read) {
     this.space = space;
     this.query = read.getQuery();
+    this.matches = Patterns.matcher(query.getPattern());
     this.limit = Math.clamp(read.getLimit(), 1, MOST_ROWS);
     space.recent.above(read.getPosition(), query, this::noteLater);
   }
@@ -101,20 +105,29 @@ final class Pager {
   private boolean fillFrom(String key, TupleName from) {
     var channel = query.getPattern().getChannel().toBuilder().setKey(key);
     var pattern = query.getPattern().toBuilder().setChannel(channel).build();
-    var undone = undoing(key, pattern).tailMap(from, true);
-    space.channels.inNameOrder(
+    var rows = undoing(key).tailMap(from, true);
+    space.channels.candidatesByName(
         pattern,
         from,
         (name, stored) -> {
-          undone.merge(name, new Copies(stored.getTuple(), stored.getCount()), Copies::plus);
-          return emit(key, undone.headMap(name, true));
+          if (!emit(key, rows.headMap(name, false))) {
+            return false;
+          }
+          if (++examined > MOST_EXAMINED) {
+            stopAt(key, name);
+            return false;
+          }
+          if (matches.test(stored.getTuple())) {
+            rows.merge(name, new Copies(stored.getTuple(), stored.getCount()), Copies::plus);
+          }
+          return emit(key, rows.headMap(name, true));
         });
-    return page.getNext().isEmpty() && emit(key, undone);
+    return page.getNext().isEmpty() && emit(key, rows);
   }
 
-  private NavigableMap<TupleName, Copies> undoing(String key, Pattern pattern) {
+  private NavigableMap<TupleName, Copies> undoing(String key) {
     var undoing = new TreeMap<TupleName, Copies>();
-    var matches = Patterns.matcher(pattern);
+
     for (var delta : laterByKey.getOrDefault(key, List.of())) {
       if (matches.test(delta.getTuple())) {
         var copies = new Copies(delta.getTuple(), -delta.getChange());

@@ -1,6 +1,5 @@
 package dev.fermata.core.space;
 
-
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;

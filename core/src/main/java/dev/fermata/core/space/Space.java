@@ -49,6 +49,10 @@ public final class Space {
     return switch (command.getKindCase()) {
       case PREPARE -> prepare(command.getPrepare());
       case SETTLE -> settle(command.getSettle(), shardTime);
+      case EXTEND_INDEX -> {
+        channels.extend(command.getExtendIndex());
+        yield Verdict.SETTLED;
+      }
       case KIND_NOT_SET -> throw new Invariants.Broken("the log has a command of a newer version");
     };
   }

@@ -27,6 +27,7 @@ public final class SpaceLeader {
   private final Loop loop;
   private final Host host;
   private final Agenda agenda;
+  private final Indexer indexer;
   private final Finder finder;
   private final Readers readers;
   private final Watchers watchers;
@@ -41,6 +42,7 @@ public final class SpaceLeader {
     this.loop = loop;
     this.host = host;
     this.agenda = new Agenda(loop);
+    this.indexer = new Indexer(space.channels, host);
     this.finder = new Finder(space, agenda);
     this.readers = new Readers(space, agenda);
     this.watchers = new Watchers(space, agenda);
@@ -50,6 +52,18 @@ public final class SpaceLeader {
   }
 
   public void serve(SpaceRequest request, Consumer<SpaceResponse> reply) {
+    indexer.whenReadyFor(request, () -> answer(request, reply));
+  }
+
+  /** Drops every open request; their askers go on to the next leader. */
+  public void close() {
+    closed = true;
+    space.observe(Space.NOBODY);
+    agenda.close();
+    inquiries.close();
+  }
+
+  private void answer(SpaceRequest request, Consumer<SpaceResponse> reply) {
     var response = SpaceResponse.newBuilder();
     switch (request.getKindCase()) {
       case FIND -> reply.accept(response.setFound(finder.find(request.getFind())).build());
@@ -72,14 +86,6 @@ public final class SpaceLeader {
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
       case KIND_NOT_SET -> reply.accept(response.build());
     }
-  }
-
-  /** Drops every open request; their askers go on to the next leader. */
-  public void close() {
-    closed = true;
-    space.observe(Space.NOBODY);
-    agenda.close();
-    inquiries.close();
   }
 
   private void prepare(Prepare prepare, Consumer<Verdict> reply) {

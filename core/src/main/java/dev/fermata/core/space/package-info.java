@@ -6,7 +6,8 @@
  *
  * <p>{@link SpaceLeader} is the half that lives in a leader's memory: it answers matches ({@link
  * Finder}), checks and reads ({@link Readers}), wakes blocked takes ({@link Watchers}), shares out
- * hot tuples ({@link Turns}) and asks about old holds ({@link Inquiries}). Losing it costs time and
- * nothing else. Neither half knows what a workflow is, beyond a name.
+ * hot tuples ({@link Turns}), has indexes built ({@link Indexer}) and asks about old holds ({@link
+ * Inquiries}). Losing it costs time and nothing else. Neither half knows what a workflow is, beyond
+ * a name.
  */
 package dev.fermata.core.space;

@@ -89,6 +89,7 @@ final class Contest {
   }
 
   private void keepQueueing(Part part, Runnable granted) {
+    turn = part; // A place in the line must be given up too, or it would become an unused turn.
     var ask = Turn.newBuilder().setContender(contender).setPart(part);
     queueing =
         router.askSpace(
@@ -98,7 +99,6 @@ final class Contest {
             response -> {
               queueing = null;
               if (response.getTurn().getGranted()) {
-                turn = part;
                 granted.run();
               } else {
                 keepQueueing(part, granted);

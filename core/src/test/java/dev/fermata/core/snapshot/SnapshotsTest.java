@@ -90,6 +90,24 @@ class SnapshotsTest {
         .isEqualTo(5_000);
   }
 
+  @ParameterizedTest(name = "every key: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNeedleIsFoundInALargeChannelThoughItsLeaderChanges(boolean everyKey) {
+    rig.commitNow(
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> Terms.delta("log", "{'n':%d,'odd':%d}".formatted(i / 2, i % 2), 1))
+            .toList());
+    var needle =
+        Query.newBuilder().setPattern(Terms.pattern("log", "~{'n':77}")).setEveryKey(everyKey);
+    rig.loop.after(8, () -> rig.failOver(rig.router.shardOf("")));
+
+    var pages = readAll(rig, List.of(needle.build()), 10);
+
+    assertThat(pages)
+        .singleElement()
+        .satisfies(it -> assertThat(it.results().getFirst()).hasSize(2));
+  }
+
   @Test
   void aCursorLastsThirtySecondsAndIsThenGone() {
     rig.commitNow(openAccounts());

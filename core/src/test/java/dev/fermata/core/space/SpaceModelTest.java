@@ -7,6 +7,7 @@ import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
@@ -31,8 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random commands against {@link NaiveSpace}. The leader is asked questions, and so grows indexes.
- * The follower has a cache of two channels, and keeps being rebuilt from its last save and the log.
+ * Random commands against {@link NaiveSpace}. Indexes are built at random moments. The follower has
+ * a cache of two channels, and keeps being rebuilt from its last save and the log.
  */
 class SpaceModelTest {
   static LongStream seeds() {
@@ -77,13 +78,13 @@ class SpaceModelTest {
 
     Run(long seed) {
       random = new Random(seed);
-      terms = new RandomTerms(random, List.of(2, 12, 300).get((int) (seed % 3)));
+      terms = new RandomTerms(random, List.of(2, 12, 300, 5_000).get((int) (seed % 4)));
       snapshots.add(new Snapshot(Terms.position(++lastPosition), 0));
     }
 
     void step() {
       time += random.nextInt(400);
-      switch (random.nextInt(16)) {
+      switch (random.nextInt(19)) {
         case 0, 1, 2, 3, 4 -> prepare();
         case 5, 6, 7 -> settle();
         case 8 -> givePosition();
@@ -92,6 +93,7 @@ class SpaceModelTest {
         case 11 -> find();
         case 12 -> snapshots.add(new Snapshot(Terms.position(++lastPosition), time));
         case 13 -> check();
+        case 14, 15, 16 -> extendAnIndex();
         default -> readAPage();
       }
       assertThat(leader.holds()).isEqualTo(follower.holds()).isEqualTo(model.holds.size());
@@ -171,6 +173,12 @@ class SpaceModelTest {
           apply(Terms.lowWater(old.getAttempt()));
         }
         default -> send(old);
+      }
+    }
+
+    private void extendAnIndex() {
+      if (leader.channels.lackingIndex(terms.pattern()) instanceof ExtendIndex index) {
+        apply(SpaceCommand.newBuilder().setExtendIndex(index).build());
       }
     }
 

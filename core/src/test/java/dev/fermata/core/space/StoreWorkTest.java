@@ -3,11 +3,15 @@ package dev.fermata.core.space;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.Limits;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +48,7 @@ class StoreWorkTest {
         IntStream.range(0, 20_000)
             .mapToObj(i -> Terms.delta("jobs", "{'odd':%d,'n':%d}".formatted(i % 2, i), 1))
             .toList());
+    index(Terms.pattern("jobs", pattern));
     take(pattern, 9_000);
     long before = store.work();
 
@@ -59,7 +64,7 @@ class StoreWorkTest {
         IntStream.range(0, 5_000)
             .mapToObj(i -> Terms.delta("orders", "{'kind':1,'n':" + i + "}", 1))
             .toList());
-    assertThat(space.channels.count(Terms.pattern("orders", "~{'kind':1,'n':7}"))).isOne();
+    index(Terms.pattern("orders", "~{'kind':1,'n':7}"));
     space.save();
     var restarted = new Space(store);
     long before = store.work();
@@ -90,12 +95,43 @@ class StoreWorkTest {
             .mapToObj(i -> Terms.delta("jobs", "{'odd':1,'n':" + i + "}", 1))
             .toList());
     space.save();
+    index(Terms.pattern("jobs", "~{'odd':1}"));
     take("~{'odd':1}", 500);
     space.save();
     commit(RecentDeltas.KEEP_MILLIS + 1, List.of());
     space.save();
 
     assertThat(store.size()).as("the last age, the settled attempts and the horizon").isEqualTo(3);
+  }
+
+  @Test
+  void anIndexMissesNothingThatChangesWhileItIsBuilt() {
+    var odd = Terms.pattern("jobs", "~{'odd':1}");
+    IntFunction<String> job = i -> "{'odd':%d,'n':%d}".formatted(i % 2, i);
+    commit(
+        0, IntStream.range(0, 2_000).mapToObj(i -> Terms.delta("jobs", job.apply(i), 1)).toList());
+
+    for (int i = 1; space.channels.lackingIndex(odd) instanceof ExtendIndex step; i += 2) {
+      space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
+      commit(
+          0,
+          List.of(
+              Terms.delta("jobs", job.apply(i), -1),
+              Terms.delta("jobs", job.apply(2_000 - i), -1),
+              Terms.delta("jobs", job.apply(2_000 + i), 1),
+              Terms.delta("jobs", job.apply(3_000 + i), 1)));
+      space.save();
+      assertThat(new Space(store).channels.count(odd)).isEqualTo(1_000);
+    }
+  }
+
+  /** Builds what the pattern needs, and sees that no step takes long. */
+  private void index(Pattern pattern) {
+    while (space.channels.lackingIndex(pattern) instanceof ExtendIndex step) {
+      long before = store.work();
+      space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
+      assertThat(store.work() - before).isLessThan(1_000);
+    }
   }
 
   private void purchase(int order) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed tuples of all of a shard's channels. The records of those lately used are cached,
@@ -87,9 +89,10 @@ public final class Channels {
     channel(pattern.getChannel()).contents.oldestFirst(pattern, fromAge, visitor);
   }
 
-  public void inNameOrder(
+  /** Visits the tuples that match and perhaps others, so that the visitor can bound the work. */
+  public void candidatesByName(
       Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor) {
-    channel(pattern.getChannel()).contents.inNameOrder(pattern, from, visitor);
+    channel(pattern.getChannel()).contents.candidatesByName(pattern, from, visitor);
   }
 
   /** The first keys, from this one on and by code point, under which this name has tuples. */
@@ -113,9 +116,29 @@ public final class Channels {
       channel.contents = new Few(List.of());
     } else if (channel.contents instanceof Few few && few.isCrowded()) {
       var empty = StoredMany.newBuilder().setHead(few.all().getFirst().getAge()).build();
-      var many = many(channel, empty);
+      var many = new Many(store, id, empty);
       few.all().forEach(many::adopt);
       channel.contents = many;
+    }
+  }
+
+  /**
+   * The next step towards an index for this pattern, unless it has all that it needs or can get.
+   */
+  public @Nullable ExtendIndex lackingIndex(Pattern pattern) {
+    if (Patterns.isExact(pattern) || Patterns.isWildcard(pattern)) {
+      return null;
+    }
+    var id = pattern.getChannel();
+    var path = channel(id).contents instanceof Many many ? many.lackingIndex(pattern) : null;
+    return path == null ? null : ExtendIndex.newBuilder().setChannel(id).addAllPath(path).build();
+  }
+
+  public void extend(ExtendIndex index) {
+    var channel = channel(index.getChannel());
+    if (channel.contents instanceof Many many) {
+      many.extendIndex(index.getPathList());
+      changed.add(channel);
     }
   }
 
@@ -153,13 +176,9 @@ public final class Channels {
       channel.hasRecord = true;
       channel.total = record.getTotal();
       channel.contents =
-          record.hasMany() ? many(channel, record.getMany()) : new Few(record.getFewList());
+          record.hasMany() ? new Many(store, id, record.getMany()) : new Few(record.getFewList());
     }
     return channel;
-  }
-
-  private Many many(Channel channel, StoredMany record) {
-    return new Many(store, channel.id, record, () -> changed.add(channel));
   }
 
   private void writeBack() {

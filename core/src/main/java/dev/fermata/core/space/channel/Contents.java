@@ -22,7 +22,8 @@ sealed interface Contents permits Few, Many {
 
   void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor);
 
-  void inNameOrder(Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor);
+  void candidatesByName(
+      Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor);
 
   void describeIn(StoredChannel.Builder record);
 

@@ -74,14 +74,12 @@ final class Few implements Contents {
   }
 
   @Override
-  public void inNameOrder(
+  public void candidatesByName(
       Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor) {
-    var matches = Patterns.matcher(pattern);
     var byName = new TreeMap<TupleName, StoredTuple>();
     oldestFirst.forEach(stored -> byName.put(TupleName.ofTuple(stored.getTuple()), stored));
     for (var named : byName.tailMap(from).entrySet()) {
-      var stored = named.getValue();
-      if (matches.test(stored.getTuple()) && !visitor.test(named.getKey(), stored)) {
+      if (!visitor.test(named.getKey(), named.getValue())) {
         return;
       }
     }

@@ -6,11 +6,11 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.StoredIndex;
 import dev.fermata.core.tuple.Json;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.TreeMap;
 
 /**
@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * index names candidates, and the pattern has the last word.
  */
 final class FieldIndex {
+  /** Above every age. */
+  static final long ALL = Long.MAX_VALUE;
+
   private static final int MOST_TEXT_BYTES = 128;
   private static final int MOST_RUNS = 64;
   private static final byte[] NUMBERS = {1};
@@ -27,29 +30,37 @@ final class FieldIndex {
 
   private final Store store;
   private final Key prefix;
-  private final List<String> path;
+  private StoredIndex record;
 
   /** The values that were last asked for, each of which may be a queue of its own. */
   private final LinkedHashMap<ByteString, Run> runs = new LinkedHashMap<>(4, 0.75f, true);
 
-  FieldIndex(Store store, Key prefix, List<String> path) {
+  FieldIndex(Store store, Key prefix, StoredIndex record) {
     this.store = store;
     this.prefix = prefix;
-    this.path = path;
+    this.record = record;
   }
 
-  List<String> path() {
-    return path;
+  StoredIndex record() {
+    return record;
+  }
+
+  boolean isComplete() {
+    return record.getCoveredBelow() == ALL;
+  }
+
+  void coverBelow(long age) {
+    record = record.toBuilder().setCoveredBelow(age).build();
   }
 
   void add(Json tuple, long age, byte[] name) {
-    if (tuple.at(path) instanceof Json value) {
+    if (tuple.at(record.getPathList()) instanceof Json value) {
       store.put(keyOf(value).and(age).bytes(), name);
     }
   }
 
   void remove(Json tuple, long age) {
-    if (tuple.at(path) instanceof Json value) {
+    if (tuple.at(record.getPathList()) instanceof Json value) {
       store.delete(keyOf(value).and(age).bytes());
     }
   }
