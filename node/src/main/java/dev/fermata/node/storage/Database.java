@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
@@ -21,7 +22,7 @@ import org.rocksdb.WriteOptions;
 
 /** One RocksDB, for any thread. A call that fails ends the process. */
 final class Database implements Disk.Reader, AutoCloseable {
-  private interface Call<T extends @Nullable Object> {
+  private interface Call<T> {
     T run() throws RocksDBException;
   }
 
@@ -43,8 +44,9 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    // A plain get of a missing key costs a C++ exception inside the binding.
-    return call(() -> db.keyMayExist(key, null) ? db.get(key) : null);
+    // Most keys that are looked up are new, and the filters alone can say so.
+    return call(() -> Optional.ofNullable(db.keyMayExist(key, null) ? db.get(key) : null))
+        .orElse(null);
   }
 
   @Override
@@ -73,12 +75,12 @@ final class Database implements Disk.Reader, AutoCloseable {
     return new Disk.View() {
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return call(
-            () -> {
+        return call(() -> {
               try (var options = new ReadOptions().setSnapshot(snapshot)) {
-                return db.get(options, key);
+                return Optional.ofNullable(db.get(options, key));
               }
-            });
+            })
+            .orElse(null);
       }
 
       @Override
@@ -124,7 +126,7 @@ final class Database implements Disk.Reader, AutoCloseable {
         });
   }
 
-  private <T extends @Nullable Object> T call(Call<T> call) {
+  private <T> T call(Call<T> call) {
     use.readLock().lock();
     try {
       if (closed) {
