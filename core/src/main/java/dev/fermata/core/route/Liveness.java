@@ -97,7 +97,10 @@ public final class Liveness {
 
   void onPong(String node, Ping pong) {
     var peer = peers.get(node);
-    if (peer != null && pong.getMillis() > peer.startAsOfMillis) {
+    // An answer to an earlier start of this node is dated by a clock that no longer exists.
+    if (peer != null
+        && pong.getAsker() == self.getStart()
+        && pong.getMillis() > peer.startAsOfMillis) {
       peer.start = pong.getStart();
       peer.startAsOfMillis = pong.getMillis();
     }
@@ -112,7 +115,7 @@ public final class Liveness {
           }
           peer.silentTicks++;
           if (ticks % TICKS_BETWEEN_PINGS == 0) {
-            var ping = Ping.newBuilder().setMillis(loop.millis());
+            var ping = Ping.newBuilder().setMillis(loop.millis()).setAsker(self.getStart());
             network.send(
                 node, Packet.newBuilder().setLane(lane).setReplyLane(lane).setPing(ping).build());
           }
