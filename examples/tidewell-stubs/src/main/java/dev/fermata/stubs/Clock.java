@@ -6,6 +6,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Microseconds that start out as the wall clock's, and never jump. */
 public record Clock(long offsetMicros) {
+  @SuppressWarnings("TimeInStaticInitializer") // Any moment serves to align the two clocks.
   public static final Clock LOCAL =
       new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1000);
 

@@ -45,20 +45,16 @@ public final class Scorecard {
     add(name, latency, "");
   }
 
-  public void note(String name, long value) {
-    add(name, value, "");
-  }
-
-  public void note(String name, double value) {
+  public void note(String name, Number value) {
     add(name, rounded(value), "");
   }
 
-  public void atMost(String name, double value, double target) {
-    judge(name, value, value <= target, "at most " + rounded(target).toPlainString());
+  public void atMost(String name, Number value, Number target) {
+    judge(name, value, value.doubleValue() <= target.doubleValue(), "at most " + rounded(target));
   }
 
-  public void atLeast(String name, double value, double target) {
-    judge(name, value, value >= target, "at least " + rounded(target).toPlainString());
+  public void atLeast(String name, Number value, Number target) {
+    judge(name, value, value.doubleValue() >= target.doubleValue(), "at least " + rounded(target));
   }
 
   public void checked(Verdict verdict) {
@@ -79,7 +75,7 @@ public final class Scorecard {
     return violations > 0 ? 1 : missed.isEmpty() ? 0 : 3;
   }
 
-  private void judge(String name, double value, boolean met, String target) {
+  private void judge(String name, Number value, boolean met, String target) {
     add(name, rounded(value), "target: %s   %s".formatted(target, met ? "met" : "MISSED"));
     if (!met) {
       missed.add(path + name);
@@ -91,8 +87,8 @@ public final class Scorecard {
     say("  %-28s %-12s %s".formatted(name, value, remark).stripTrailing());
   }
 
-  private static BigDecimal rounded(double value) {
-    var finite = Double.isFinite(value) ? value : Integer.MAX_VALUE;
+  private static BigDecimal rounded(Number value) {
+    var finite = Double.isFinite(value.doubleValue()) ? value.doubleValue() : Integer.MAX_VALUE;
     return BigDecimal.valueOf(finite)
         .setScale(finite == Math.rint(finite) ? 0 : 3, RoundingMode.HALF_UP);
   }

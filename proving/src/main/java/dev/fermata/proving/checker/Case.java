@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** An ended workflow before its {@link Model}: the evidence, and the violations found so far. */
 public final class Case {
@@ -104,7 +105,7 @@ public final class Case {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not worth a dependency.
-  public void violates(Rule rule, String format, Object... details) {
+  public void violates(Rule rule, String format, @Nullable Object... details) {
     violations.add(new Violation(rule, id() + ": " + format.formatted(details)));
   }
 

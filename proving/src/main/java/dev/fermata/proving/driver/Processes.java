@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -40,8 +41,7 @@ public final class Processes {
   public long kill(String node) {
     long now = Clock.LOCAL.now();
     cluster.kill(node);
-    long since = frozenSince.getOrDefault(node, now);
-    frozenSince.remove(node);
+    long since = Objects.requireNonNullElse(frozenSince.remove(node), now);
     history.accept(new Fault(Fault.Kind.CRASH, "kill " + node, since, Clock.LOCAL.now()));
     return now;
   }
@@ -56,7 +56,7 @@ public final class Processes {
 
   public void thaw(String node) {
     cluster.resume(node);
-    long since = frozenSince.remove(node);
+    long since = Objects.requireNonNull(frozenSince.remove(node), "Only a frozen node can thaw.");
     history.accept(new Fault(Fault.Kind.FREEZE, "freeze " + node, since, Clock.LOCAL.now()));
   }
 

@@ -1,7 +1,6 @@
 package dev.fermata.proving.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +12,17 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 @JsonSubTypes({
-  @Type(Event.Submission.class),
-  @Type(Event.Refusal.class),
-  @Type(Event.Cancellation.class),
-  @Type(Event.Outcome.class),
-  @Type(Event.Read.class),
-  @Type(Event.Call.class),
-  @Type(Event.Reply.class),
-  @Type(Event.Fault.class),
-  @Type(Event.LostMajority.class),
-  @Type(Event.Placement.class),
-  @Type(Event.Window.class)
+  @JsonSubTypes.Type(Event.Submission.class),
+  @JsonSubTypes.Type(Event.Refusal.class),
+  @JsonSubTypes.Type(Event.Cancellation.class),
+  @JsonSubTypes.Type(Event.Outcome.class),
+  @JsonSubTypes.Type(Event.Read.class),
+  @JsonSubTypes.Type(Event.Call.class),
+  @JsonSubTypes.Type(Event.Reply.class),
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.LostMajority.class),
+  @JsonSubTypes.Type(Event.Placement.class),
+  @JsonSubTypes.Type(Event.Window.class)
 })
 public sealed interface Event {
 

@@ -18,6 +18,7 @@ import dev.fermata.proving.history.Event.Query;
 import dev.fermata.proving.history.Event.Window;
 import dev.fermata.stubs.Service;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -83,7 +84,7 @@ final class LongHistory implements Scenario {
     long killedAt = rig.processes().kill(victim);
     crowd.release(); // One that has only its approval left to wait for is loaded when that comes.
 
-    awaitResumed(rig, orphans, victim);
+    awaitResumed(rig, orphans);
     double seconds = new Window(killedAt, rig.now()).seconds();
     card.atLeast("orphans", orphans.size(), 1);
     card.atMost("resumeSeconds", seconds, RESUME_SECONDS);
@@ -112,17 +113,23 @@ final class LongHistory implements Scenario {
     return Crowd.submit(rig, ids, Purchase.TYPE, _ -> purchase.negotiating(variant.matches, every));
   }
 
+  private static void awaitResumed(Rig rig, List<Status> orphans) {
+    var waiting = new HashMap<String, Status>();
+    orphans.forEach(orphan -> waiting.put(orphan.id(), orphan));
+    Patience.require(
+        "the victim's workflows to resume",
+        () -> {
+          for (var now : Patience.askEach(List.copyOf(waiting.keySet()), rig.driver()::status)) {
+            waiting.computeIfPresent(now.id(), (_, then) -> runsAgain(then, now) ? null : then);
+          }
+          return waiting.isEmpty();
+        });
+  }
+
   /** A workflow runs again once its journal shows a load by another worker, or it has ended. */
-  private static void awaitResumed(Rig rig, List<Status> orphans, String victim) {
-    for (var orphan : orphans) {
-      Patience.require(
-          orphan.id() + " to be resumed",
-          () -> {
-            var now = Patience.join(rig.driver().status(orphan.id()));
-            return now.hasEnded()
-                || (!now.worker().equals(victim) && now.resumes() > orphan.resumes());
-          });
-    }
+  private static boolean runsAgain(Status then, Status now) {
+    return now.hasEnded()
+        || (!now.worker().equals(then.worker()) && now.resumes() > then.resumes());
   }
 
   private static Footprint judgeSurvey(Case ended) {
