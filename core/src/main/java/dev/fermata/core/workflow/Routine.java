@@ -32,7 +32,7 @@ interface Routine {
 
     @Override
     public Location location() {
-      return continuation.location();
+      return continuation.isSuspended() ? continuation.location() : Location.here();
     }
   }
 }

@@ -18,6 +18,7 @@ final class Allotment {
   private record Link(int want, ByteString tuple, @Nullable Link previous) {}
 
   private final Map<Integer, Candidates> candidates = new HashMap<>();
+  private final Map<ByteString, Long> known = new HashMap<>();
   private final Map<ByteString, Long> free = new HashMap<>();
   private final Map<ByteString, Map<Integer, Long>> holders = new HashMap<>();
 
@@ -29,7 +30,7 @@ final class Allotment {
    */
   Set<Integer> serve(int want, long copies, Candidates among) {
     candidates.put(want, among);
-    among.counts().forEach(free::putIfAbsent);
+    among.counts().forEach(this::learn);
     for (var tuple : among.counts().keySet()) {
       copies -= shift(new Link(want, tuple, null), copies);
     }
@@ -46,6 +47,15 @@ final class Allotment {
 
   long held(int want, ByteString tuple) {
     return holders.getOrDefault(tuple, Map.of()).getOrDefault(want, 0L);
+  }
+
+  /** A want that staged copies were enough for has not counted the committed ones. */
+  private void learn(ByteString tuple, long count) {
+    long more = count - known.getOrDefault(tuple, 0L);
+    if (more > 0) {
+      known.put(tuple, count);
+      free.merge(tuple, more, Long::sum);
+    }
   }
 
   private @Nullable Link chainFrom(int needy, Map<Integer, @Nullable Link> reached) {

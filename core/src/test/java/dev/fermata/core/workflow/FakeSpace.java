@@ -1,0 +1,72 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.Patterns;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Committed tuples of the form {@code {"n": 3}}, by the name of their channel. */
+final class FakeSpace {
+  private static final int PAGE_ROWS = 1_000;
+
+  private final Map<String, Map<ByteString, Long>> channels = new HashMap<>();
+
+  /** Hides the oldest match from takers, as if another had just been offered it. */
+  boolean steers;
+
+  int finds;
+
+  FakeSpace with(String channel, int n, long copies) {
+    var tuple = ByteString.copyFromUtf8("{\"n\":" + n + "}");
+    var tuples = channels.computeIfAbsent(channel, _ -> new LinkedHashMap<>());
+    tuples.compute(tuple, (_, _) -> copies == 0 ? null : copies);
+    return this;
+  }
+
+  Found find(Find find) {
+    finds++;
+    if (find.getCountOnly()) {
+      return Found.newBuilder().setTotal(count(find.getPattern())).build();
+    }
+    var rows = rows(find.getPattern());
+    var found = Found.newBuilder().setSteered(steers && !find.getTaker().isEmpty());
+    int first = found.getSteered() ? 1 : 0;
+    int next = find.getAfter().isEmpty() ? first : Integer.parseInt(find.getAfter().toStringUtf8());
+    long missing = find.getCopies() == 0 ? Long.MAX_VALUE : find.getCopies();
+    for (; next < rows.size() && missing > 0 && found.getRowsCount() < PAGE_ROWS; next++) {
+      found.addRows(rows.get(next));
+      missing -= rows.get(next).getCount();
+    }
+    return found.setNext(ByteString.copyFromUtf8(next < rows.size() ? "" + next : "")).build();
+  }
+
+  boolean holds(Claim claim) {
+    long count = count(claim.getPattern());
+    return count >= claim.getMin() && (!claim.hasMax() || count <= claim.getMax());
+  }
+
+  private long count(Pattern pattern) {
+    return Patterns.isExact(pattern)
+        ? tuples(pattern).getOrDefault(pattern.getExact(), 0L)
+        : rows(pattern).stream().mapToLong(Row::getCount).sum();
+  }
+
+  private List<Row> rows(Pattern pattern) {
+    var matches = Patterns.matcher(pattern);
+    return tuples(pattern).entrySet().stream()
+        .filter(row -> matches.test(row.getKey()))
+        .map(row -> Row.newBuilder().setTuple(row.getKey()).setCount(row.getValue()).build())
+        .toList();
+  }
+
+  private Map<ByteString, Long> tuples(Pattern pattern) {
+    return channels.getOrDefault(pattern.getChannel().getName(), Map.of());
+  }
+}
