@@ -105,7 +105,9 @@ public final class Key {
 
     /** All that is left. */
     public byte[] raw() {
-      return Arrays.copyOfRange(in.array(), in.position(), in.limit());
+      var raw = new byte[in.remaining()];
+in.get(raw);
+return raw;
     }
   }
 }

@@ -25,7 +25,8 @@ final class Agenda {
 
     @Override
     public void cancel() {
-      if (slots.get(due) instanceof Slot slot) {
+      var slot = slots.get(due);
+if (slot != null) {
         slot.items().remove(this);
       }
     }
@@ -61,7 +62,7 @@ final class Agenda {
 
   private void run(long due) {
     // One at a time, because a task may cancel those behind it.
-    while (slots.get(due) instanceof Slot slot && !slot.items().isEmpty()) {
+    for (var slot = slots.get(due); slot != null && !slot.items().isEmpty(); slot = slots.get(due)) {
       slot.items().removeFirst().task.run();
     }
     slots.remove(due);

@@ -25,7 +25,7 @@ record Bounds(long min, long max) {
   }
 
   Bounds and(Bounds other) {
-    return new Bounds(Math.max(min, other.min), Math.min(max, other.max));
+    return new Bounds(/* min= */ Math.max(min, other.min), /* max= */ Math.min(max, other.max));
   }
 
   Bounds plus(long count) {

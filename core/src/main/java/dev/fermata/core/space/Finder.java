@@ -7,6 +7,7 @@ import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ final class Finder {
     }
     var after = find.getAfter();
     long from = after.size() == Long.BYTES ? after.asReadOnlyByteBuffer().getLong() : 0;
-    if (isSteerable(find) && steered(find, from) instanceof Found found) {
+    var found = isSteerable(find) ? steered(find, from) : null;
+if (found != null) {
       return found;
     }
     var page = new FoundPage(find);
@@ -137,7 +139,7 @@ final class Finder {
     forgetOldest(starts, start -> start.lapsesAt() <= now);
   }
 
-  private static <V> void forgetOldest(LinkedHashMap<?, V> map, Predicate<V> lapsed) {
+  private static <V> void forgetOldest(SequencedMap<?, V> map, Predicate<V> lapsed) {
     while (!map.isEmpty()
         && (map.size() > MOST_REMEMBERED || lapsed.test(map.firstEntry().getValue()))) {
       map.pollFirstEntry();

@@ -33,7 +33,8 @@ final class Indexer {
   /** Runs the task at once, unless an index is lacking. */
   void whenReadyFor(SpaceRequest request, Runnable task) {
     for (var pattern : patternsOf(request)) {
-      if (channels.lackingIndex(pattern) instanceof ExtendIndex index) {
+      var index = channels.lackingIndex(pattern);
+if (index != null) {
         if (building.putIfAbsent(index, new ArrayList<>()) == null) {
           extend(index, pattern);
         }

@@ -58,7 +58,8 @@ final class Line {
       return false;
     }
     for (var change : stake.changes()) {
-      if (change.amount() < 0 && kept.get(change.tuple()) instanceof Long copies) {
+      var copies = kept.get(change.tuple());
+if (change.amount() < 0 && copies != null) {
         long free = holds.possible(Patterns.exactly(stake.channel(), change.tuple())).min();
         if (free - copies < -change.amount()) {
           return true;

@@ -82,7 +82,8 @@ public final class Space {
   }
 
   private Verdict prepare(Prepare prepare) {
-    if (standing(prepare.getAttempt()) instanceof Verdict standing) {
+    var standing = standing(prepare.getAttempt());
+if (standing != null) {
       return standing;
     }
     var stakes = Stake.of(prepare.getPart());
@@ -97,7 +98,8 @@ public final class Space {
   private Verdict settle(Settle settle, long shardTime) {
     for (var decision : settle.getDecisionsList()) {
       settled.add(decision.getAttempt());
-      if (holds.get(decision.getAttempt()) instanceof Hold hold) {
+      var hold = holds.get(decision.getAttempt());
+if (hold != null) {
         if (decision.hasPosition()) {
           recent.add(decision.getPosition(), hold.prepare().getPart().getDeltasList(), shardTime);
         }

@@ -95,7 +95,8 @@ public final class SpaceLeader {
           reply.accept(verdict);
         };
     // What has been applied is durable, so a repeat needs no entry of its own.
-    if (space.standing(prepare.getAttempt()) instanceof Verdict standing) {
+    var standing = space.standing(prepare.getAttempt());
+if (standing != null) {
       reply.accept(standing);
     } else if (turns.admits(prepare)) {
       host.propose(SpaceCommand.newBuilder().setPrepare(prepare).build(), judged);

@@ -56,7 +56,8 @@ final class Turns {
 
   void request(Turn turn, Consumer<TurnOutcome> reply) {
     var contender = turn.getContender();
-    if (tickets.get(contender.getWorkflow()) instanceof Ticket earlier) {
+    var earlier = tickets.get(contender.getWorkflow());
+if (earlier != null) {
       end(earlier);
     }
     if (turn.getDone() || tickets.size() >= MOST_TICKETS) {
@@ -78,7 +79,8 @@ final class Turns {
       return true;
     }
     var contender = prepare.getContender();
-    boolean hasTurn = tickets.get(contender.getWorkflow()) instanceof Ticket own && own.hasTurn();
+    var own = tickets.get(contender.getWorkflow());
+boolean hasTurn = own != null && own.hasTurn();
     for (var stake : Stake.of(prepare.getPart())) {
       if (isKeptBack(contender, stake, hasTurn)) {
         return false;
@@ -88,7 +90,8 @@ final class Turns {
   }
 
   void judged(Prepare prepare, Verdict verdict) {
-    if (tickets.get(prepare.getContender().getWorkflow()) instanceof Ticket ticket
+    var ticket = tickets.get(prepare.getContender().getWorkflow());
+if (ticket != null
         && ticket.hasTurn()) {
       if (verdict == Verdict.GRANTED) {
         move(ticket, Ticket.State.HOLDING, LONGEST_WAIT_MILLIS);
@@ -119,8 +122,9 @@ final class Turns {
   /** Lets go whoever can. */
   void advance() {
     while (!stirred.isEmpty()) {
-      if (lines.get(stirred.removeFirst()) instanceof Line line
-          && line.first() instanceof Contender first) {
+      var line = lines.get(stirred.removeFirst());
+var first = line == null ? null : line.first();
+if (first != null) {
         consider(requireNonNull(tickets.get(first.getWorkflow())));
       }
     }

@@ -88,7 +88,10 @@ public final class Patterns {
           case RANGE -> within(condition.getRange());
           case TEST_NOT_SET -> _ -> true;
         };
-    return tuple -> tuple.at(condition.getPathList()) instanceof Json value && accepts.test(value);
+    return tuple -> {
+var value = tuple.at(condition.getPathList());
+return value != null && accepts.test(value);
+};
   }
 
   private static Predicate<Json> within(Range range) {

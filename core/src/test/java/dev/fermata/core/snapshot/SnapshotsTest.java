@@ -191,7 +191,8 @@ class SnapshotsTest {
         Contender.getDefaultInstance(),
         part.build(),
         ended -> {
-          if (ended.position() instanceof Position position) {
+          var position = ended.position();
+if (position != null) {
             transfers.add(new Transfer(position, from, to, amount));
           }
         });

@@ -177,7 +177,8 @@ class SpaceModelTest {
     }
 
     private void extendAnIndex() {
-      if (leader.channels.lackingIndex(terms.pattern()) instanceof ExtendIndex index) {
+      var index = leader.channels.lackingIndex(terms.pattern());
+if (index != null) {
         apply(SpaceCommand.newBuilder().setExtendIndex(index).build());
       }
     }
@@ -276,7 +277,8 @@ class SpaceModelTest {
 
     private void settleBelow(Snapshot snapshot) {
       for (var attempt : List.copyOf(model.holds.keySet())) {
-        if (positions.get(attempt) instanceof Position at
+        var at = positions.get(attempt);
+if (at != null
             && SerialOrder.isBefore(at, snapshot.position())) {
           settle(attempt);
         }

@@ -111,8 +111,7 @@ class StoreWorkTest {
     commit(
         0, IntStream.range(0, 2_000).mapToObj(i -> Terms.delta("jobs", job.apply(i), 1)).toList());
 
-    for (int i = 1; space.channels.lackingIndex(odd) instanceof ExtendIndex step; i += 2) {
-      space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
+    for (int i = 1; extendIndex(odd); i += 2) {
       commit(
           0,
           List.of(
@@ -127,12 +126,18 @@ class StoreWorkTest {
 
   /** Builds what the pattern needs, and sees that no step takes long. */
   private void index(Pattern pattern) {
-    while (space.channels.lackingIndex(pattern) instanceof ExtendIndex step) {
-      long before = store.work();
-      space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
-      assertThat(store.work() - before).isLessThan(1_000);
-    }
-  }
+    for (long before = store.work(); extendIndex(pattern); before = store.work()) {
+assertThat(store.work() - before).isLessThan(1_000);
+}
+}
+
+private boolean extendIndex(Pattern pattern) {
+var step = space.channels.lackingIndex(pattern);
+if (step != null) {
+space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
+}
+return step != null;
+}
 
   private void purchase(int order) {
     commit(

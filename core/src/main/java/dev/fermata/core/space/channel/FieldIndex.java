@@ -54,13 +54,15 @@ final class FieldIndex {
   }
 
   void add(Json tuple, long age, byte[] name) {
-    if (tuple.at(record.getPathList()) instanceof Json value) {
+    var value = tuple.at(record.getPathList());
+if (value != null) {
       store.put(keyOf(value).and(age).bytes(), name);
     }
   }
 
   void remove(Json tuple, long age) {
-    if (tuple.at(record.getPathList()) instanceof Json value) {
+    var value = tuple.at(record.getPathList());
+if (value != null) {
       store.delete(keyOf(value).and(age).bytes());
     }
   }

@@ -80,7 +80,8 @@ final class Indexes {
   Listing candidates(Pattern pattern) {
     Listing best = ages;
     for (var condition : telling(pattern)) {
-      if (byPath.get(condition.getPathList()) instanceof FieldIndex index && index.isComplete()) {
+      var index = byPath.get(condition.getPathList());
+if (index != null && index.isComplete()) {
         var listing =
             condition.hasEqual()
                 ? index.equalTo(condition.getEqual(), ages.head())

@@ -79,10 +79,11 @@ final class Many implements Contents {
   @Override
   public void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
     if (Patterns.isExact(pattern)) {
-      if (find(pattern.getExact()) instanceof StoredTuple stored && stored.getAge() >= fromAge) {
-        visitor.test(stored);
-      }
-      return;
+      var stored = find(pattern.getExact());
+if (stored != null && stored.getAge() >= fromAge) {
+        var _ = visitor.test(stored);
+}
+return;
     }
     var matches = Patterns.matcher(pattern);
     indexes

@@ -1,0 +1,88 @@
+# Hot tuples: escrow, turns and steering
+
+## The problem
+
+Thousands of parked workflows may be approved in the same instant, and all want the same tuple. There
+are three kinds of crowd. Takes of stock commute until it runs out. Increments of a counter never
+commute. Takers of "any job" would commute, but all pick the oldest job. Nothing is locked while a
+workflow waits, so whatever keeps these apart has to act in the few milliseconds of the commit.
+
+## How it was measured
+
+`experiments/space/HotTuples.java` runs the whole core (real programs, journals, rewinds and commits)
+on 8 shards in virtual time. Each log write and each confirmation of a leader takes 1 ms, and computing
+takes none. Workflows observe, park at an outside call, and are all answered within 20 ms. So the
+**counts** below are real, and the **times** show only how long the chain of rounds is: they are not
+what real nodes would take. Each figure is one run. `alternatives.patch` switches on the options that lost.
+
+## Stock: escrow does the work
+
+| 5,000 purchases of 1 to 3 units | Rewinds each | Log entries each | Virtual time |
+| --- | --- | --- | --- |
+| Enough stock | 0 | 4.0 | 22 ms |
+| 3,000 units | 0.70 | 4.6 | 26 ms |
+| 3,000 units, a third of the buyers compete for one last cent | 0.73 | 4.6 | 26 ms |
+| The same with backoff in place of turns | 0.75 | 4.7 | 29 ms |
+| Two of three items in any order, 3,000 units of each | 0.56 | 4.6 | 77 ms |
+| The same with backoff | 0.56 | 5.7 | 60 ms |
+
+The rewinds are those of the losers, who run again to find that it is sold out. Here turns are worth
+next to nothing in speed. They stay on for stock because a large order could otherwise be starved by
+small ones (`turns-on-stock.txt`).
+
+A grant does not look at the other holds. A claim must survive all holds but its own, which seems to
+need one sum for each hold. Moving its own change to the other side of the inequality gives it a
+constant floor under one shared sum, and only the highest floor matters (`Tally`). `SpaceModelTest`
+compares this with trying every subset of the holds.
+
+## A counter: turns against backoff
+
+Backoff waits a random time below 4 ms, doubled at each conflict up to a cap, and then checks and retries.
+
+| | Workflows | Rewinds each (most) | Log entries each | Virtual time |
+| --- | --- | --- | --- | --- |
+| **Turns** | 1,000 | 1.00 (1) | 7.6 | 6.0 s |
+| | 5,000 | 1.00 (1) | 7.6 | 30.0 s |
+| Backoff up to 100 ms | 1,000 | 40.6 (89) | 147 | 4.2 s |
+| | 5,000 | 190 (401) | 604 | 20.2 s |
+| Backoff up to 2 s | 1,000 | 10.2 (17) | 40 | 7.2 s |
+| | 5,000 | 18.2 (37) | 69 | 25.9 s |
+| Backoff up to 30 s | 1,000 | 9.8 (14) | 39 | 23.0 s |
+| | 5,000 | 12.2 (18) | 46 | 92.6 s |
+| Turns, three counters in any order | 1,000 | 1.00 (1) | 10.8 | 6.0 s |
+| Backoff up to 2 s, the same | 1,000 | 10.1 (16) | 57 | 8.6 s |
+
+In every run each workflow's outside call was made once. Turns won: their work is linear, and no cap
+brings backoff near three rewinds.
+
+**A wrong guess:** that turns would also finish first. They take 6 rounds for each commit, one after
+another, because the next workflow starts to check only when the last has been applied. Eager backoff
+takes 4, since somebody is always half-way through. It pays with 80 times the log entries, which virtual
+time does not charge for. Skipping the check after an exclusive turn, where the shard already knows that
+the claim is false, should save two of the six. That has not been tried.
+
+## A queue: steering
+
+| 200 workers, 5,000 jobs done | Rewinds each | Log entries each | Virtual time |
+| --- | --- | --- | --- |
+| **Steered**, 100,000 waiting | 0.00 | 6.5 | 0.43 s |
+| Everyone is offered the oldest | 2.00 | 13.4 | 30.0 s |
+
+Without steering, turns rescue the queue from collapse, but make it a counter.
+
+## The rules that are not obvious
+
+- **Only an older contender ever keeps another back.** The oldest therefore passes every line on every
+  shard, and there is no deadlock to detect.
+- **A turn on one shard is not enough for a workflow on two.** While it waits on the second, the first
+  moves on, for ever. From its fourth conflict, it keeps a turn through an abort until that expires.
+- **Who is sold out gets no turn.** An exclusive turn for each of 2,000 losers would make them find
+  out one at a time.
+- **A waiter steps aside behind a hold that is 2 s old**, or a dead home would stop every purchase of the
+  item, also those for which there is stock (`turns-behind-a-dead-home.txt`).
+
+## Still open
+
+- A worker that dies in its turn costs the line 300 ms.
+- The first hold that claims a new pattern with conditions looks at each hold on its channel once. Thousands
+  of simultaneous holds with a different such pattern each would be quadratic.
