@@ -106,8 +106,8 @@ public final class Key {
     /** All that is left. */
     public byte[] raw() {
       var raw = new byte[in.remaining()];
-in.get(raw);
-return raw;
+      in.get(raw);
+      return raw;
     }
   }
 }

@@ -26,7 +26,7 @@ final class Agenda {
     @Override
     public void cancel() {
       var slot = slots.get(due);
-if (slot != null) {
+      if (slot != null) {
         slot.items().remove(this);
       }
     }
@@ -62,7 +62,9 @@ if (slot != null) {
 
   private void run(long due) {
     // One at a time, because a task may cancel those behind it.
-    for (var slot = slots.get(due); slot != null && !slot.items().isEmpty(); slot = slots.get(due)) {
+    for (var slot = slots.get(due);
+        slot != null && !slot.items().isEmpty();
+        slot = slots.get(due)) {
       slot.items().removeFirst().task.run();
     }
     slots.remove(due);

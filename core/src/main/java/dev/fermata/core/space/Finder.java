@@ -53,7 +53,7 @@ final class Finder {
     var after = find.getAfter();
     long from = after.size() == Long.BYTES ? after.asReadOnlyByteBuffer().getLong() : 0;
     var found = isSteerable(find) ? steered(find, from) : null;
-if (found != null) {
+    if (found != null) {
       return found;
     }
     var page = new FoundPage(find);

@@ -34,7 +34,7 @@ final class Indexer {
   void whenReadyFor(SpaceRequest request, Runnable task) {
     for (var pattern : patternsOf(request)) {
       var index = channels.lackingIndex(pattern);
-if (index != null) {
+      if (index != null) {
         if (building.putIfAbsent(index, new ArrayList<>()) == null) {
           extend(index, pattern);
         }

@@ -59,7 +59,7 @@ final class Line {
     }
     for (var change : stake.changes()) {
       var copies = kept.get(change.tuple());
-if (change.amount() < 0 && copies != null) {
+      if (change.amount() < 0 && copies != null) {
         long free = holds.possible(Patterns.exactly(stake.channel(), change.tuple())).min();
         if (free - copies < -change.amount()) {
           return true;

@@ -83,7 +83,7 @@ public final class Space {
 
   private Verdict prepare(Prepare prepare) {
     var standing = standing(prepare.getAttempt());
-if (standing != null) {
+    if (standing != null) {
       return standing;
     }
     var stakes = Stake.of(prepare.getPart());
@@ -99,7 +99,7 @@ if (standing != null) {
     for (var decision : settle.getDecisionsList()) {
       settled.add(decision.getAttempt());
       var hold = holds.get(decision.getAttempt());
-if (hold != null) {
+      if (hold != null) {
         if (decision.hasPosition()) {
           recent.add(decision.getPosition(), hold.prepare().getPart().getDeltasList(), shardTime);
         }

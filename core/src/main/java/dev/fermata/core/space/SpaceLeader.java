@@ -96,7 +96,7 @@ public final class SpaceLeader {
         };
     // What has been applied is durable, so a repeat needs no entry of its own.
     var standing = space.standing(prepare.getAttempt());
-if (standing != null) {
+    if (standing != null) {
       reply.accept(standing);
     } else if (turns.admits(prepare)) {
       host.propose(SpaceCommand.newBuilder().setPrepare(prepare).build(), judged);

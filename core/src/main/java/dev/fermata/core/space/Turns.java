@@ -57,7 +57,7 @@ final class Turns {
   void request(Turn turn, Consumer<TurnOutcome> reply) {
     var contender = turn.getContender();
     var earlier = tickets.get(contender.getWorkflow());
-if (earlier != null) {
+    if (earlier != null) {
       end(earlier);
     }
     if (turn.getDone() || tickets.size() >= MOST_TICKETS) {
@@ -80,7 +80,7 @@ if (earlier != null) {
     }
     var contender = prepare.getContender();
     var own = tickets.get(contender.getWorkflow());
-boolean hasTurn = own != null && own.hasTurn();
+    boolean hasTurn = own != null && own.hasTurn();
     for (var stake : Stake.of(prepare.getPart())) {
       if (isKeptBack(contender, stake, hasTurn)) {
         return false;
@@ -91,8 +91,7 @@ boolean hasTurn = own != null && own.hasTurn();
 
   void judged(Prepare prepare, Verdict verdict) {
     var ticket = tickets.get(prepare.getContender().getWorkflow());
-if (ticket != null
-        && ticket.hasTurn()) {
+    if (ticket != null && ticket.hasTurn()) {
       if (verdict == Verdict.GRANTED) {
         move(ticket, Ticket.State.HOLDING, LONGEST_WAIT_MILLIS);
       } else {
@@ -123,8 +122,8 @@ if (ticket != null
   void advance() {
     while (!stirred.isEmpty()) {
       var line = lines.get(stirred.removeFirst());
-var first = line == null ? null : line.first();
-if (first != null) {
+      var first = line == null ? null : line.first();
+      if (first != null) {
         consider(requireNonNull(tickets.get(first.getWorkflow())));
       }
     }

@@ -89,9 +89,9 @@ public final class Patterns {
           case TEST_NOT_SET -> _ -> true;
         };
     return tuple -> {
-var value = tuple.at(condition.getPathList());
-return value != null && accepts.test(value);
-};
+      var value = tuple.at(condition.getPathList());
+      return value != null && accepts.test(value);
+    };
   }
 
   private static Predicate<Json> within(Range range) {

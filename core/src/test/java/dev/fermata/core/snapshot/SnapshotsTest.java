@@ -192,7 +192,7 @@ class SnapshotsTest {
         part.build(),
         ended -> {
           var position = ended.position();
-if (position != null) {
+          if (position != null) {
             transfers.add(new Transfer(position, from, to, amount));
           }
         });

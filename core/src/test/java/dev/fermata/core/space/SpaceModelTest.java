@@ -7,7 +7,6 @@ import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
@@ -178,7 +177,7 @@ class SpaceModelTest {
 
     private void extendAnIndex() {
       var index = leader.channels.lackingIndex(terms.pattern());
-if (index != null) {
+      if (index != null) {
         apply(SpaceCommand.newBuilder().setExtendIndex(index).build());
       }
     }
@@ -278,8 +277,7 @@ if (index != null) {
     private void settleBelow(Snapshot snapshot) {
       for (var attempt : List.copyOf(model.holds.keySet())) {
         var at = positions.get(attempt);
-if (at != null
-            && SerialOrder.isBefore(at, snapshot.position())) {
+        if (at != null && SerialOrder.isBefore(at, snapshot.position())) {
           settle(attempt);
         }
       }

@@ -3,7 +3,6 @@ package dev.fermata.core.space;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Delta;
-import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
@@ -127,17 +126,17 @@ class StoreWorkTest {
   /** Builds what the pattern needs, and sees that no step takes long. */
   private void index(Pattern pattern) {
     for (long before = store.work(); extendIndex(pattern); before = store.work()) {
-assertThat(store.work() - before).isLessThan(1_000);
-}
-}
+      assertThat(store.work() - before).isLessThan(1_000);
+    }
+  }
 
-private boolean extendIndex(Pattern pattern) {
-var step = space.channels.lackingIndex(pattern);
-if (step != null) {
-space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
-}
-return step != null;
-}
+  private boolean extendIndex(Pattern pattern) {
+    var step = space.channels.lackingIndex(pattern);
+    if (step != null) {
+      space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
+    }
+    return step != null;
+  }
 
   private void purchase(int order) {
     commit(

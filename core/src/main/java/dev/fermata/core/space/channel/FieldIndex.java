@@ -55,14 +55,14 @@ final class FieldIndex {
 
   void add(Json tuple, long age, byte[] name) {
     var value = tuple.at(record.getPathList());
-if (value != null) {
+    if (value != null) {
       store.put(keyOf(value).and(age).bytes(), name);
     }
   }
 
   void remove(Json tuple, long age) {
     var value = tuple.at(record.getPathList());
-if (value != null) {
+    if (value != null) {
       store.delete(keyOf(value).and(age).bytes());
     }
   }

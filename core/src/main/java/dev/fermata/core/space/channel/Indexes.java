@@ -81,7 +81,7 @@ final class Indexes {
     Listing best = ages;
     for (var condition : telling(pattern)) {
       var index = byPath.get(condition.getPathList());
-if (index != null && index.isComplete()) {
+      if (index != null && index.isComplete()) {
         var listing =
             condition.hasEqual()
                 ? index.equalTo(condition.getEqual(), ages.head())

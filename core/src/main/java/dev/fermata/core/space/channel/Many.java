@@ -80,10 +80,10 @@ final class Many implements Contents {
   public void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
     if (Patterns.isExact(pattern)) {
       var stored = find(pattern.getExact());
-if (stored != null && stored.getAge() >= fromAge) {
+      if (stored != null && stored.getAge() >= fromAge) {
         var _ = visitor.test(stored);
-}
-return;
+      }
+      return;
     }
     var matches = Patterns.matcher(pattern);
     indexes
