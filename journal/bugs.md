@@ -7,3 +7,4 @@
 | `EnumSet.copyOf` was taken for `Set.copyOf`, and the rewritten class failed to verify. | Rewriting 2,983 classes of real libraries | A stand-in must have the same result type as the call. |
 | A lambda cast to `Serializable` threw, and a restored exception gave other checkpoint bytes than the original. | `EveryWaitTest` | Lambdas keep that marker; the exception's file name has one identity. |
 | Sorting 100,000 numbers with a comparator ran out of budget. | `BudgetTest` | Boxing is priced apart from other calls of the JDK. |
+| The first match on a field of a large channel kept the loop busy for seconds, longer than an election's timeout. | Timing it on RocksDB with 100,000 tuples | Indexes are built through the log in short steps (`indexes-on-demand.md`). |
