@@ -1,5 +1,8 @@
 package dev.fermata.proving.driver;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +46,13 @@ public record Layout(List<Group> shards, Group sequencer) {
   /** Whether every group has a leader, and none of these nodes is one. */
   public boolean isLedWithout(List<String> nodes) {
     return groups().stream().allMatch(g -> g.leader().filter(n -> !nodes.contains(n)).isPresent());
+  }
+
+  /** Whether no node leads much more than its share, as happens just after a start. */
+  public boolean isLedEvenlyBy(int nodes) {
+    int share = Math.ceilDiv(groups().size(), nodes);
+    return groups().stream().collect(groupingBy(Group::leader, counting())).values().stream()
+        .allMatch(leads -> leads <= share + 1);
   }
 
   public long committing() {

@@ -13,6 +13,7 @@ import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.Stubs;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * a series of chapters, each on channels of its own and each checked alone.
  */
 public final class Rig implements AutoCloseable {
+  private static final Duration SPREADING = Duration.ofSeconds(10);
+
   private final Scratch scratch;
   private final Optional<Processes> processes;
   private final List<URI> urls;
@@ -53,6 +56,7 @@ public final class Rig implements AutoCloseable {
     try {
       var rig = new Rig(setup, scratch);
       rig.deploy(jar, setup.callScheme());
+      var _ = Patience.until(SPREADING, () -> Layout.of(rig.driver).isLedEvenlyBy(rig.urls.size()));
       return rig;
     } catch (IOException | RuntimeException e) {
       scratch.close();

@@ -17,7 +17,7 @@ import java.util.Map;
 
 /** Thousands of parked workflows have all staged the same increment, which does not commute. */
 final class HotCounter implements Scenario {
-  private static final String TYPE = "drawNumber";
+  private static final String TYPE = "increment";
   private static final String CHANNEL = "counters";
   private static final int CROWD = 5000;
   private static final double REWINDS = 3;
@@ -31,7 +31,10 @@ final class HotCounter implements Scenario {
       books.watch(CHANNEL, counter);
       int size = terms.scaled(CROWD);
       var ids = Crowd.names(counter + "-", size);
-      var crowd = Crowd.submit(rig, ids, TYPE, _ -> Map.of("counter", counter)).parked(1).watched();
+      var crowd =
+          Crowd.submit(rig, ids, TYPE, _ -> Map.of("key", counter, "gated", true))
+              .parked(1)
+              .watched();
 
       long releasedAt = crowd.release();
       card.note("settledSeconds", new Window(releasedAt, crowd.settledAt()).seconds());
@@ -48,10 +51,10 @@ final class HotCounter implements Scenario {
     if (!ended.outcome().committed()) {
       return ended.abortedWithoutReason();
     }
-    var counter = ended.input().path("counter").asText();
-    long drawn = ended.result().path("number").asLong();
+    var counter = ended.input().path("key").asText();
+    long saw = ended.result().path("saw").asLong();
     var _ = ended.used("approve", ended.result().path("approval").asText());
-    return Footprint.changing(List.of(value(counter, drawn, -1), value(counter, drawn + 1, 1)));
+    return Footprint.changing(List.of(value(counter, saw, -1), value(counter, saw + 1, 1)));
   }
 
   private static Delta value(String counter, long value, int count) {

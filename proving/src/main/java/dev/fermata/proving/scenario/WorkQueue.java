@@ -4,6 +4,7 @@ import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.checker.Case;
 import dev.fermata.proving.checker.Footprint;
 import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.checker.Rule;
 import dev.fermata.proving.driver.Books;
 import dev.fermata.proving.driver.Books.Put;
 import dev.fermata.proving.driver.Driver;
@@ -20,9 +21,9 @@ import java.util.stream.IntStream;
 
 /** Hundreds of workers each take any job from one channel, a workflow for each job. */
 final class WorkQueue implements Scenario {
-  private static final String TYPE = "doJob";
+  private static final String TYPE = "work";
   private static final String WAITING = "jobs";
-  private static final String DONE = "jobs-done";
+  private static final String DONE = "done";
   private static final int WORKERS = 200;
   private static final int JOBS = 100_000;
   private static final int FEW_JOBS = 1000;
@@ -69,7 +70,7 @@ final class WorkQueue implements Scenario {
   }
 
   private static Object job(long number) {
-    return Map.of("number", number);
+    return Map.of("job", number);
   }
 
   /** A job that was done twice is taken twice, which the replay doesn't allow. */
@@ -78,9 +79,17 @@ final class WorkQueue implements Scenario {
       return ended.abortedWithoutReason();
     }
     var queue = ended.input().path("queue").asText();
-    var job = Json.write(ended.result());
+    var jobs = ended.result().path("jobs");
+    if (jobs.size() != 1) {
+      ended.violates(Rule.TRUE_RESULT, "there was a job for it, but it did %s", jobs);
+      return Footprint.NONE;
+    }
+    long number = jobs.get(0).asLong();
+    var done = Map.of("job", number, "worker", ended.id());
     return Footprint.changing(
-        List.of(new Delta(WAITING, queue, job, -1), new Delta(DONE, queue, job, 1)));
+        List.of(
+            new Delta(WAITING, queue, Json.write(job(number)), -1),
+            new Delta(DONE, queue, Json.write(done), 1)));
   }
 
   /** The workers of one queue. Each starts its next workflow when its last has ended. */
@@ -113,7 +122,7 @@ final class WorkQueue implements Scenario {
       if (number < jobs) {
         var _ =
             driver
-                .run(queue + "-" + number, TYPE, Map.of("queue", queue))
+                .run(queue + "-" + number, TYPE, Map.of("queue", queue, "jobs", 1))
                 .thenAccept(
                     status -> {
                       rewinds.addAndGet(status.rewinds());

@@ -1,11 +1,11 @@
-package dev.fermata.examples.classics;
+package dev.fermata.examples.classics.probes;
 
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 
-/** Reads a gauge in the space very many times: a long history of matches on a shared channel. */
+/** A long history of matches on a shared channel, which reports how far it has come. */
 public final class Survey {
   public record Request(String gauge, int rounds, int reportEvery) {}
 
