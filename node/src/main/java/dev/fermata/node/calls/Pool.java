@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.node.loop.Flushes;
 import dev.fermata.node.loop.LaneLoop;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
@@ -93,6 +94,7 @@ final class Pool {
       connection.goAwayHandler(_ -> line.spend());
     }
     connection.closeHandler(_ -> forget(line));
+ Flushes.gatherOn(connection);
     lines.add(line);
     withRoom.add(line);
     dispatch();

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.lane.Admin;
+import dev.fermata.node.loop.Flushes;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
@@ -23,7 +24,8 @@ import java.util.List;
  */
 public final class Gateway {
   private static final int MOST_STREAMS = 200_000;
-  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int MOST_OPEN_REQUESTS = 250_000;
+ private static final int WINDOW_BYTES = 16 << 20;
   private static final int IDLE_SECONDS = 600;
 
   private final LaneLoop loop;
@@ -31,6 +33,7 @@ public final class Gateway {
   private final Intake intake = new Intake();
   private final List<Route> routes = new ArrayList<>();
   private int spareSockets;
+ private int openRequests;
 
   /**
    * Must be made on the loop's thread.
@@ -75,6 +78,8 @@ public final class Gateway {
     connection.exceptionHandler(_ -> {}).closeHandler(_ -> spareSockets++);
     if (--spareSockets < 0) {
       var _ = connection.close();
+    } else {
+      Flushes.gatherOn(connection);
     }
   }
 
@@ -86,15 +91,27 @@ public final class Gateway {
     var path = String.valueOf(request.path());
     for (var route : routes) {
       if (route.method().equals(request.method()) && route.matches(path)) {
-        long since = System.nanoTime();
-        var exchange =
-            new Exchange(
-                request, status -> meters.answered(route, status, System.nanoTime() - since));
-        intake.gather(request, route, exchange);
+        begin(request, route);
         return;
       }
     }
     refuseUnrouted(request, path);
+  }
+
+  private void begin(HttpServerRequest request, Route route) {
+    long since = System.nanoTime();
+    var exchange =
+        new Exchange(
+            request,
+            status -> {
+              openRequests--;
+              meters.answered(route, status, System.nanoTime() - since);
+            });
+    if (++openRequests > MOST_OPEN_REQUESTS) {
+      exchange.refuse(new Problem(429, "This node holds too many open requests."));
+    } else {
+      intake.gather(request, route, exchange);
+    }
   }
 
   /** A browser would otherwise let any page that it shows post to a cluster on loopback. */

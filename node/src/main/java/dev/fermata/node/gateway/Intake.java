@@ -18,7 +18,7 @@ final class Intake {
 
   void gather(HttpServerRequest request, Route route, Exchange exchange) {
     var body = new Body(request, route, exchange);
-    request.handler(body::add).endHandler(_ -> body.end()).exceptionHandler(_ -> body.drop());
+    request.handler(body::add).endHandler(_ -> body.end()).exceptionHandler(_ -> body.cut());
     if ("100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
       var _ = request.response().writeContinue();
     }
@@ -31,6 +31,7 @@ final class Intake {
     private ByteString bytes = ByteString.EMPTY;
     private long length;
     private boolean dropped;
+ private boolean handled;
 
     Body(HttpServerRequest request, Route route, Exchange exchange) {
       this.request = request;
@@ -59,11 +60,19 @@ final class Intake {
       } else {
         var whole = bytes;
         drop();
+        handled = true;
         exchange.handle(whole, route.handler());
       }
     }
 
-    void drop() {
+    void cut() {
+      if (!handled) {
+        drop();
+        exchange.refuse(new Problem(400, "The body did not arrive whole."));
+      }
+    }
+
+    private void drop() {
       dropped = true;
       gatheredBytes -= bytes.size();
       bytes = ByteString.EMPTY;

@@ -53,7 +53,12 @@ public final class Transport {
   /** Moves a connection to the thread of the lane that matches the caller's. */
   private void showIn(Channel channel, String name, Hello hello) {
     var endpoint = endpoint(Math.floorMod(hello.getLane(), lanes.count()));
-    Runnable accept = () -> endpoint.links.accept(channel, name, hello);
+    Runnable accept =
+        () -> {
+          if (channel.isActive()) {
+            endpoint.links.accept(channel, name, hello);
+          }
+        };
     Runnable register =
         () -> endpoint.loop.thread().register(channel).addListener(_ -> accept.run());
     var _ = channel.deregister().addListener(_ -> endpoint.loop.execute(register));

@@ -17,6 +17,11 @@ import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import io.vertx.core.net.PfxOptions;
+import io.vertx.core.http.HttpServerOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -114,7 +119,41 @@ class CallerTest {
   }
 
   @Test
-  void aRedirectIsAnAnswer() {
+  void aSecureServiceIsCalledOnlyIfItsCertificateIsItsOwn(@TempDir Path dir)
+      throws Exception {
+    var keys = dir.resolve("keys.p12").toString();
+    var keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    var command = new ArrayList<>(List.of(keytool, "-genkeypair", "-keyalg", "EC", "-keystore", keys));
+    command.addAll(List.of("-storepass", "secret", "-dname", "CN=localhost", "-ext", "san=dns:localhost"));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    var options =
+        new HttpServerOptions()
+            .setSsl(true)
+            .setUseAlpn(true)
+            .setKeyCertOptions(new PfxOptions().setPath(keys).setPassword("secret"));
+    int secure =
+        service
+            .createHttpServer(options)
+            .exceptionHandler(_ -> {})
+            .requestHandler(request -> request.body().onSuccess(body -> serve(request, body)))
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+    System.setProperty("javax.net.ssl.trustStore", keys);
+    System.setProperty("javax.net.ssl.trustStorePassword", "secret");
+    try {
+      for (var scheme : List.of("https", "h2")) {
+        var url = scheme + "://%s:" + secure + "/base";
+        assertThat(call("own", url.formatted("localhost"), "echo", 0).join()).isEqualTo(ECHO);
+        assertThat(call("other", url.formatted("127.0.0.1"), "echo", 0).join()).isInstanceOf(Broken.class);
+      }
+    } finally {
+      System.clearProperty("javax.net.ssl.trustStore");
+      System.clearProperty("javax.net.ssl.trustStorePassword");
+    }
+  }
+
+  @Test void aRedirectIsAnAnswer() {
     assertThat(call("http", "redirect")).isEqualTo(new Responded(307, ByteString.EMPTY));
     assertThat(seen).hasSize(1);
   }
