@@ -94,7 +94,7 @@ final class Pool {
       connection.goAwayHandler(_ -> line.spend());
     }
     connection.closeHandler(_ -> forget(line));
- Flushes.gatherOn(connection);
+    Flushes.gatherOn(connection);
     lines.add(line);
     withRoom.add(line);
     dispatch();

@@ -25,7 +25,7 @@ import java.util.List;
 public final class Gateway {
   private static final int MOST_STREAMS = 200_000;
   private static final int MOST_OPEN_REQUESTS = 250_000;
- private static final int WINDOW_BYTES = 16 << 20;
+  private static final int WINDOW_BYTES = 16 << 20;
   private static final int IDLE_SECONDS = 600;
 
   private final LaneLoop loop;
@@ -33,7 +33,7 @@ public final class Gateway {
   private final Intake intake = new Intake();
   private final List<Route> routes = new ArrayList<>();
   private int spareSockets;
- private int openRequests;
+  private int openRequests;
 
   /**
    * Must be made on the loop's thread.

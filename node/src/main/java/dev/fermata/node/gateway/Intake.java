@@ -31,7 +31,7 @@ final class Intake {
     private ByteString bytes = ByteString.EMPTY;
     private long length;
     private boolean dropped;
- private boolean handled;
+    private boolean handled;
 
     Body(HttpServerRequest request, Route route, Exchange exchange) {
       this.request = request;

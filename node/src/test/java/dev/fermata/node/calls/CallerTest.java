@@ -12,22 +12,22 @@ import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.PfxOptions;
 import java.io.IOException;
 import java.net.ServerSocket;
-import java.util.List;
-import java.util.ArrayList;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import io.vertx.core.net.PfxOptions;
-import io.vertx.core.http.HttpServerOptions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -119,12 +119,13 @@ class CallerTest {
   }
 
   @Test
-  void aSecureServiceIsCalledOnlyIfItsCertificateIsItsOwn(@TempDir Path dir)
-      throws Exception {
+  void aSecureServiceIsCalledOnlyIfItsCertificateIsItsOwn(@TempDir Path dir) throws Exception {
     var keys = dir.resolve("keys.p12").toString();
     var keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    var command = new ArrayList<>(List.of(keytool, "-genkeypair", "-keyalg", "EC", "-keystore", keys));
-    command.addAll(List.of("-storepass", "secret", "-dname", "CN=localhost", "-ext", "san=dns:localhost"));
+    var command =
+        new ArrayList<>(List.of(keytool, "-genkeypair", "-keyalg", "EC", "-keystore", keys));
+    command.addAll(
+        List.of("-storepass", "secret", "-dname", "CN=localhost", "-ext", "san=dns:localhost"));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     var options =
         new HttpServerOptions()
@@ -145,7 +146,8 @@ class CallerTest {
       for (var scheme : List.of("https", "h2")) {
         var url = scheme + "://%s:" + secure + "/base";
         assertThat(call("own", url.formatted("localhost"), "echo", 0).join()).isEqualTo(ECHO);
-        assertThat(call("other", url.formatted("127.0.0.1"), "echo", 0).join()).isInstanceOf(Broken.class);
+        assertThat(call("other", url.formatted("127.0.0.1"), "echo", 0).join())
+            .isInstanceOf(Broken.class);
       }
     } finally {
       System.clearProperty("javax.net.ssl.trustStore");
@@ -153,7 +155,8 @@ class CallerTest {
     }
   }
 
-  @Test void aRedirectIsAnAnswer() {
+  @Test
+  void aRedirectIsAnAnswer() {
     assertThat(call("http", "redirect")).isEqualTo(new Responded(307, ByteString.EMPTY));
     assertThat(seen).hasSize(1);
   }

@@ -40,7 +40,7 @@ record Contents(Map<ByteString, ByteString> records) {
 
   private static ByteString withoutHints(ByteString record) {
     var channel = Stored.parse(StoredChannel.parser(), record.toByteArray()).toBuilder();
-    channel.getManyBuilder().clearHead().clearIndexed();
+    channel.getManyBuilder().clearHead();
     return channel.build().toByteString();
   }
 }
