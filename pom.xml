@@ -179,7 +179,8 @@
           <version>3.10.3</version>
           <configuration>
             <protocVersion>${protobuf.version}</protocVersion>
-            <failOnMissingSources>false</failOnMissingSources>
+            <incrementalCompilation>false</incrementalCompilation>
+            <cleanOutputDirectories>true</cleanOutputDirectories>
           </configuration>
           <executions>
             <execution>
