@@ -25,4 +25,10 @@ public record Channel<T extends Record>(String name, String key, Class<T> type, 
   public List<Condition> conditions() {
     return List.of();
   }
+
+  /** Leaves out the class, whose hash code differs between JVMs. */
+  @Override
+  public int hashCode() {
+    return 31 * name.hashCode() + key.hashCode();
+  }
 }

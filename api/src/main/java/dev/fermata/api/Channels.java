@@ -16,4 +16,10 @@ public record Channels<T extends Record>(String name, Class<T> type) {
   public Channel<T> at(String key) {
     return new Channel<>(name, key, type, true);
   }
+
+  /** Leaves out the class, whose hash code differs between JVMs. */
+  @Override
+  public int hashCode() {
+    return name.hashCode();
+  }
 }

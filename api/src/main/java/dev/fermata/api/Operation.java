@@ -30,4 +30,10 @@ public record Operation<Q extends Record, A extends Record>(
     }
     return new Operation<>(service, name, answer, resent, timeout);
   }
+
+  /** Leaves out the class, whose hash code differs between JVMs. */
+  @Override
+  public int hashCode() {
+    return 31 * service.hashCode() + name.hashCode();
+  }
 }

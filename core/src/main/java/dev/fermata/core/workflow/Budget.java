@@ -11,6 +11,8 @@ enum Budget {
   SEQUEL(1_000, "calls and starts that wait for its commit", "Let those workflows start the rest."),
   SEQUEL_BYTES(4 << 20, "bytes of calls and starts that wait for its commit", "Send less."),
   UNSENT_BYTES(8 << 20, "bytes of requests that are open at once", "Call in batches."),
+  ANSWER_BYTES(8 << 20, "bytes of outside answers", "Have services answer with a reference."),
+  OBSERVED_BYTES(128 << 20, "bytes of matched tuples in its journal", "Read less, or less often."),
   TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),
   MESSAGE_BYTES(1 << 20, "bytes in one request, input or result", "Send a reference instead.");
 

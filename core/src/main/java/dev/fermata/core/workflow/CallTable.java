@@ -56,6 +56,7 @@ final class CallTable {
   private int answers;
   private int waiters;
   private long awaitedBytes;
+  private long answerBytes;
 
   /** The same calls and answers, with no branch attached. */
   CallTable detachedCopy() {
@@ -68,6 +69,7 @@ final class CallTable {
     }
     copy.memos.addAll(memos);
     copy.answers = answers;
+    copy.answerBytes = answerBytes;
     return copy;
   }
 
@@ -90,6 +92,7 @@ final class CallTable {
       entry.recorded = true;
       entry.answer = answer;
       entry.answeredAs = ++answers;
+      answerBytes += answer.getBody().size();
       enqueue(entry);
     }
   }
@@ -144,6 +147,7 @@ final class CallTable {
 
   void checkBudget(Branch latest) {
     Budget.CALLS.check(entries.size(), latest::location);
+    Budget.ANSWER_BYTES.check(answerBytes, latest::location);
     Budget.UNSENT_BYTES.check(awaitedBytes, latest::location);
   }
 

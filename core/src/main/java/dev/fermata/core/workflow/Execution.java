@@ -50,7 +50,10 @@ public final class Execution {
   private CallTable calls;
   private Scheduler scheduler;
   private Checkpoint checkpoint;
+
+  /** In terms of the journal's effort. */
   private long checkpointDue;
+
   private boolean started;
   private @Nullable Pause end;
 
@@ -61,7 +64,7 @@ public final class Execution {
     this.journal = journal;
     this.calls = calls;
     replayed = (int) journal.sinceCheckpoint();
-    checkpointDue = checkpoint.getAt() + interval();
+    checkpointDue = interval();
     started = checkpoint.getAt() > 0;
     scheduler = restore(start);
   }
@@ -101,7 +104,7 @@ public final class Execution {
       end = Stop.of(halt).pause();
     } catch (IllegalArgumentException | ArithmeticException e) {
       // The program's values met a limit between two of its steps, where it has no way to catch it.
-      end = new Stop(Stop.FAILED, e + "\nNothing was committed.").pause();
+      end = new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed.").pause();
     }
     return end;
   }
@@ -133,7 +136,7 @@ public final class Execution {
 
   /** Whether the next drain holds something that cannot wait: a call, a timer or a checkpoint. */
   public boolean mustAppend() {
-    return calls.hasUrgentNews() || journal.length() >= checkpointDue;
+    return calls.hasUrgentNews() || journal.effort() >= checkpointDue;
   }
 
   /** What it has done since the last drain. May be called after any pause but a look. */
@@ -142,7 +145,7 @@ public final class Execution {
     journal.drainInto(progress);
     if (end == null) {
       progress.addAllIntents(calls.drainIntents()).addAllCancels(calls.drainCancels());
-      if (journal.length() >= checkpointDue && journal.expected() == null) {
+      if (journal.effort() >= checkpointDue && journal.expected() == null) {
         takeCheckpoint(progress);
       }
     }
@@ -172,8 +175,8 @@ public final class Execution {
       scheduler.tree().fork(null, program.root(scheduler));
     }
     // A worker that runs on without draining gets another whole slice.
-    long lastEvent =
-        journal.length() < checkpointDue ? checkpointDue : journal.length() + interval();
+    long sliceEnd =
+        journal.effort() < checkpointDue ? checkpointDue : journal.effort() + interval();
     var moves = new Moves(scheduler, calls, journal);
     for (int made = 0; ; made++) {
       if (scheduler.returnedRoot() instanceof Branch root) {
@@ -183,7 +186,7 @@ public final class Execution {
       if (lookout().wanted() instanceof Find find) {
         return new Pause.Looking(find);
       }
-      if (journal.expected() == null && (journal.length() >= lastEvent || made >= SLICE_MOVES)) {
+      if (journal.expected() == null && (journal.effort() >= sliceEnd || made >= SLICE_MOVES)) {
         return new Pause.Yielded();
       }
       try {
@@ -240,7 +243,7 @@ public final class Execution {
 
   /** The journal stays the truth, so a refused save costs only a longer replay. */
   private void takeCheckpoint(Progress.Builder progress) {
-    checkpointDue = journal.length() + interval();
+    checkpointDue = journal.effort() + interval();
     try {
       var state = Frames.metered(() -> Checkpoints.save(scheduler));
       if (state.size() > MOST_CHECKPOINT_BYTES) {

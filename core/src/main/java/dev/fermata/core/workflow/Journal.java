@@ -21,14 +21,17 @@ import org.jspecify.annotations.Nullable;
  * must equal the next of those; after that, new ones are appended.
  */
 final class Journal {
+  private static final int BYTES_FOR_ONE_EVENT = 1_024;
+
   private long checkpointAt;
 
   /** From the checkpoint up to what has been drained, as bytes, since it is seldom needed again. */
   private ByteString stored = ByteString.EMPTY;
 
   private final ArrayList<Event> fresh = new ArrayList<>();
-  private ArrayDeque<Event> toReplay;
+  private final ArrayDeque<Event> toReplay;
   private long length;
+  private long effort;
 
   /**
    * @param events all from the checkpoint on, which are to be replayed
@@ -40,6 +43,7 @@ final class Journal {
     fresh.addAll(events.subList(drained, events.size()));
     toReplay = new ArrayDeque<>(events);
     length = checkpointAt + events.size();
+    effort = events.stream().mapToLong(Journal::effortOf).sum();
   }
 
   static Journal of(History history) {
@@ -79,6 +83,11 @@ final class Journal {
     return length;
   }
 
+  /** The events since it was loaded, those replayed included. A large one counts as several. */
+  long effort() {
+    return effort;
+  }
+
   long sinceCheckpoint() {
     return length - checkpointAt;
   }
@@ -100,10 +109,11 @@ final class Journal {
       Budget.EVENTS.check(length + 1, branch::location);
       fresh.add(event);
       length++;
+      effort += effortOf(event);
     } else if (!expected.equals(event)) {
       throw diverged(expected, describe(event, expected), branch.location());
-    } else if (toReplay.remove() != null && toReplay.isEmpty()) {
-      toReplay = new ArrayDeque<>(0);
+    } else {
+      toReplay.remove();
     }
   }
 
@@ -134,6 +144,10 @@ final class Journal {
   void checkpointed() {
     checkpointAt = length;
     stored = ByteString.EMPTY;
+  }
+
+  private static long effortOf(Event event) {
+    return 1 + event.getSerializedSize() / BYTES_FOR_ONE_EVENT;
   }
 
   private static String describe(Event asked, Event recorded) {

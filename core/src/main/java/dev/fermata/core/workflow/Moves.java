@@ -148,6 +148,8 @@ final class Moves {
 
   private void look(Branch branch, Wait.Matching matching, Finding finding) {
     scheduler.looksInARow++;
+    scheduler.observedBytes += finding.getSerializedSize();
+    Budget.OBSERVED_BYTES.check(scheduler.observedBytes, branch::location);
     observe(branch, matching, finding, matching.event().setFinding(finding));
   }
 

@@ -23,7 +23,8 @@ final class Scheduler {
       Queues.Saved queues,
       SavedChannels channels,
       long privateChannels,
-      int looks) {}
+      int looksInARow,
+      long observedBytes) {}
 
   private final Program program;
   private final Start start;
@@ -36,6 +37,9 @@ final class Scheduler {
 
   /** How many looks at the space have been journaled since an answer last was. */
   int looksInARow;
+
+  /** How much of the journal is what looks have found. */
+  long observedBytes;
 
   Scheduler(Program program, Start start, CallTable calls) {
     this.program = program;
@@ -162,7 +166,12 @@ final class Scheduler {
 
   Saved save() {
     return new Saved(
-        tree.save(), queues.save(tree.branches()), channels.save(), privateChannels, looksInARow);
+        tree.save(),
+        queues.save(tree.branches()),
+        channels.save(),
+        privateChannels,
+        looksInARow,
+        observedBytes);
   }
 
   void restore(Saved saved) {
@@ -170,7 +179,8 @@ final class Scheduler {
     queues.restore(saved.queues());
     channels.restore(saved.channels());
     privateChannels = saved.privateChannels();
-    looksInARow = saved.looks();
+    looksInARow = saved.looksInARow();
+    observedBytes = saved.observedBytes();
   }
 
   // Through its flow, a program can see these, so they must be the same in every JVM.

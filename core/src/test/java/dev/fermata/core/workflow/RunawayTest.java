@@ -20,6 +20,7 @@ class RunawayTest {
           endlessLoop             | halted    | endless loop
           endlessWaits            | halted    | 2000000 waits
           endlessPuts             | halted    | bytes of tuples and claims
+          endlessReading          | halted    | matched tuples in its journal
           endlessClock            | halted    | readings of the clock
           recursion               | halted    | nest too deeply
           forkFlood               | halted    | 10000 branches

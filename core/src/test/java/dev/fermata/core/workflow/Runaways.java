@@ -53,6 +53,15 @@ final class Runaways {
   }
 
   @Workflow
+  static void endlessReading(Flow flow, None none) {
+    var texts = Channels.named("texts", Text.class).at("k");
+    flow.put(texts, new Text("x".repeat(500_000)));
+    while (true) {
+      flow.tryRead(texts, 1);
+    }
+  }
+
+  @Workflow
   static void endlessClock(Flow flow, None none) {
     while (true) {
       flow.now();

@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
@@ -20,6 +22,8 @@ import java.util.function.Consumer;
 /** The least that an execution needs around it: a home, a space, and services that echo. */
 final class Stage {
   record Nothing() {}
+
+  private static final int MOST_APPEND_BYTES = 12 << 20;
 
   /** Calls are answered before timers, and short timers before long ones. */
   private static final Comparator<Intent> SOONEST =
@@ -164,6 +168,7 @@ final class Stage {
   }
 
   private void store(Progress progress) {
+    assertThat(progress.getSerializedSize()).isLessThan(MOST_APPEND_BYTES);
     var segment = progress.getSegment();
     segments.removeIf(old -> old.getFrom() >= segment.getFrom());
     segments.replaceAll(

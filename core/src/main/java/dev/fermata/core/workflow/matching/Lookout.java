@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * claim. It is forgotten whenever the workflow waits, and a rewind starts without it.
  */
 public final class Lookout {
+  /** Well above what a workflow may claim, so only a match that could not be kept gets here. */
+  private static final int MOST_BYTES = 24 << 20;
+
   /** A match cannot be decided without the page that {@link #wanted} now asks for. */
   public static final class PageWanted extends Exception {
     private static final long serialVersionUID = 1;
@@ -46,7 +49,7 @@ public final class Lookout {
     void add(Found page) {
       for (var row : page.getRowsList()) {
         rows.add(row);
-        copies = Math.min(copies + row.getCount(), Limits.MOST_COPIES);
+        copies = Math.min(copies + row.getCount(), Long.MAX_VALUE / 2);
       }
       next = page.getNext();
       ended = next.isEmpty();
@@ -61,6 +64,7 @@ public final class Lookout {
   private Map<Pattern, Cursor> cursors = new HashMap<>();
   private Map<Pattern, Long> totals = new HashMap<>();
   private @Nullable Request request;
+  private long bytes;
 
   Lookout(String workflow, Staging staging) {
     this.workflow = workflow;
@@ -75,12 +79,14 @@ public final class Lookout {
     if (request != null) {
       request.then().accept(found);
       request = null;
+      bytes += found.getSerializedSize();
     }
   }
 
   public void forget() {
     cursors = new HashMap<>();
     totals = new HashMap<>();
+    bytes = 0;
   }
 
   /** How many copies match, staged effects included. */
@@ -103,7 +109,9 @@ public final class Lookout {
       return found;
     }
     var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
-    scan(cursor, want, enough, found);
+    if (cursor.ended || found.total() + cursor.copies >= enough) {
+      scan(cursor, want, enough, found);
+    }
     if (found.total() >= enough || (cursor.ended && !cursor.steered)) {
       return found;
     }
@@ -146,6 +154,11 @@ public final class Lookout {
   }
 
   private PageWanted ask(Find find, Consumer<Found> then) {
+    if (bytes > MOST_BYTES) {
+      throw new IllegalArgumentException(
+          "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
+              .formatted(find.getPattern().getChannel().getName()));
+    }
     request = new Request(find, then);
     return new PageWanted();
   }
