@@ -11,7 +11,7 @@ final class JsonWriter {
   /** Beyond this many padding zeros, a number is written with an exponent. */
   private static final int MOST_ZEROS = 20;
 
-  private final StringBuilder out = new StringBuilder();
+  private final StringBuilder out = new StringBuilder(128);
 
   private JsonWriter() {}
 
@@ -72,7 +72,22 @@ final class JsonWriter {
   }
 
   private void text(String text) {
-    Limits.wholeCharacters(text);
+    int plain = 0;
+    while (plain < text.length() && isPlain(text.charAt(plain))) {
+      plain++;
+    }
+    if (plain == text.length()) {
+      out.append('"').append(text).append('"');
+    } else {
+      escape(Limits.wholeCharacters(text));
+    }
+  }
+
+  private static boolean isPlain(char c) {
+    return c >= ' ' && c < Character.MIN_SURROGATE && c != '"' && c != '\\';
+  }
+
+  private void escape(String text) {
     out.append('"');
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
