@@ -24,7 +24,8 @@ final class Services implements Outside {
   @Override
   public void send(Post post, Consumer<Result> then) {
     var name = post.service() + "/" + post.operation();
-    if (!(stubs.get(name) instanceof Stub<?, ?> stub)) {
+    var stub = stubs.get(name);
+    if (stub == null) {
       throw new AssertionError(post.workflow() + " calls " + name + ", which has no stub.");
     }
     stub.receive(post, then);

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +37,11 @@ final class CallTable {
 
     /** A timer that was cancelled has done nothing that starting it again could repeat. */
     boolean isCancelledTimer() {
-      return answer != null
-          && answer.getKind() == Answer.Kind.CANCELLED
-          && intent != null
-          && intent.getKind() == Intent.Kind.TIMER;
+      return answer != null && answer.getKind() == Answer.Kind.CANCELLED && isTimer();
+    }
+
+    boolean isTimer() {
+      return intent != null && intent.getKind() == Intent.Kind.TIMER;
     }
 
     boolean needsIntent() {
@@ -98,12 +100,14 @@ final class CallTable {
   }
 
   @Nullable Answer answerTo(ByteString key) {
-    return entries.get(key) instanceof Entry entry ? entry.answer : null;
+    var entry = entries.get(key);
+    return entry == null ? null : entry.answer;
   }
 
   /** The value that is remembered under this key, which is {@code fresh} the first time. */
   ByteString memo(ByteString key, ByteString fresh) {
-    if (answerTo(key) instanceof Answer known) {
+    var known = answerTo(key);
+    if (known != null) {
       return known.getBody();
     }
     memos.add(Intent.newBuilder().setCall(key).setKind(Intent.Kind.MEMO).setRequest(fresh).build());
@@ -152,12 +156,7 @@ final class CallTable {
   }
 
   boolean hasUnsentCall() {
-    return unrecorded.stream()
-        .anyMatch(
-            entry ->
-                entry.needsIntent()
-                    && entry.intent instanceof Intent intent
-                    && intent.getKind() != Intent.Kind.TIMER);
+    return unrecorded.stream().anyMatch(entry -> entry.needsIntent() && !entry.isTimer());
   }
 
   boolean hasUrgentNews() {
@@ -169,8 +168,8 @@ final class CallTable {
     var intents = new ArrayList<>(memos);
     memos.clear();
     for (var entry : unrecorded) {
-      if (entry.needsIntent() && entry.intent instanceof Intent intent) {
-        intents.add(intent);
+      if (entry.needsIntent()) {
+        intents.add(Objects.requireNonNull(entry.intent));
         entry.recorded = true;
         entry.answer = null;
       }

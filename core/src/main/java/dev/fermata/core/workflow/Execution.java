@@ -11,13 +11,11 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Ending;
-import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.workflow.matching.Lookout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -179,11 +177,13 @@ public final class Execution {
         journal.effort() < checkpointDue ? checkpointDue : journal.effort() + interval();
     var moves = new Moves(scheduler, calls, journal);
     for (int made = 0; ; made++) {
-      if (scheduler.returnedRoot() instanceof Branch root) {
+      var root = scheduler.returnedRoot();
+      if (root != null) {
         end = returned(root, wallMillis);
         return end;
       }
-      if (lookout().wanted() instanceof Find find) {
+      var find = lookout().wanted();
+      if (find != null) {
         return new Pause.Looking(find);
       }
       if (journal.expected() == null && (journal.effort() >= sliceEnd || made >= SLICE_MOVES)) {
@@ -227,7 +227,8 @@ public final class Execution {
   }
 
   private Pause returned(Branch root, long wallMillis) {
-    if (journal.expected() instanceof Event recorded) {
+    var recorded = journal.expected();
+    if (recorded != null) {
       throw journal.diverged(recorded, "the program returns", Location.UNKNOWN);
     }
     var result = root.outcome instanceof Reply.Value(var value) ? value : null;

@@ -147,7 +147,7 @@ final class Journal {
   }
 
   private static long effortOf(Event event) {
-    return 1 + event.getSerializedSize() / BYTES_FOR_ONE_EVENT;
+    return 1L + event.getSerializedSize() / BYTES_FOR_ONE_EVENT;
   }
 
   private static String describe(Event asked, Event recorded) {

@@ -2,7 +2,6 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.matching.Channels;
@@ -41,39 +40,41 @@ final class Moves {
 
   /** Makes a move, or says that there is none. */
   boolean next(long wallMillis) throws PageWanted {
-    if (queues.firstStirred() instanceof Queues.Signal signal) {
-      wakeOne(signal, wallMillis);
-    } else if (queues.nextReady() instanceof Branch ready) {
-      attend(ready, wallMillis);
-    } else if (journal.expected() instanceof Event recorded) {
-      replay(recorded);
-    } else {
-      return outer();
-    }
-    return true;
+    return wakeOne(wallMillis) || attendNext(wallMillis) || replay() || outer();
   }
 
-  private void wakeOne(Queues.Signal signal, long wallMillis) throws PageWanted {
+  private boolean wakeOne(long wallMillis) throws PageWanted {
+    var signal = queues.firstStirred();
+    if (signal == null) {
+      return false;
+    }
     boolean drained =
         signal instanceof Queues.Signal.PrivatePut(var channel)
             && !channels.holdsPrivately(channel);
     if (!drained) {
       for (var listener : queues.listenersOf(signal)) {
-        if (listener.waitingFor instanceof Wait wait && tryInner(listener, wait, wallMillis)) {
-          return;
+        if (tryInner(listener, Objects.requireNonNull(listener.waitingFor), wallMillis)) {
+          return true;
         }
       }
     }
     queues.calm(signal);
+    return true;
   }
 
-  private void attend(Branch branch, long wallMillis) throws PageWanted {
-    if (!(branch.waitingFor instanceof Wait wait)) {
+  private boolean attendNext(long wallMillis) throws PageWanted {
+    var branch = queues.nextReady();
+    if (branch == null) {
+      return false;
+    }
+    var wait = branch.waitingFor;
+    if (wait == null) {
       scheduler.run(branch, null);
     } else if (!tryInner(branch, wait, wallMillis)) {
       queues.park(branch, wait);
       calls.checkBudget(branch);
     }
+    return true;
   }
 
   private boolean tryInner(Branch branch, Wait wait, long wallMillis) throws PageWanted {
@@ -87,21 +88,23 @@ final class Moves {
         observe(branch, matching, finding, event.setDigest(event.getDigest() + digest(finding)));
       }
       case Wait.Joining joining -> {
-        if (!(scheduler.tree().join(joining, scheduler::copy) instanceof Reply reply)) {
+        var reply = scheduler.tree().join(joining, scheduler::copy);
+        if (reply == null) {
           return false;
         }
         finish(branch, joining.event(), reply);
       }
       case Wait.Closing(var result) -> {
-        if (!(scheduler.tree().close(branch, result) instanceof Reply outcome)) {
+        var outcome = scheduler.tree().close(branch, result);
+        if (outcome == null) {
           return false;
         }
         queues.remove(branch);
         scheduler.end(branch, outcome);
       }
       case Wait.ReadingClock clock -> {
-        long now =
-            journal.expected() instanceof Event e ? e.getWallMillis() : memo(clock, wallMillis);
+        var recorded = journal.expected();
+        long now = recorded == null ? memo(clock, wallMillis) : recorded.getWallMillis();
         calls.checkBudget(branch);
         finish(
             branch, clock.event().setWallMillis(now), new Reply.Value(Instant.ofEpochMilli(now)));
@@ -129,21 +132,26 @@ final class Moves {
     return looker != null || answered != null;
   }
 
-  private void replay(Event recorded) {
+  private boolean replay() {
+    var recorded = journal.expected();
+    if (recorded == null) {
+      return false;
+    }
     var branch = scheduler.tree().find(recorded.getBranch());
     if (branch == null || branch.waitingFor == null) {
       throw journal.diverged(recorded, "that branch is not waiting", Location.UNKNOWN);
     }
     var wait = branch.waitingFor;
+    var call = wait.awaitedCall();
     if (recorded.hasFinding() && wait instanceof Wait.Matching matching) {
       look(branch, matching, recorded.getFinding());
-    } else if (wait.awaitedCall() instanceof Intent call
-        && calls.answerTo(call.getCall()) != null) {
+    } else if (call != null && calls.answerTo(call.getCall()) != null) {
       feed(branch);
     } else {
       var asked = Journal.describe(wait.event().setBranch(branch.number()));
       throw journal.diverged(recorded, "the program waits for another " + asked, branch.location());
     }
+    return true;
   }
 
   private void look(Branch branch, Wait.Matching matching, Finding finding) {

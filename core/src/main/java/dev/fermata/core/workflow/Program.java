@@ -154,7 +154,8 @@ public final class Program {
     if (code == null && type.equals(TRANSACTION)) {
       return Transaction.parse(json);
     }
-    if (!(workflows.get(type) instanceof Entry entry)) {
+    var entry = workflows.get(type);
+    if (entry == null) {
       throw new IllegalArgumentException(
           "The program has no workflow \"%s\". It has %s.".formatted(type, types()));
     }

@@ -2,7 +2,6 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.Intent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -63,14 +63,16 @@ final class Queues {
     if (wait instanceof Wait.Matching matching && matching.involvesSpace()) {
       onSpace.add(branch);
     }
-    if (wait.awaitedCall() instanceof Intent intent) {
+    var intent = wait.awaitedCall();
+    if (intent != null) {
       calls.attach(intent, branch);
     }
   }
 
   /** Unparks a branch, if it is parked. */
   void remove(Branch branch) {
-    if (branch.parkedAs == 0 || !(branch.waitingFor instanceof Wait wait)) {
+    var wait = branch.waitingFor;
+    if (branch.parkedAs == 0 || wait == null) {
       return;
     }
     branch.parkedAs = 0;
@@ -80,7 +82,8 @@ final class Queues {
           signal, (_, all) -> all.remove(branch) && all.isEmpty() ? null : all);
     }
     onSpace.remove(branch);
-    if (wait.awaitedCall() instanceof Intent intent) {
+    var intent = wait.awaitedCall();
+    if (intent != null) {
       calls.detach(intent.getCall());
     }
   }
@@ -148,11 +151,7 @@ final class Queues {
 
   void restore(Saved saved) {
     ready.addAll(saved.ready());
-    for (var branch : saved.parked()) {
-      if (branch.waitingFor instanceof Wait wait) {
-        park(branch, wait);
-      }
-    }
+    saved.parked().forEach(branch -> park(branch, Objects.requireNonNull(branch.waitingFor)));
     stirred.addAll(saved.stirred());
   }
 

@@ -140,7 +140,8 @@ final class Tree {
   }
 
   private void merge(Branch branch) {
-    if (branch.parent instanceof Branch parent) {
+    var parent = branch.parent;
+    if (parent != null) {
       channels.merge(branch.number(), parent.number());
       if (branch.sequel != Sequel.getDefaultInstance()) {
         Sequels.add(parent, branch.sequel, parent::location);
@@ -184,7 +185,8 @@ final class Tree {
 
   private void plant(Branch branch) {
     branches.put(branch.number(), branch);
-    if (branches.get(branch.parentNumber) instanceof Branch parent) {
+    var parent = branches.get(branch.parentNumber);
+    if (parent != null) {
       parent.adopt(branch);
     }
   }

@@ -49,7 +49,8 @@ sealed interface Wait {
       for (var want : wants) {
         digest = 31 * digest + want.digest();
       }
-      var subject = firstShared() instanceof Want want ? want.channel().getName() : "";
+      var shared = firstShared();
+      var subject = shared == null ? "" : shared.channel().getName();
       return Event.newBuilder().setVerb(Event.Verb.MATCH).setDigest(digest).setSubject(subject);
     }
 

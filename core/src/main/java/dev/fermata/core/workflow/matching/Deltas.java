@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Net changes to the counts of tuples. Those of private channels start from nothing. */
 final class Deltas {
@@ -32,13 +33,11 @@ final class Deltas {
   }
 
   long of(ChannelId channel, ByteString tuple) {
-    return (added.get(channel) instanceof Bag more ? more.count(tuple) : 0)
-        - (removed.get(channel) instanceof Bag fewer ? fewer.count(tuple) : 0);
+    return net(channel, bag -> bag.count(tuple));
   }
 
   long of(Pattern pattern) {
-    return (added.get(pattern.getChannel()) instanceof Bag more ? more.count(pattern) : 0)
-        - (removed.get(pattern.getChannel()) instanceof Bag fewer ? fewer.count(pattern) : 0);
+    return net(pattern.getChannel(), bag -> bag.count(pattern));
   }
 
   boolean addsTo(ChannelId channel) {
@@ -73,6 +72,13 @@ final class Deltas {
         change(contents.getChannel(), contents.getTuples(i), contents.getCounts(i));
       }
     }
+  }
+
+  private long net(ChannelId channel, ToLongFunction<Bag> count) {
+    var more = added.get(channel);
+    var fewer = removed.get(channel);
+    return (more == null ? 0 : count.applyAsLong(more))
+        - (fewer == null ? 0 : count.applyAsLong(fewer));
   }
 
   private static Contents save(ChannelId channel, Bag bag, int sign) {

@@ -71,7 +71,8 @@ final class Staging {
 
   /** A joined branch's effects and observations are its parent's from now on. */
   void merge(int branch, int parent) {
-    if (shares.remove(branch) instanceof Deltas share) {
+    var share = shares.remove(branch);
+    if (share != null) {
       share.forEach((channel, tuple, change) -> changeShare(parent, channel, tuple, change));
       share.discard();
     }
@@ -91,7 +92,8 @@ final class Staging {
   /** Drops these branches' shares, and returns a survivor that relied on one, if there is any. */
   Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
     for (int branch : branches) {
-      if (shares.remove(branch) instanceof Deltas share) {
+      var share = shares.remove(branch);
+      if (share != null) {
         share.forEach(
             (channel, tuple, change) -> {
               changeNet(channel, tuple, -change);

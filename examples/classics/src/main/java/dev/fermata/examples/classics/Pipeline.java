@@ -61,8 +61,8 @@ public final class Pipeline {
   }
 
   private static void collect(Flow flow, Channel<Sentence> inbox, Pipe<Sentence> out) {
-    while (flow.tryTake(inbox).orElse(null) instanceof Sentence sentence) {
-      flow.put(out.items(), sentence);
+    for (var next = flow.tryTake(inbox); next.isPresent(); next = flow.tryTake(inbox)) {
+      flow.put(out.items(), next.get());
     }
     out.close(flow);
   }
