@@ -48,15 +48,18 @@ class HotTuplesTest {
   }
 
   @Test
-  void aWorkflowOnTwoCountersIsNotStarvedByEndlessOnesOnEach() {
+  void aSlowWorkflowOnTwoCountersIsNotStarvedByEndlessOnesOnEach() {
     var counters = List.of(counter(0), counter(1));
     counters.forEach(it -> rig.commitNow(List.of(Terms.delta(it, "{'n':0}", 1))));
     for (int i = 0; i < 20; i++) {
       incrementForEver(counters.get(i % 2));
     }
     rig.loop.runFor(500);
+    Crowd.Program slow =
+        (workflow, then) ->
+            increment(counters).run(workflow, part -> rig.loop.after(50, () -> then.accept(part)));
 
-    rig.await(then -> crowd.start(null, increment(counters), () -> then.accept(true)));
+    rig.await(then -> crowd.start(null, slow, () -> then.accept(true)));
 
     assertThat(crowd.mostConflicts).isLessThan(10);
   }
