@@ -76,6 +76,8 @@ Without steering, turns rescue the queue from collapse, but make it a counter.
   shard, and there is no deadlock to detect.
 - **A turn on one shard is not enough for a workflow on two.** While it waits on the second, the first
   moves on, for ever. From its fourth conflict, it keeps a turn through an abort until that expires.
+  The first test of this passed without the rule, because a quick workflow slips through by luck. One
+  that needs 50 ms to observe fails without it.
 - **Who is sold out gets no turn.** An exclusive turn for each of 2,000 losers would make them find
   out one at a time.
 - **A waiter steps aside behind a hold that is 2 s old**, or a dead home would stop every purchase of the

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /** What a replica stores, without what each arranges for itself. Reads check those parts. */
 record Contents(Map<ByteString, ByteString> records) {
-  /** Deltas are cut into segments when a replica saves, and only a leader builds indexes. */
-  private static final List<Key> LOCAL = List.of(Tables.RECENT, Tables.HORIZON, Tables.INDEXES);
+  /** Deltas are cut into segments when a replica saves, and trimmed by the segment. */
+  private static final List<Key> LOCAL = List.of(Tables.RECENT, Tables.HORIZON);
 
   static Contents of(Resident<?, ?> replica) {
     var records = new LinkedHashMap<>(replica.contents());

@@ -15,7 +15,7 @@ public final class Tables {
   static final Key AGES = Key.of(0x12);
 
   /** Channel, index's number, field's value, age: a tuple's name. */
-  public static final Key INDEXES = Key.of(0x13);
+  static final Key INDEXES = Key.of(0x13);
 
   /** The age of the youngest tuple that there has been. */
   static final Key LAST_AGE = Key.of(0x14);
