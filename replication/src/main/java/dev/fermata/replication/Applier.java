@@ -15,6 +15,8 @@ final class Applier<C, R> {
   /** This much applied or written since the last save brings the next one forward. */
   private static final long SAVE_BYTES = 4 << 20;
 
+  private static final long CONGESTED_BYTES = 32 << 20;
+
   final Machine<C, R> machine;
   final StateStore store;
 
@@ -79,6 +81,11 @@ final class Applier<C, R> {
     } catch (InvalidProtocolBufferException e) {
       throw new Invariants.Broken("entry %d holds no command: %s".formatted(index, e));
     }
+  }
+
+  /** So much is waiting for the disk that no more entries should be made or taken. */
+  boolean isCongested(DurableLog log) {
+    return Math.max(log.unsyncedBytes(), store.unsavedBytes()) > CONGESTED_BYTES;
   }
 
   void saveIfDue(DurableLog log) {

@@ -69,19 +69,24 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
     return retired ? null : replica;
   }
 
+  private @Nullable Office<C, R> office() {
+    return replica == null ? null : replica.office();
+  }
+
   @Override
   public void propose(C command, Consumer<R> applied) {
-    requireNonNull(replica, "only a leader may propose").propose(command, applied);
+    requireNonNull(office(), "only a leader may propose").propose(command, applied);
   }
 
   @Override
   public void confirm(Runnable confirmed) {
-    requireNonNull(replica, "only a leader may confirm").confirm(confirmed);
+    requireNonNull(office(), "only a leader may confirm").confirm(confirmed);
   }
 
   @Override
   public long backlogBytes() {
-    return replica == null ? 0 : replica.backlogBytes();
+    Office<C, R> office = office();
+    return office == null ? 0 : office.backlogBytes();
   }
 
   @Override
@@ -107,15 +112,18 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
 
   @Override
   public void moveTo(List<String> voters) {
-    if (replica != null) {
-      replica.reshape(reshaper -> reshaper.moveTo(voters));
-    }
+    reshape(reshaper -> reshaper.moveTo(voters));
   }
 
   @Override
   public void handOver(String node) {
-    if (replica != null) {
-      replica.reshape(reshaper -> reshaper.handOver(node));
+    reshape(reshaper -> reshaper.handOver(node));
+  }
+
+  private void reshape(Consumer<Reshaper> request) {
+    Office<C, R> office = office();
+    if (office != null) {
+      office.reshape(request);
     }
   }
 

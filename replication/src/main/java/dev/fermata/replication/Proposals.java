@@ -59,10 +59,4 @@ final class Proposals<C extends MessageLite, R> {
     inFlightBytes = 0;
     return taken;
   }
-
-  void clear() {
-    takeInFlight();
-    waiting.clear();
-    bytes = 0;
-  }
 }

@@ -1,27 +1,19 @@
 package dev.fermata.replication;
 
-import static dev.fermata.core.port.Invariants.invariant;
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
-import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StateHead;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A replica that has read its disk: joins its guard, its log and its machine. */
 final class Replica<C extends MessageLite, R> implements Guard.Owner {
-  /** With this much waiting for the disk, no more entries are made or taken. */
-  private static final long CONGESTED_BYTES = 32 << 20;
-
   /** How long the other founders leave the first election to the first of them. */
   private static final long HEAD_START_MILLIS = 1500;
 
@@ -31,19 +23,15 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final DurableLog log;
   private final String damage;
   private final CopySender sender;
-  private final Proposals<C, R> proposals = new Proposals<>();
   private Applier<C, R> applier;
   private Guard guard;
   private @Nullable CopyReceiver receiver;
-
-  /** The leadership that the machine has been told of. */
-  private @Nullable Leadership serving;
+  private @Nullable Office<C, R> office;
 
   /** While a copy is being installed, and for good after closing. */
   private boolean stopped;
 
   private boolean closed;
-  private boolean pumping;
 
   Replica(
       Host host,
@@ -74,7 +62,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       sender.onFetch(from, envelope.getFetch());
     } else if (envelope.hasChunk() && receiver != null) {
       receiver.onChunk(envelope.getChunk());
-    } else if (!stopped && !(envelope.getAppend().getEntriesCount() > 0 && isCongested())) {
+    } else if (!stopped
+        && (envelope.getAppend().getEntriesCount() == 0 || !applier.isCongested(log))) {
       guard.receive(from, envelope);
       settle();
     }
@@ -97,7 +86,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       applier.saveIfDue(log);
       guard.tick();
       settle();
-      pump();
+      if (office != null) {
+        office.pump();
+      }
     }
   }
 
@@ -113,17 +104,16 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private void settle() {
     guard.engine.settle();
     Leadership leadership = leadership();
-    if (serving != leadership) {
+    if (office != null && office.leadership != leadership) {
       follow();
     }
     while (!stopped && applier.index() < guard.engine.commit()) {
       long index = applier.index() + 1;
-      Entry entry = log.recent().get(index);
       log.setCommit(index);
-      if (proposals.isInFlight(index)) {
-        applier.apply(entry, proposals.takeInFlight());
+      if (office == null) {
+        applier.apply(log.recent().get(index));
       } else {
-        applier.apply(entry);
+        office.apply(index, log.recent().get(index));
       }
     }
     if (leadership != null && !stopped) {
@@ -132,82 +122,24 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   private void lead(Leadership leadership) {
-    if (serving == null && applier.index() >= leadership.firstIndex && log.isTermDurable()) {
-      serving = leadership;
+    if (office != null) {
+      office.carryOn();
+    } else if (applier.index() >= leadership.firstIndex && log.isTermDurable()) {
+      office = new Office<>(guard, leadership, applier);
       applier.machine.lead(leadership.term);
-    }
-    leadership.confirmations.release();
-    boolean hasWork = proposals.hasWaiting() || leadership.reshaper.isHandingOver();
-    if (hasWork && isAllCommitted()) {
-      pumpSoon();
     }
   }
 
   private void follow() {
-    if (serving != null) {
-      serving = null;
-      proposals.clear();
+    if (office != null) {
+      office = null;
       applier.machine.follow();
     }
   }
 
-  void propose(C command, Consumer<R> applied) {
-    invariant(serving != null, "only a leader may propose");
-    proposals.add(command, applied);
-    if (isAllCommitted()) {
-      pumpSoon();
-    }
-  }
-
-  void confirm(Runnable confirmed) {
-    requireNonNull(serving, "only a leader may confirm").confirmations.add(confirmed);
-    pumpSoon();
-  }
-
-  void reshape(Consumer<Reshaper> request) {
-    if (serving != null) {
-      request.accept(serving.reshaper);
-      pumpSoon();
-    }
-  }
-
-  private void pumpSoon() {
-    if (!pumping) {
-      pumping = true;
-      host.loop.soon(
-          () -> {
-            pumping = false;
-            pump();
-          });
-    }
-  }
-
-  /** Sends off what has gathered. A new entry goes first, so that no ping delays it. */
-  private void pump() {
-    Leadership leadership = serving;
-    if (leadership == null || stopped) {
-      return;
-    }
-    if (isAllCommitted()
-        && !leadership.reshaper.act()
-        && proposals.hasWaiting()
-        && !isCongested()) {
-      guard.engine.append(proposals.nextEntry(log.last() + 1, host.settings.batchBytes()));
-    }
-    leadership.confirmations.release();
-    leadership.confirmations.ask();
-  }
-
-  private boolean isAllCommitted() {
-    return applier.index() == log.last();
-  }
-
-  private boolean isCongested() {
-    return log.unsyncedBytes() > CONGESTED_BYTES || applier.store.unsavedBytes() > CONGESTED_BYTES;
-  }
-
-  long backlogBytes() {
-    return proposals.bytes();
+  /** Null unless the machine has been told that it leads. */
+  @Nullable Office<C, R> office() {
+    return office;
   }
 
   @Nullable String leader() {
@@ -257,7 +189,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private void trim() {
     long wanted = Long.MAX_VALUE;
     if (host.enforces(Rule.KEEP_LOG_FOR_COPIES)) {
-      wanted = Math.min(sender.wantedAbove(), serving == null ? wanted : serving.wantedAbove());
+      wanted =
+          Math.min(sender.wantedAbove(), office == null ? wanted : office.leadership.wantedAbove());
     }
     boolean careful = host.enforces(Rule.TRIM_ONLY_FLUSHED);
     log.trim(careful ? applier.store.flushedIndex() : applier.index(), wanted);

@@ -1,0 +1,92 @@
+package dev.fermata.replication;
+
+import com.google.protobuf.MessageLite;
+import dev.fermata.replication.schema.Entry;
+import java.util.function.Consumer;
+
+/**
+ * A leadership that its machine has been told of: takes its requests, and sends them in batches.
+ */
+final class Office<C extends MessageLite, R> {
+  final Leadership leadership;
+
+  private final Guard guard;
+  private final Applier<C, R> applier;
+  private final Proposals<C, R> proposals = new Proposals<>();
+  private boolean pumping;
+
+  Office(Guard guard, Leadership leadership, Applier<C, R> applier) {
+    this.guard = guard;
+    this.leadership = leadership;
+    this.applier = applier;
+  }
+
+  void propose(C command, Consumer<R> applied) {
+    proposals.add(command, applied);
+    if (isAllCommitted()) {
+      pumpSoon();
+    }
+  }
+
+  void confirm(Runnable confirmed) {
+    leadership.confirmations.add(confirmed);
+    pumpSoon();
+  }
+
+  void reshape(Consumer<Reshaper> request) {
+    request.accept(leadership.reshaper);
+    pumpSoon();
+  }
+
+  long backlogBytes() {
+    return proposals.bytes();
+  }
+
+  /** Applies an entry of this term, from the very objects that were proposed. */
+  void apply(long index, Entry entry) {
+    if (proposals.isInFlight(index)) {
+      applier.apply(entry, proposals.takeInFlight());
+    } else {
+      applier.apply(entry);
+    }
+  }
+
+  /** Called once all that is known to be committed has been applied. */
+  void carryOn() {
+    leadership.confirmations.release();
+    if ((proposals.hasWaiting() || leadership.reshaper.isHandingOver()) && isAllCommitted()) {
+      pumpSoon();
+    }
+  }
+
+  private void pumpSoon() {
+    if (!pumping) {
+      pumping = true;
+      guard.host.loop.soon(
+          () -> {
+            pumping = false;
+            pump();
+          });
+    }
+  }
+
+  /** Sends off what has gathered. A new entry goes first, so that no ping delays it. */
+  void pump() {
+    if (guard.owner.leadership() != leadership) {
+      return;
+    }
+    if (isAllCommitted()
+        && !leadership.reshaper.act()
+        && proposals.hasWaiting()
+        && !applier.isCongested(guard.log)) {
+      int maxBytes = guard.host.settings.batchBytes();
+      guard.engine.append(proposals.nextEntry(guard.log.last() + 1, maxBytes));
+    }
+    leadership.confirmations.release();
+    leadership.confirmations.ask();
+  }
+
+  private boolean isAllCommitted() {
+    return applier.index() == guard.log.last();
+  }
+}
