@@ -27,7 +27,11 @@ public final class Home {
   interface Listener {
     Listener NONE = new Listener() {};
 
+    default void started(Workflow workflow) {}
+
     default void changed(Workflow workflow) {}
+
+    default void ended(Workflow workflow) {}
 
     default void decided(Attempt attempt) {}
   }
@@ -95,6 +99,7 @@ public final class Home {
       return restart(existing, start);
     }
     var workflow = workflows.create(start, time);
+    listener.started(workflow);
     listener.changed(workflow);
     return statusOf(workflow);
   }
@@ -105,7 +110,11 @@ public final class Home {
       return refusal(Refusal.NO_SUCH_WORKFLOW);
     }
     boolean wasFinished = workflow.isFinished();
+    boolean hadEnded = workflow.hasEnded();
     var response = change.apply(workflow);
+    if (!hadEnded && workflow.hasEnded()) {
+      listener.ended(workflow);
+    }
     // Even a finished workflow changes when a call that its commit promised is answered after a
     // 202.
     workflows.changed(workflow);

@@ -1,21 +1,29 @@
 package dev.fermata.core.home;
 
 import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.journal.Extracts;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Agenda;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Decisions;
+import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Inquiry;
+import dev.fermata.core.schema.InspectRequest;
+import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Purge;
+import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Start;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +41,7 @@ public final class HomeLeader implements Home.Listener {
   private final Scheduler scheduler;
   private final Alarms alarms;
   private final Audience audience;
+  private final Vitals vitals;
   private final List<Duty> duties;
 
   /** Workflows with a cancel of calls on its way through the log, which an answer may lose to. */
@@ -48,6 +57,7 @@ public final class HomeLeader implements Home.Listener {
       Policy policy,
       Router router,
       Loop loop,
+      Monitor monitor,
       Consumer<Consumer<Position>> positions) {
     this.home = home;
     this.office = office;
@@ -58,11 +68,13 @@ public final class HomeLeader implements Home.Listener {
     scheduler = new Scheduler(home.workflows, crew, router.liveness(), loop);
     alarms = new Alarms(home.workflows, office, loop);
     audience = new Audience(home.workflows, office, loop);
+    vitals = new Vitals(loop, monitor);
     duties =
         List.of(
             audience,
             scheduler,
             alarms,
+            vitals,
             new Owners(crew, router.liveness(), loop),
             new Watches(router, this::lookAgain),
             new Children(router, office));
@@ -72,16 +84,7 @@ public final class HomeLeader implements Home.Listener {
   public void open() {
     home.listener = this;
     coordinator.inherit();
-    home.workflows
-        .agendas()
-        .forEach(
-            (id, agenda) -> {
-              if (agenda.getActive()) {
-                changed(Objects.requireNonNull(home.workflows.find(id)));
-              } else {
-                alarms.set(id, agenda.getDeadline());
-              }
-            });
+    home.workflows.agendas().forEach(this::inherit);
   }
 
   public void close() {
@@ -113,6 +116,26 @@ public final class HomeLeader implements Home.Listener {
     }
   }
 
+  public void inspect(InspectRequest request, Consumer<InspectResponse> reply) {
+    var response = InspectResponse.newBuilder();
+    switch (request.getKindCase()) {
+      case BROWSE ->
+          office.confirm(
+              () ->
+                  reply.accept(
+                      response.setBrowsed(home.workflows.browse(request.getBrowse())).build()));
+      case EXTRACT ->
+          office.confirm(
+              () -> reply.accept(response.setExtracted(extract(request.getExtract())).build()));
+      case PULSE -> reply.accept(response.setPulse(vitals.pulse()).build());
+      case KIND_NOT_SET -> reply.accept(response.build());
+    }
+  }
+
+  public long running() {
+    return vitals.running();
+  }
+
   public Decisions answer(Inquiry inquiry) {
     return coordinator.answer(inquiry);
   }
@@ -139,8 +162,33 @@ public final class HomeLeader implements Home.Listener {
   }
 
   @Override
+  public void started(Workflow workflow) {
+    vitals.started(workflow);
+  }
+
+  @Override
+  public void ended(Workflow workflow) {
+    vitals.ended(workflow);
+  }
+
+  @Override
   public void decided(Attempt attempt) {
     coordinator.decided(attempt);
+    if (!attempt.hasPosition()) {
+      vitals.conflicted();
+    }
+  }
+
+  private void inherit(String id, Agenda agenda) {
+    var workflow = agenda.getActive() ? Objects.requireNonNull(home.workflows.find(id)) : null;
+    if (workflow == null || !workflow.hasEnded()) {
+      vitals.inherited();
+    }
+    if (workflow == null) {
+      alarms.set(id, agenda.getDeadline());
+    } else {
+      changed(workflow);
+    }
   }
 
   private void start(Start start, Consumer<HomeResponse> reply) {
@@ -163,6 +211,7 @@ public final class HomeLeader implements Home.Listener {
           }
           if (append.hasAttempt()) {
             coordinator.appended(append.getAttempt());
+            vitals.attempted(append);
           }
           reply.accept(response);
         });
@@ -176,11 +225,15 @@ public final class HomeLeader implements Home.Listener {
       office.propose(command, reply);
       return;
     }
+    long arrivedAt = loop.millis();
     var applied = scheduler.foretell(workflow, answer);
     office.propose(
         command,
         response -> {
           applied.run();
+          if (response.getReceipt() == Receipt.RECORDED && !workflow.hasEnded()) {
+            vitals.answered(input.getWorkflow(), arrivedAt);
+          }
           reply.accept(response);
         });
   }
@@ -190,6 +243,10 @@ public final class HomeLeader implements Home.Listener {
         && workflow.isOpen()
         && workflow.calls().isOpen(answer.getCall())
         && !cancelling.contains(workflow.id());
+  }
+
+  private Extracted extract(Extract extract) {
+    return Extracts.piece(home.workflows.find(extract.getWorkflow()), extract);
   }
 
   private void lookAgain(String id) {

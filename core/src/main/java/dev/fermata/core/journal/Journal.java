@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
@@ -60,31 +61,40 @@ final class Journal {
 
   /** Adds the newest checkpoint that is not after {@code checkpointLimit}, and the events since. */
   void read(long until, long checkpointLimit, History.Builder history) {
-    long from = 0;
-    for (var landmark : landmarks.reversed()) {
-      if (landmark.getAt() <= Math.min(until, checkpointLimit)) {
-        from = landmark.getAt();
-        var state = store.get(Table.CHECKPOINTS.key(workflow, from));
-        history.setCheckpoint(
-            Checkpoint.newBuilder()
-                .setAt(from)
-                .setState(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(state))));
-        break;
-      }
-    }
-    for (int i = 0; i < segments.size(); i++) {
-      long start = segments.get(i);
-      long end = i + 1 < segments.size() ? segments.get(i + 1) : length;
-      if (end > from && start < until) {
-        var events = store.get(Table.SEGMENTS.key(workflow, start));
-        history.addSegments(
-            Segment.newBuilder()
-                .setFrom(start)
-                .setCount((int) (end - start))
-                .setEvents(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(events))));
-      }
+    for (long event = readCheckpoint(Math.min(until, checkpointLimit), history); event < until; ) {
+      var segment = segmentWith(event);
+      history.addSegments(segment);
+      event = segment.getFrom() + segment.getCount();
     }
     history.setUntil(until);
+  }
+
+  /** Adds the newest checkpoint that is not after the limit, and says where it is; 0 if none is. */
+  long readCheckpoint(long limit, History.Builder history) {
+    for (var landmark : landmarks.reversed()) {
+      if (landmark.getAt() <= limit) {
+        var state = store.get(Table.CHECKPOINTS.key(workflow, landmark.getAt()));
+        history.setCheckpoint(
+            Checkpoint.newBuilder()
+                .setAt(landmark.getAt())
+                .setState(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(state))));
+        return landmark.getAt();
+      }
+    }
+    return 0;
+  }
+
+  Segment segmentWith(long event) {
+    int found = Collections.binarySearch(segments, event);
+    int index = found >= 0 ? found : -found - 2;
+    long start = segments.get(index);
+    long end = index + 1 < segments.size() ? segments.get(index + 1) : length;
+    var events = store.get(Table.SEGMENTS.key(workflow, start));
+    return Segment.newBuilder()
+        .setFrom(start)
+        .setCount((int) (end - start))
+        .setEvents(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(events)))
+        .build();
   }
 
   /** Deletes everything, and remembers only how long it was. */

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * sequel has happened it is finished, and only waits to be purged.
  */
 public final class Workflow {
+  private static final int MOST_INCIDENTS = 32;
+
   private final String id;
 
   /** Everything but the calls, the journal's outline and the status, which are kept apart. */
@@ -84,6 +87,10 @@ public final class Workflow {
 
   public boolean hasEnded() {
     return status.hasEnding();
+  }
+
+  public boolean hasCommitted() {
+    return status.getEnding().getCommitted();
   }
 
   /** Nothing has been appended yet, so its start is all that a worker needs. */
@@ -163,6 +170,9 @@ public final class Workflow {
 
   public void append(Append append, long time) {
     var progress = append.getProgress();
+    if (append.getResumes() > 0 || append.getRewinds() > 0) {
+      noteIncident(append);
+    }
     if (progress.hasSegment()) {
       journal.append(progress);
     }
@@ -227,11 +237,19 @@ public final class Workflow {
     record.clearChildren();
   }
 
+  Journal journal() {
+    return journal;
+  }
+
+  List<Incident> incidents() {
+    return record.getIncidentsList();
+  }
+
   /** Keeps only what a repeated start or a question about its outcome needs. */
   void purge() {
     journal.purge();
     calls = new CallTable(List.of());
-    record.setDigest(Digests.sha256(start().getInput())).clearStart();
+    record.setDigest(Digests.sha256(start().getInput())).clearStart().clearIncidents();
   }
 
   /** Null once it is finished. */
@@ -261,5 +279,20 @@ public final class Workflow {
     if (!append.getProgress().getWarning().isEmpty()) {
       status.setWarning(append.getProgress().getWarning());
     }
+  }
+
+  private void noteIncident(Append append) {
+    var progress = append.getProgress();
+    long at = progress.hasSegment() ? progress.getSegment().getFrom() : journal.length();
+    if (record.getIncidentsCount() == MOST_INCIDENTS) {
+      record.removeIncidents(0);
+    }
+    record.addIncidents(
+        Incident.newBuilder()
+            .setAt(at)
+            .setResumes(append.getResumes())
+            .setRewinds(append.getRewinds())
+            .setUndone(journal.length() - at)
+            .setWorker(append.getWorker().getNode()));
   }
 }

@@ -3,6 +3,8 @@ package dev.fermata.core.journal;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Agenda;
+import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.util.LinkedHashMap;
@@ -69,6 +71,10 @@ public final class Workflows {
           return true;
         });
     return agendas;
+  }
+
+  public Browsed browse(Browse browse) {
+    return Catalogue.page(store, changed, browse);
   }
 
   public void save() {

@@ -4,6 +4,7 @@ import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Refresher;
 import dev.fermata.core.control.Steward;
 import dev.fermata.core.desk.Desk;
+import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
@@ -29,6 +30,7 @@ public final class Lane implements Network.Receiver {
   private final Desk desk;
   private final Errands errands;
   private final Admin admin;
+  private final Inspector inspector;
 
   /** Lane 0 alone has it. */
   private final @Nullable Membership membership;
@@ -47,6 +49,7 @@ public final class Lane implements Network.Receiver {
     this.desk = new Desk(router, loop, library::load, snapshots, new Refresher(router)::refresh);
     this.errands = new Errands(commons, index, router, loop);
     this.admin = new Admin(errands);
+    this.inspector = new Inspector(router, loop, library);
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
 
     router.deliverOthersTo(packet -> dispatch(commons.self().getNode(), packet));
@@ -77,6 +80,10 @@ public final class Lane implements Network.Receiver {
 
   public Desk desk() {
     return desk;
+  }
+
+  public Inspector inspector() {
+    return inspector;
   }
 
   public Admin admin() {

@@ -15,11 +15,13 @@ public record Overview(View view, Group sequencer, List<Group> shards) {
    * @param leader null if no replica says that it leads
    * @param census all zero without a leader
    * @param waiting for each replica that cannot serve, why not
+   * @param lag for each replica that answered, how many entries it has applied fewer than the first
    */
   public record Group(
       int id,
       @Nullable String leader,
       List<String> replicas,
       Census census,
-      Map<String, String> waiting) {}
+      Map<String, String> waiting,
+      Map<String, Long> lag) {}
 }

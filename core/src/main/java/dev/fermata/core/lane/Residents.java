@@ -148,6 +148,7 @@ final class Residents {
       }
       var state = resident.log().report();
       report.setTerm(state.term()).setWaitingFor(state.waitingFor());
+      report.setAppliedIndex(state.appliedIndex());
       report.setLeading(resident.steward().isLeading());
     }
     var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());

@@ -130,7 +130,8 @@ final class Survey {
 
   private Overview overview() {
     if (!Views.isFounded(view)) {
-      var nobody = new Overview.Group(-1, null, List.of(), Census.getDefaultInstance(), Map.of());
+      var nobody =
+          new Overview.Group(-1, null, List.of(), Census.getDefaultInstance(), Map.of(), Map.of());
       return new Overview(view, nobody, List.of());
     }
     var shards = IntStream.range(0, Groups.shardCount(view)).map(Groups::ofShard);
@@ -143,6 +144,19 @@ final class Survey {
     replicas.forEach(node -> waiting.put(node, report(new Replica(group, node)).getWaitingFor()));
     waiting.values().removeIf(String::isEmpty);
     var census = censuses.getOrDefault(group, Census.getDefaultInstance());
-    return new Overview.Group(Groups.shardOfGroup(group), leader(group), replicas, census, waiting);
+    return new Overview.Group(
+        Groups.shardOfGroup(group), leader(group), replicas, census, waiting, lag(group));
+  }
+
+  private Map<String, Long> lag(int group) {
+    var lag = new LinkedHashMap<String, Long>();
+    for (var node : view.getGroups(group).getReplicasList()) {
+      if (reports.get(new Replica(group, node)) instanceof ReplicaReport report) {
+        lag.put(node, report.getAppliedIndex());
+      }
+    }
+    long furthest = lag.values().stream().reduce(0L, Math::max);
+    lag.replaceAll((_, applied) -> furthest - applied);
+    return lag;
   }
 }

@@ -22,6 +22,7 @@ final class Download {
   private int index;
   private int failures;
   private Loop.Timer patience = () -> {};
+  private Runnable stopAsking = () -> {};
 
   Download(Router router, Loop loop, ByteString hash, Consumer<ByteString> then) {
     this.router = router;
@@ -36,6 +37,7 @@ final class Download {
     int keeper = keepers.get((firstKeeper + failures) % keepers.size());
     var asking =
         router.ask(keeper, Jars.fetch(hash, index), response -> receive(response.getProgram()));
+    stopAsking = asking::cancel;
     patience =
         loop.after(
             FIRST_PATIENCE_MILLIS << Math.min(failures / keepers.size(), MOST_DOUBLINGS),
@@ -44,6 +46,11 @@ final class Download {
               failures++;
               fetch();
             });
+  }
+
+  void cancel() {
+    patience.cancel();
+    stopAsking.run();
   }
 
   private void receive(ProgramResponse response) {

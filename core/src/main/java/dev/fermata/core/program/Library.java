@@ -54,6 +54,13 @@ public final class Library {
     }
   }
 
+  /** Fetches a program's JAR, which is not kept. Returns what calls that off. */
+  public Runnable download(ByteString hash, Consumer<ByteString> then) {
+    var download = new Download(router, loop, hash, then);
+    download.fetch();
+    return download::cancel;
+  }
+
   private void fetch(ByteString hash) {
     if (Views.isFounded(router.view())) {
       new Download(router, loop, hash, jar -> open(hash, jar)).fetch();

@@ -5,6 +5,7 @@ import dev.fermata.core.home.Policy;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.program.Shelf;
 import dev.fermata.core.route.Groups;
@@ -18,8 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** A shard's state machine. While its replica leads, it also has a {@link ShardLeader}. */
 public final class Shard implements Machine<Command, Object> {
   /** What an operator can choose about shards. */
-  public record Settings(Policy homes) {
+  public record Settings(Policy homes, Monitor monitor) {
     public static final Settings DEFAULT = new Settings(Policy.DEFAULT);
+
+    public Settings(Policy homes) {
+      this(homes, Monitor.NONE);
+    }
   }
 
   private static final Object NOTHING = new Object();

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 /** Passes each request to the leader of the part that it is for. */
 final class ShardLeader implements Server {
   private static final long TICK_MILLIS = 100;
+  private static final int TICKS_BETWEEN_REPORTS = 10;
 
   /**
    * The most shard time that a restart of all replicas can lose, beyond the time they were down.
@@ -25,6 +26,7 @@ final class ShardLeader implements Server {
   private final HomeLeader home;
   private final ShelfLeader shelf;
   private final Loop.Timer ticker;
+  private long ticks;
 
   ShardLeader(Shard shard, long termNumber) {
     this.shard = shard;
@@ -40,6 +42,7 @@ final class ShardLeader implements Server {
             shard.settings.homes(),
             shard.router,
             shard.loop,
+            shard.settings.monitor(),
             shard.positions);
     home.open();
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
@@ -56,6 +59,8 @@ final class ShardLeader implements Server {
           shelf.serve(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
       case INQUIRY ->
           reply.accept(response.setDecisions(home.answer(request.getInquiry())).build());
+      case INSPECT ->
+          home.inspect(request.getInspect(), r -> reply.accept(response.setInspect(r).build()));
       case CENSUS -> reply.accept(response.setCensus(census()).build());
       case CONTROL, KIND_NOT_SET -> reply.accept(response.build());
     }
@@ -64,6 +69,7 @@ final class ShardLeader implements Server {
   void close() {
     term.end();
     ticker.cancel();
+    shard.settings.monitor().deposed(shard.number);
     home.close();
     space.close();
   }
@@ -72,12 +78,16 @@ final class ShardLeader implements Server {
     return Census.newBuilder()
         .setCommitting(home.committing())
         .setActive(home.active())
+        .setRunning(home.running())
         .setHolds(shard.space.holds())
         .build();
   }
 
   private void tick() {
     home.tick();
+    if (ticks++ % TICKS_BETWEEN_REPORTS == 0) {
+      shard.settings.monitor().leading(shard.number, census());
+    }
     if (home.hasDeadlines()) {
       term.markTimeAfter(MARK_TIME_MILLIS);
     }

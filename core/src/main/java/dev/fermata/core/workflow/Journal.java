@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class Journal {
   private final ArrayList<Event> fresh = new ArrayList<>();
   private final ArrayDeque<Event> toReplay;
   private long length;
+  private @Nullable BiConsumer<Branch, Event> onlooker;
   private long effort;
 
   /**
@@ -102,8 +104,16 @@ final class Journal {
     return toReplay.peek();
   }
 
+  /** Shows each event to an onlooker before it is recorded, while its branch still waits. */
+  void beforeEach(BiConsumer<Branch, Event> onlooker) {
+    this.onlooker = onlooker;
+  }
+
   void record(Branch branch, Event.Builder builder) {
     var event = builder.setBranch(branch.number()).build();
+    if (onlooker != null) {
+      onlooker.accept(branch, event);
+    }
     var expected = toReplay.peek();
     if (expected == null) {
       Budget.EVENTS.check(length + 1, branch::location);

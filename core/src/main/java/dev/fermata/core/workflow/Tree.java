@@ -35,6 +35,11 @@ final class Tree {
     return branches.values();
   }
 
+  /** How many branches there have ever been. */
+  int forked() {
+    return forked;
+  }
+
   @Nullable Branch find(int number) {
     return branches.get(number);
   }

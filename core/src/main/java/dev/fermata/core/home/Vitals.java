@@ -1,0 +1,147 @@
+package dev.fermata.core.home;
+
+import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Pulse;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What a leader measures. It stays in memory, and the next leader starts afresh. */
+final class Vitals implements Duty {
+  private static final long WINDOW_MILLIS = 5_000;
+
+  /** Those that come later in a window are not counted. A hot channel comes early. */
+  private static final int MOST_CHANNELS = 256;
+
+  private static final int HOTTEST = 32;
+
+  private static final class Window {
+    final long since;
+    final Map<Long, Long> answerToAck = new HashMap<>();
+    final Map<ChannelId, Long> channels = new LinkedHashMap<>();
+    long commits;
+    long aborts;
+    long conflicts;
+
+    Window(long since) {
+      this.since = since;
+    }
+  }
+
+  private final Loop loop;
+  private final Monitor monitor;
+
+  /** When the last answer came, for each workflow that has not parked since. */
+  private final Map<String, Long> answeredAt = new HashMap<>();
+
+  private Window earlier;
+  private Window current;
+  private long running;
+
+  Vitals(Loop loop, Monitor monitor) {
+    this.loop = loop;
+    this.monitor = monitor;
+    earlier = new Window(loop.millis());
+    current = new Window(loop.millis());
+  }
+
+  /** An earlier leader has left a workflow running. */
+  void inherited() {
+    running++;
+  }
+
+  void started(Workflow workflow) {
+    running++;
+    monitor.started(workflow.start().getType());
+  }
+
+  void answered(String id, long arrivedAt) {
+    answeredAt.put(id, arrivedAt);
+  }
+
+  void attempted(Append append) {
+    for (var part : append.getPartsList()) {
+      part.getDeltasList().stream().map(Delta::getChannel).distinct().forEach(this::warm);
+    }
+  }
+
+  void conflicted() {
+    current.conflicts++;
+    monitor.conflicted();
+  }
+
+  void ended(Workflow workflow) {
+    running--;
+    boolean committed = workflow.hasCommitted();
+    monitor.ended(workflow.start().getType(), committed);
+    var since = answeredAt.remove(workflow.id());
+    if (!committed) {
+      current.aborts++;
+      return;
+    }
+    current.commits++;
+    if (since != null) {
+      long millis = loop.millis() - since;
+      current.answerToAck.merge(rounded(millis), 1L, Long::sum);
+      monitor.acknowledged(millis);
+    }
+  }
+
+  @Override
+  public void attend(Workflow workflow) {
+    if (workflow.isOpen() && !workflow.isRunnable()) {
+      answeredAt.remove(workflow.id());
+    }
+  }
+
+  @Override
+  public void tick() {
+    if (loop.millis() - current.since >= WINDOW_MILLIS) {
+      earlier = current;
+      current = new Window(loop.millis());
+    }
+  }
+
+  long running() {
+    return running;
+  }
+
+  Pulse pulse() {
+    var answerToAck = new TreeMap<>(earlier.answerToAck);
+    current.answerToAck.forEach((millis, count) -> answerToAck.merge(millis, count, Long::sum));
+    var channels = new LinkedHashMap<>(earlier.channels);
+    current.channels.forEach((channel, count) -> channels.merge(channel, count, Long::sum));
+    var pulse =
+        Pulse.newBuilder()
+            .setSpanMillis(loop.millis() - earlier.since)
+            .setRunning(running)
+            .setCommits(earlier.commits + current.commits)
+            .setAborts(earlier.aborts + current.aborts)
+            .setConflicts(earlier.conflicts + current.conflicts)
+            .putAllAnswerToAck(answerToAck);
+    channels.entrySet().stream()
+        .sorted(Map.Entry.<ChannelId, Long>comparingByValue().reversed())
+        .limit(HOTTEST)
+        .forEach(
+            hot -> pulse.addHottestBuilder().setChannel(hot.getKey()).setAttempts(hot.getValue()));
+    return pulse.build();
+  }
+
+  private void warm(ChannelId channel) {
+    if (current.channels.size() < MOST_CHANNELS || current.channels.containsKey(channel)) {
+      current.channels.merge(channel, 1L, Long::sum);
+    }
+  }
+
+  /** Up, to five significant bits, which leaves a few hundred different values at most. */
+  private static long rounded(long millis) {
+    long step = Math.max(1, Long.highestOneBit(millis) >> 4);
+    return Math.ceilDiv(millis, step) * step;
+  }
+}

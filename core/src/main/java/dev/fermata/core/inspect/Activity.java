@@ -1,0 +1,93 @@
+package dev.fermata.core.inspect;
+
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.InspectResponse;
+import dev.fermata.core.schema.Pulse;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the shards' leaders have seen in the last five to ten seconds.
+ *
+ * @param answerToAckMillis null if no commit followed an answer
+ * @param silent the shards that are left out
+ */
+public record Activity(
+    long running,
+    double commitsPerSecond,
+    double abortsPerSecond,
+    double conflictsPerSecond,
+    @Nullable Latency answerToAckMillis,
+    List<Heat> hottest,
+    List<Integer> silent) {
+
+  private static final int HOTTEST = 10;
+
+  /** A leader that has just taken over has seen too little to tell a rate from. */
+  private static final long LEAST_SPAN_MILLIS = 1_000;
+
+  public record Latency(long p50, long p99, long max) {}
+
+  /** A channel, and how often a commit tries to change it. */
+  public record Heat(String channel, String key, double attemptsPerSecond) {}
+
+  static Activity of(Canvass.Result result) {
+    var pulses = result.answers().values().stream().map(InspectResponse::getPulse).toList();
+    return new Activity(
+        pulses.stream().mapToLong(Pulse::getRunning).sum(),
+        rate(pulses, Pulse::getCommits),
+        rate(pulses, Pulse::getAborts),
+        rate(pulses, Pulse::getConflicts),
+        latency(pulses),
+        hottest(pulses),
+        result.silent());
+  }
+
+  private static double rate(List<Pulse> pulses, ToDoubleFunction<Pulse> count) {
+    return pulses.stream().mapToDouble(pulse -> count.applyAsDouble(pulse) / seconds(pulse)).sum();
+  }
+
+  private static double seconds(Pulse pulse) {
+    return Math.max(pulse.getSpanMillis(), LEAST_SPAN_MILLIS) / 1000.0;
+  }
+
+  private static @Nullable Latency latency(List<Pulse> pulses) {
+    var counts = new TreeMap<Long, Long>();
+    for (var pulse : pulses) {
+      pulse.getAnswerToAckMap().forEach((millis, count) -> counts.merge(millis, count, Long::sum));
+    }
+    return counts.isEmpty()
+        ? null
+        : new Latency(quantile(counts, 0.5), quantile(counts, 0.99), counts.lastKey());
+  }
+
+  private static long quantile(SortedMap<Long, Long> counts, double share) {
+    double left = share * counts.values().stream().mapToLong(Long::longValue).sum();
+    for (var bucket : counts.entrySet()) {
+      left -= bucket.getValue();
+      if (left <= 0) {
+        return bucket.getKey();
+      }
+    }
+    return counts.lastKey();
+  }
+
+  private static List<Heat> hottest(List<Pulse> pulses) {
+    var rates = new LinkedHashMap<ChannelId, Double>();
+    for (var pulse : pulses) {
+      for (var heat : pulse.getHottestList()) {
+        rates.merge(heat.getChannel(), heat.getAttempts() / seconds(pulse), Double::sum);
+      }
+    }
+    return rates.entrySet().stream()
+        .sorted(Map.Entry.<ChannelId, Double>comparingByValue().reversed())
+        .limit(HOTTEST)
+        .map(hot -> new Heat(hot.getKey().getName(), hot.getKey().getKey(), hot.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.fermata.core.inspect;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.InspectRequest;
+import dev.fermata.core.schema.InspectResponse;
+import dev.fermata.core.schema.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Asks every shard the same thing, and makes do with those that answer in time. */
+final class Canvass {
+  /** The answers by shard, and the shards that gave none. */
+  record Result(SortedMap<Integer, InspectResponse> answers, List<Integer> silent) {}
+
+  private final int shards;
+  private final Consumer<Result> then;
+  private final SortedMap<Integer, InspectResponse> answers = new TreeMap<>();
+  private final List<Asking> askings = new ArrayList<>();
+  private final Loop.Timer deadline;
+
+  private Canvass(int shards, Loop loop, long patienceMillis, Consumer<Result> then) {
+    this.shards = shards;
+    this.then = then;
+    this.deadline = loop.after(patienceMillis, this::end);
+  }
+
+  static void ask(
+      Router router,
+      Loop loop,
+      long patienceMillis,
+      InspectRequest.Builder question,
+      Consumer<Result> then) {
+    var canvass = new Canvass(Groups.shardCount(router.view()), loop, patienceMillis, then);
+    var request = Request.newBuilder().setInspect(question).build();
+    IntStream.range(0, canvass.shards).forEach(shard -> canvass.ask(router, shard, request));
+  }
+
+  private void ask(Router router, int shard, Request request) {
+    askings.add(
+        router.ask(
+            Groups.ofShard(shard),
+            request,
+            response -> {
+              answers.put(shard, response.getInspect());
+              if (answers.size() == shards) {
+                end();
+              }
+            }));
+  }
+
+  private void end() {
+    deadline.cancel();
+    askings.forEach(Asking::cancel);
+    var silent = IntStream.range(0, shards).filter(shard -> !answers.containsKey(shard));
+    then.accept(new Result(answers, silent.boxed().toList()));
+  }
+}

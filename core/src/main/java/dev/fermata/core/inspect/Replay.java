@@ -1,0 +1,114 @@
+package dev.fermata.core.inspect;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Export;
+import dev.fermata.core.workflow.Portrait;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.Reenactment;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An exported workflow, run again with no cluster and no outside calls.
+ *
+ * @param difference how this run departs from the recorded one; empty if it does not
+ */
+public record Replay(Reenactment run, Optional<String> difference) {
+
+  /** With the program that it was started with. */
+  public static Replay of(Export export, int mostEntries) {
+    var run = Reenactment.of(load(export.getJar()), export.getHistory(), mostEntries);
+    return new Replay(run, fromJournal(export, run).or(() -> fromOutcome(export, run)));
+  }
+
+  /** With other code. A journal does not hold what was put, so the old code is run for that. */
+  public static Replay of(Export export, ByteString jar, int mostEntries) {
+    var old = of(export, 0).run();
+    var run = Reenactment.of(load(jar), export.getHistory(), mostEntries);
+    return new Replay(run, fromJournal(export, run).or(() -> between(old, run)));
+  }
+
+  /** Throws an {@link IllegalArgumentException} if these are not the bytes of an export. */
+  public static Export parse(byte[] bytes) {
+    var wrong = "That is not an exported journal. 'fermata replay ID --save FILE' makes one.";
+    try {
+      var export = Export.parseFrom(bytes);
+      if (!export.getHistory().hasStart()) {
+        throw new IllegalArgumentException(wrong);
+      }
+      return export;
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(wrong, e);
+    }
+  }
+
+  private static Optional<String> fromJournal(Export export, Reenactment run) {
+    long events = export.getHistory().getUntil();
+    if (run.hasDiverged()) {
+      return Optional.of(Objects.requireNonNull(run.ending()).getDetail());
+    }
+    if (run.position() < events) {
+      return Optional.of(
+          "After %d of the journal's %d events, it %s."
+              .formatted(run.position(), events, fate(run.ending())));
+    }
+    return Optional.empty();
+  }
+
+  /** An abort may have come from outside, as a cancel does, and then the program never knew. */
+  private static Optional<String> fromOutcome(Export export, Reenactment run) {
+    var recorded = export.getStatus().getEnding();
+    return recorded.getCommitted() ? differ(recorded, run.ending()) : Optional.empty();
+  }
+
+  private static Optional<String> between(Reenactment old, Reenactment run) {
+    return differ(old.ending(), run.ending())
+        .or(() -> onlyIn(run, old).map("It stages %s, which it did not before."::formatted))
+        .or(() -> onlyIn(old, run).map("It no longer stages %s."::formatted));
+  }
+
+  private static Optional<String> onlyIn(Reenactment one, Reenactment other) {
+    var theirs = new LinkedHashSet<>(other.staged());
+    return one.staged().stream()
+        .filter(delta -> !theirs.contains(delta))
+        .findFirst()
+        .map(delta -> Portrait.Effect.of(delta).toString());
+  }
+
+  private static Optional<String> differ(@Nullable Ending before, @Nullable Ending now) {
+    return gist(before).equals(gist(now))
+        ? Optional.empty()
+        : Optional.of("The recorded run %s, but this one %s.".formatted(fate(before), fate(now)));
+  }
+
+  /** Details name lines, which may move. */
+  private static String gist(@Nullable Ending ending) {
+    return fate(ending == null ? null : ending.toBuilder().clearDetail().build());
+  }
+
+  /** How a run ended, as the end of a sentence about it. */
+  public static String fate(@Nullable Ending ending) {
+    if (ending == null) {
+      return "waits";
+    }
+    if (ending.getCommitted()) {
+      return "returns "
+          + (ending.getResult().isEmpty() ? "null" : ending.getResult().toStringUtf8());
+    }
+    var detail = ending.getDetail().lines().findFirst().map(line -> " (" + line + ")");
+    return "aborts as '" + ending.getReason() + "'" + detail.orElse("");
+  }
+
+  private static Program load(ByteString jar) {
+    try {
+      return jar.isEmpty() ? Program.TRANSACTIONS : Program.load(jar);
+    } catch (Program.Refused refused) {
+      throw new IllegalArgumentException(
+          "The program is refused:\n" + refused.getMessage(), refused);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.fermata.core.port;
+
+import dev.fermata.core.schema.Census;
+
+/** Where leaders report, for metrics. Every lane calls it, and nothing depends on what it does. */
+public interface Monitor {
+  Monitor NONE = new Monitor() {};
+
+  default void started(String type) {}
+
+  default void ended(String type, boolean committed) {}
+
+  /** A commit was acknowledged this long after its home's leader had the last answer. */
+  default void acknowledged(long millis) {}
+
+  /** An attempt to commit has met a conflict. */
+  default void conflicted() {}
+
+  /** Said about once a second by a shard's leader. */
+  default void leading(int shard, Census census) {}
+
+  default void deposed(int shard) {}
+}

@@ -1,0 +1,185 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.workflow.matching.Lookout;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A history, run again for somebody to watch. It makes the same {@link Moves} as an {@link
+ * Execution}, but none that would add an event, and so it never needs the space or a service.
+ */
+public final class Reenactment {
+  private static final int MOST_BRANCHES = 300;
+  private static final int MOST_EFFECTS = 300;
+
+  private static final class JournalEnds extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final class Life {
+    final Branch branch;
+    final long from;
+    long until;
+
+    Life(Branch branch, long from) {
+      this.branch = branch;
+      this.from = from;
+    }
+  }
+
+  private final History history;
+  private final int mostEntries;
+  private final CallTable calls = new CallTable();
+  private final Journal journal;
+  private final Scheduler scheduler;
+  private final Deque<Portrait.Entry> entries = new ArrayDeque<>();
+  private final List<Life> living = new ArrayList<>();
+  private final Deque<Life> ended = new ArrayDeque<>();
+  private int noticed;
+  private @Nullable Ending ending;
+
+  private Reenactment(Program program, History history, int mostEntries) {
+    this.history = history;
+    this.mostEntries = mostEntries;
+    history.getAnswersList().forEach(calls::answer);
+    history.getOpenCallsList().forEach(calls::open);
+    journal = Journal.of(history);
+    scheduler = new Scheduler(program, history.getStart(), calls);
+  }
+
+  /** Runs to the end of the history, and keeps a note of so many of the last events. */
+  public static Reenactment of(Program program, History history, int mostEntries) {
+    var reenactment = new Reenactment(program, history, mostEntries);
+    reenactment.run();
+    return reenactment;
+  }
+
+  /** How the program ended. Null if it still waits where the history ends. */
+  public @Nullable Ending ending() {
+    return ending;
+  }
+
+  /** Whether the program asked for something else than the journal has. */
+  public boolean hasDiverged() {
+    return ending != null && ending.getReason().equals(Stop.DIVERGED);
+  }
+
+  /** The number of the event before which it stopped. */
+  public long position() {
+    return journal.position();
+  }
+
+  public List<Delta> staged() {
+    return scheduler.channels().deltas();
+  }
+
+  public Portrait portrait() {
+    return new Portrait(
+        history.getCheckpoint().getAt(),
+        position(),
+        scheduler.tree().forked(),
+        Stream.concat(living.stream(), ended.stream())
+            .map(this::strand)
+            .sorted(Comparator.comparingInt(Portrait.Strand::number))
+            .toList(),
+        List.copyOf(entries),
+        staged().stream().limit(MOST_EFFECTS).map(Portrait.Effect::of).toList(),
+        scheduler.channels().claims().all().stream()
+            .limit(MOST_EFFECTS)
+            .map(Captions::claim)
+            .toList());
+  }
+
+  private void run() {
+    journal.beforeEach(this::note);
+    try {
+      begin();
+      var moves = new Moves(scheduler, calls, journal);
+      do {
+        followBranches();
+      } while (scheduler.returnedRoot() == null && moves.next(0));
+      if (scheduler.returnedRoot() instanceof Branch root) {
+        var result = root.outcome instanceof Reply.Value(var value) ? value : null;
+        var json = Frames.metered(() -> Requests.message(result));
+        ending = Ending.newBuilder().setCommitted(true).setResult(json).build();
+      }
+    } catch (JournalEnds | Lookout.PageWanted _) {
+      // What happens next is not history yet.
+    } catch (Halt halt) {
+      ending = Stop.of(halt).pause().ending();
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      ending = new Stop(Stop.FAILED, e.toString()).pause().ending();
+    }
+    followBranches();
+  }
+
+  private void begin() {
+    if (history.getCheckpoint().getAt() > 0) {
+      Checkpoints.restore(scheduler, history.getCheckpoint().getState());
+    } else {
+      scheduler.tree().fork(null, scheduler.program().root(scheduler));
+    }
+  }
+
+  private void note(Branch branch, Event event) {
+    if (journal.expected() == null) {
+      throw new JournalEnds();
+    }
+    if (history.getUntil() - position() <= mostEntries && branch.waitingFor instanceof Wait wait) {
+      var outcome = Captions.outcome(event, wait, calls);
+      entries.add(
+          new Portrait.Entry(position(), branch.number(), Captions.need(branch, wait), outcome));
+    }
+  }
+
+  /** Branches that have ended make room for new ones, the earliest first. */
+  private void followBranches() {
+    for (var lives = living.iterator(); lives.hasNext(); ) {
+      var life = lives.next();
+      life.until = position();
+      if (life.branch.outcome != null) {
+        lives.remove();
+        ended.add(life);
+      }
+    }
+    for (; noticed < scheduler.tree().forked(); noticed++) {
+      if (living.size() < MOST_BRANCHES && scheduler.tree().find(noticed) instanceof Branch born) {
+        var life = new Life(born, position());
+        life.until = position();
+        living.add(life);
+      }
+    }
+    while (living.size() + ended.size() > MOST_BRANCHES) {
+      ended.remove();
+    }
+  }
+
+  private Portrait.Strand strand(Life life) {
+    var branch = life.branch;
+    var state =
+        switch (branch.outcome) {
+          case null -> branch.waitingFor == null && ending != null ? "failed" : "waiting";
+          case Reply.Value _ -> "returned";
+          case Reply.Failure _ -> "failed";
+          case Reply.Cancelled _ -> "cancelled";
+        };
+    return new Portrait.Strand(
+        branch.number(),
+        branch.parentNumber == Branch.NO_PARENT ? null : branch.parentNumber,
+        life.from,
+        life.until,
+        state,
+        branch.waitingFor instanceof Wait wait ? Captions.need(branch, wait) : null);
+  }
+}
