@@ -92,7 +92,7 @@ final class BenchCommand implements Callable<Integer> {
     card.note("seed", load.seed());
     if (scenario != null) {
       Scenarios.named(scenario)
-          .run(new Scenario.Terms(setup, load, duration, scale, variants), card);
+          .run(new Scenario.Terms(setup, load, p99Millis, duration, scale, variants), card);
     } else if (stubs != null) {
       share(setup, stubs, load.seed()).drive(load, card);
     } else {

@@ -20,7 +20,6 @@ import java.util.function.UnaryOperator;
 
 /** Normal trade, then more than the cluster can take, then normal trade again. */
 final class Overload implements Scenario {
-  private static final double SUSTAINED_P99_MILLIS = 50;
   private static final double NORMAL_SHARE = 0.5;
   private static final double FLOOD = 3;
   private static final int RETRIES = 3;
@@ -55,7 +54,11 @@ final class Overload implements Scenario {
               asked.seed());
       var bench = new Bench(rig);
       bench.measure(asked, card.section("warm-up"));
-      double best = bench.findSustainedRate(brief, SUSTAINED_P99_MILLIS, card.section("search"));
+      double best = bench.findSustainedRate(brief, terms.p99Millis(), card.section("search"));
+      if (best == 0) {
+        throw new IllegalStateException(
+            "No rate was sustained. Free the machine, or raise --p99-ms.");
+      }
       for (var variant : variants) {
         trouble(rig, variant, asked.at(best), card.section(Terms.label(variant)));
       }

@@ -19,12 +19,18 @@ public interface Scenario {
    * What the user asked for.
    *
    * @param load the ordinary trade, for scenarios that have some
+   * @param p99Millis the wait within which a rate counts as sustained
    * @param duration how long the scenario's main phase lasts, if not as long as it would choose
    * @param scale multiplies its sizes
    * @param variants those to run; all if empty
    */
   record Terms(
-      Setup setup, Load load, Optional<Duration> duration, double scale, List<String> variants) {
+      Setup setup,
+      Load load,
+      double p99Millis,
+      Optional<Duration> duration,
+      double scale,
+      List<String> variants) {
 
     int scaled(int size) {
       return Math.max(1, (int) Math.round(size * scale));
