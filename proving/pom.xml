@@ -39,6 +39,11 @@
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
+      <artifactId>fermata-classics</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.fermata</groupId>
       <artifactId>fermata-tidewell-stubs</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,7 +1,10 @@
 package dev.fermata.cli;
 
 import dev.fermata.proving.simulation.Campaign;
+import dev.fermata.proving.simulation.Crowd;
 import dev.fermata.proving.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,8 +37,20 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "With --seed: print all that happens.")
   boolean trace;
 
+  @Option(
+      names = "--idle",
+      arity = "2",
+      paramLabel = "NODES SHARDS",
+      hideParamSyntax = true,
+      description = "Instead, count what a cluster of this size sends when founded and at rest.")
+  List<Integer> idle = new ArrayList<>();
+
   @Override
   public Integer call() {
+    if (!idle.isEmpty()) {
+      System.out.println(Crowd.measure(idle.getFirst(), idle.getLast()));
+      return 0;
+    }
     if (seed != null) {
       var report = Simulation.run(seed, trace ? System.out::println : null);
       System.out.println(report);

@@ -1,6 +1,5 @@
 package dev.fermata.replication;
 
-import java.util.function.Predicate;
 import static io.microraft.MembershipChangeMode.ADD_LEARNER;
 import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
@@ -9,6 +8,7 @@ import dev.fermata.replication.schema.Candidacy;
 import io.microraft.MembershipChangeMode;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +27,13 @@ final class Reshaper {
 
   private static final long GONE_MILLIS = 2 * Host.TIMEOUT_MILLIS;
 
-  /** Without a voter, three may not survive the loss of another. A newcomer is not worth that risk until the voter has been silent for this long. */
-private static final long VOTER_GONE_MILLIS = 10_000;
+  /**
+   * Without a voter, three may not survive the loss of another. A newcomer is not worth that risk
+   * until the voter has been silent for this long.
+   */
+  private static final long VOTER_GONE_MILLIS = 10_000;
 
-private record Step(String member, MembershipChangeMode mode) {}
+  private record Step(String member, MembershipChangeMode mode) {}
 
   private final Guard guard;
   private final Leadership leadership;
@@ -138,23 +141,29 @@ private record Step(String member, MembershipChangeMode mode) {}
 
   /**
    * A voter leaves after its replacement has been promoted. One that is gone must leave before, as
-   * nobody is admitted without its answer; but not until someone is ready to be, and all who stay are there to hear it.
+   * nobody is admitted without its answer; but not until someone is ready to be, and all who stay
+   * are there to hear it.
    */
   private Optional<Step> dropVoter() {
     boolean replaced = engine.voters().containsAll(target);
     boolean heirReady = !learners().isEmpty() && learners().stream().allMatch(this::isNear);
-Predicate<String> inTheWay = voter -> (someVoterWaits() && isGone(voter)) || (heirReady && isLongGone(voter));
+    Predicate<String> inTheWay =
+        voter -> (someVoterWaits() && isGone(voter)) || (heirReady && isLongGone(voter));
     return engine.voters().stream()
         .filter(voter -> !target.contains(voter) && !voter.equals(host.self))
-        .filter(voter -> replaced || (inTheWay.test(voter) && allWhoStayAreUp())) .filter(this::keepsMajorityWithout)
+        .filter(voter -> replaced || (inTheWay.test(voter) && allWhoStayAreUp()))
+        .filter(this::keepsMajorityWithout)
         .findFirst()
         .map(voter -> new Step(voter, REMOVE_MEMBER));
   }
 
   private boolean allWhoStayAreUp() {
-return engine.voters().stream().filter(voter -> target.contains(voter) && !voter.equals(host.self)).allMatch(voter -> leadership.follower(voter).isUp(host.now())); }
+    return engine.voters().stream()
+        .filter(voter -> target.contains(voter) && !voter.equals(host.self))
+        .allMatch(voter -> leadership.follower(voter).isUp(host.now()));
+  }
 
-private boolean keepsMajorityWithout(String leaver) {
+  private boolean keepsMajorityWithout(String leaver) {
     long fit =
         engine.voters().stream()
             .filter(voter -> !voter.equals(leaver) && (voter.equals(host.self) || isFit(voter)))
@@ -187,5 +196,7 @@ private boolean keepsMajorityWithout(String leaver) {
     return leadership.follower(node).silentMillis(host.now()) >= GONE_MILLIS;
   }
 
-private boolean isLongGone(String voter) { return leadership.follower(voter).silentMillis(host.now()) >= VOTER_GONE_MILLIS; }
+  private boolean isLongGone(String voter) {
+    return leadership.follower(voter).silentMillis(host.now()) >= VOTER_GONE_MILLIS;
+  }
 }

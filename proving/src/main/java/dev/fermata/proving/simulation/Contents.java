@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** What a replica stores, without what each arranges for itself. Reads check those parts. */
 record Contents(Map<ByteString, ByteString> records) {
-  /** Deltas are cut into segments when a replica saves, and trimmed by the segment. */
+  /** Deltas are cut into segments when a replica saves. */
   private static final List<Key> LOCAL = List.of(Tables.RECENT, Tables.HORIZON);
 
   static Contents of(Resident<?, ?> replica) {

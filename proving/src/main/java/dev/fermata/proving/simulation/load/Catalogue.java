@@ -1,5 +1,7 @@
 package dev.fermata.proving.simulation.load;
 
+import dev.fermata.examples.classics.probes.Conflicts;
+import dev.fermata.examples.classics.probes.Waiting;
 import dev.fermata.proving.driver.Purchase;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.simulation.programs.Accounts;
@@ -35,7 +37,11 @@ final class Catalogue {
           "counters",
           "rota",
           "guests",
+          "chores",
           "jobs",
+          "done",
+          "bookings",
+          "mail",
           "coins",
           "forgeries",
           "notes");
@@ -66,10 +72,24 @@ final class Catalogue {
                 one(this::swap),
                 one(this::booking),
                 this::shiftAndItsJobs,
+                one(() -> new Item("increment", new Conflicts.Increment(key(), dice.chance(0.5)))),
+                one(
+                    () ->
+                        new Item(
+                            "book",
+                            new Conflicts.Book(key(), dice.between(1, 3), dice.chance(0.5)))),
+                () ->
+                    List.of(
+                        new Item("work", new Conflicts.Work("k0", 2, dice.chance(0.5))),
+                        putting("jobs", "k0", new Conflicts.Job(jobs++))),
+                () ->
+                    List.of(
+                        new Item("receive", new Waiting.Receive("k1", dice.scale(5, 4_000))),
+                        putting("mail", "k1", new Waiting.Letter("l" + jobs++))),
                 one(this::transfer),
                 one(this::transaction),
                 one(() -> new Item("inspect", new Accounts.Inspection(keys))),
-                one(() -> new Item("nap", new Errands.Nap(dice.scale(1, 4_000)))),
+                one(() -> new Item("doze", new Errands.Nap(dice.scale(1, 4_000)))),
                 one(() -> new Item("promise", new Errands.Promise(key(), dice.chance(0.2)))))));
     this.kinds = kinds;
   }
@@ -94,7 +114,7 @@ final class Catalogue {
 
   /** An item that commits whatever else has happened. */
   Item certainty() {
-    return new Item("increment", new Counters.Increment(List.of(key()), 0, false));
+    return new Item("bump", new Counters.Increment(List.of(key()), 0, false));
   }
 
   List<Event.Query> someQueries() {
@@ -146,7 +166,7 @@ final class Catalogue {
   private Item increment() {
     int busywork = longWinded && dice.chance(0.15) ? dice.between(200, 700) : 0;
     var counters = pair().subList(0, dice.between(1, 2));
-    return new Item("increment", new Counters.Increment(counters, busywork, dice.chance(0.4)));
+    return new Item("bump", new Counters.Increment(counters, busywork, dice.chance(0.4)));
   }
 
   private Item swap() {
@@ -155,15 +175,16 @@ final class Catalogue {
   }
 
   private Item booking() {
-    return new Item("book", new Rooms.Booking(keys.get(dice.between(0, 1)), dice.between(1, 2), 3));
+    return new Item(
+        "lodge", new Rooms.Booking(keys.get(dice.between(0, 1)), dice.between(1, 2), 3));
   }
 
   private List<Item> shiftAndItsJobs() {
     var queues = Stream.generate(this::key).limit(dice.between(1, 2)).toList();
     var items =
-        new ArrayList<>(List.of(new Item("work", new Queues.Shift(queues, dice.chance(0.5)))));
+        new ArrayList<>(List.of(new Item("serve", new Queues.Shift(queues, dice.chance(0.5)))));
     for (var queue : queues) {
-      items.add(putting(List.of(new Put("jobs", queue, new Queues.Job("j" + jobs++), 1))));
+      items.add(putting("chores", queue, new Queues.Job("j" + jobs++)));
     }
     return items;
   }
@@ -182,6 +203,10 @@ final class Catalogue {
         Map.of(
             "take", List.of(new Take("coins", pair.getFirst(), UNIT, coins)),
             "put", List.of(new Put("coins", pair.getLast(), UNIT, coins))));
+  }
+
+  private static Item putting(String channel, String key, Record tuple) {
+    return putting(List.of(new Put(channel, key, tuple, 1)));
   }
 
   private static Item putting(List<Put> puts) {

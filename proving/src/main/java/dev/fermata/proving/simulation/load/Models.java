@@ -15,6 +15,7 @@ import dev.fermata.proving.simulation.programs.Rota;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** What each of the simulation's own programs would do, were it to run alone. */
@@ -24,16 +25,21 @@ public final class Models {
   private Models() {}
 
   public static Map<String, Model> byType() {
-    return Map.of(
-        "increment", new Increments(),
-        "swap", Models::swap,
-        "book", committed(Models::book),
-        "work", committed(Models::work),
-        "transfer", Models::transfer,
-        "inspect", committed(Models::inspect),
-        "nap", committed(Models::nap),
-        "promise", new Promises(),
-        "note", committed(Models::note));
+    var models = new TreeMap<String, Model>();
+    models.put("bump", new Increments());
+    models.put("swap", Models::swap);
+    models.put("lodge", committed(Models::lodge));
+    models.put("serve", committed(Models::serve));
+    models.put("transfer", Models::transfer);
+    models.put("inspect", committed(Models::inspect));
+    models.put("doze", committed(Models::doze));
+    models.put("promise", new Promises());
+    models.put("note", committed(Models::note));
+    models.put("increment", Probes.gated(Probes::increment));
+    models.put("book", Probes.gated(Probes::book));
+    models.put("work", Probes.gated(Probes::work));
+    models.put("receive", committed(Probes::receive));
+    return models;
   }
 
   /** The model of a program that has no reason to abort. */
@@ -44,7 +50,7 @@ public final class Models {
   private static final class Increments implements Model {
     @Override
     public Footprint judge(Case ended) {
-      return committed(Increments::increment).judge(ended);
+      return committed(Increments::bump).judge(ended);
     }
 
     @Override
@@ -52,7 +58,7 @@ public final class Models {
       return true;
     }
 
-    private static Footprint increment(Case ended) {
+    private static Footprint bump(Case ended) {
       var keys = input(ended, Counters.Increment.class).keys();
       var result = result(ended, Counters.Incremented.class);
       var deltas = new ArrayList<Footprint.Delta>();
@@ -98,7 +104,7 @@ public final class Models {
         List.of(new Footprint.Delta("rota", swap.doctor(), UNIT, left ? -1 : 1)));
   }
 
-  private static Footprint book(Case ended) {
+  private static Footprint lodge(Case ended) {
     var booking = input(ended, Rooms.Booking.class);
     var booked = result(ended, Rooms.Booked.class);
     if (booked.evicted().size() != (booked.found() >= booking.beds() ? booked.found() : 0)) {
@@ -112,12 +118,12 @@ public final class Models {
         List.of(exactly(booked.found(), new Event.Query("guests", booking.room(), night))), deltas);
   }
 
-  private static Footprint work(Case ended) {
+  private static Footprint serve(Case ended) {
     var queues = input(ended, Queues.Shift.class).queues();
     var jobs = result(ended, Queues.Done.class).jobs();
     return Footprint.changing(
         IntStream.range(0, queues.size())
-            .mapToObj(i -> delta("jobs", queues.get(i), jobs.get(i), -1))
+            .mapToObj(i -> delta("chores", queues.get(i), jobs.get(i), -1))
             .toList());
   }
 
@@ -147,7 +153,7 @@ public final class Models {
         List.of());
   }
 
-  private static Footprint nap(Case ended) {
+  private static Footprint doze(Case ended) {
     var before = about(ended, "keyed", "before");
     var after = about(ended, "keyed", "after");
     long micros = input(ended, Errands.Nap.class).millis() * 1_000;
@@ -190,19 +196,19 @@ public final class Models {
     return ended.calls(operation).stream().filter(call -> call.subject().equals(subject)).toList();
   }
 
-  private static Footprint.Observation exactly(long count, Event.Query query) {
+  static Footprint.Observation exactly(long count, Event.Query query) {
     return new Footprint.Count(query, count, count);
   }
 
-  private static Footprint.Delta delta(String channel, String key, Record tuple, long count) {
+  static Footprint.Delta delta(String channel, String key, Record tuple, long count) {
     return new Footprint.Delta(channel, key, Json.write(tuple), count);
   }
 
-  private static <T> T input(Case ended, Class<T> type) {
+  static <T> T input(Case ended, Class<T> type) {
     return Json.parse(ended.input().toString(), type);
   }
 
-  private static <T> T result(Case ended, Class<T> type) {
+  static <T> T result(Case ended, Class<T> type) {
     return Json.parse(ended.result().toString(), type);
   }
 }

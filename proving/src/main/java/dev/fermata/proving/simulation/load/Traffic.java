@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.examples.classics.probes.Conflicts;
+import dev.fermata.examples.classics.probes.Waiting;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.history.Json;
 import dev.fermata.proving.simulation.programs.Accounts;
@@ -28,6 +30,7 @@ public final class Traffic {
   private static final long POLL_MILLIS = 200;
   private static final ByteString TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class));
+  private static final ByteString CLASSICS = Program.pack(List.of(Conflicts.class, Waiting.class));
   private static final ByteString TRIALS =
       Program.pack(
           List.of(
@@ -63,7 +66,7 @@ public final class Traffic {
 
   /** Deploys the programs, and fills the space. */
   public void open() {
-    for (var jar : List.of(TIDEWELL, TRIALS)) {
+    for (var jar : List.of(TIDEWELL, CLASSICS, TRIALS)) {
       clients.<Admin.Deployed>demand(
           "a deploy", (lane, then) -> lane.admin().deploy(jar, SERVICES, then), _ -> {});
     }

@@ -23,7 +23,7 @@ public final class Counters {
   private Counters() {}
 
   @Workflow
-  public static Incremented increment(Flow flow, Increment order) {
+  public static Incremented bump(Flow flow, Increment order) {
     var from = new ArrayList<Long>();
     var refs = new ArrayList<String>();
     var scratch = flow.privateChannel(Counter.class);

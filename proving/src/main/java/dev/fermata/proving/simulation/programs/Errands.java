@@ -22,7 +22,7 @@ public final class Errands {
   private Errands() {}
 
   @Workflow
-  public static Rested nap(Flow flow, Nap nap) {
+  public static Rested doze(Flow flow, Nap nap) {
     Oracle.ask(flow, Oracle.ASK, "before");
     flow.sleep(Duration.ofMillis(nap.millis()));
     Oracle.ask(flow, Oracle.ASK, "after");

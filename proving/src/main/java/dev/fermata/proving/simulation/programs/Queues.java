@@ -16,12 +16,12 @@ public final class Queues {
 
   public record Done(List<Job> jobs) {}
 
-  private static final Channels<Job> JOBS = Channels.named("jobs", Job.class);
+  private static final Channels<Job> JOBS = Channels.named("chores", Job.class);
 
   private Queues() {}
 
   @Workflow
-  public static Done work(Flow flow, Shift shift) {
+  public static Done serve(Flow flow, Shift shift) {
     if (!shift.asOneJoin()) {
       return new Done(
           flow.forkEach(shift.queues(), (branch, queue) -> branch.take(JOBS.at(queue))).join());

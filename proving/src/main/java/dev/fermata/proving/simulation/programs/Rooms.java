@@ -19,7 +19,7 @@ public final class Rooms {
   private Rooms() {}
 
   @Workflow
-  public static Booked book(Flow flow, Booking booking) {
+  public static Booked lodge(Flow flow, Booking booking) {
     var room = GUESTS.at(booking.room());
     var thatNight = room.where(Guest::night, booking.night());
     long found = flow.count(thatNight);
