@@ -95,19 +95,26 @@ final class Links implements Link.Owner {
   void accept(Channel channel, String node, Hello hello) {
     var link = open(node, hello.getBulk());
     link.accept(channel, hello);
-    var ours = current(link.bulk).get(node);
-    if (ours == null || givesWay(ours, hello)) {
+    if (Directory.isAddress(hello.getTo()) ? hasMoved(node, hello) : givesWayTo(link)) {
       current(link.bulk).put(node, link);
     }
   }
 
   /**
-   * If both ends dialled at once, both keep the call that the lower id made. Otherwise the other
-   * end has dialled because it has given up on what we have, unless it only means to reach a seed.
+   * Who calls a seed will not use that link for anything else, so it becomes the way back only if
+   * there is no other. Two links that each carry one direction cost a packet for every acknowledgement.
    */
-  private boolean givesWay(Link ours, Hello theirs) {
-    return !Directory.isAddress(theirs.getTo())
-        && (!ours.wasJustDialled() || theirs.getFrom().compareTo(directory.self()) < 0);
+  private boolean hasMoved(String node, Hello hello) {
+    return !String.valueOf(directory.find(node)).equals(hello.getAddress());
+  }
+
+  /**
+   * If both ends dialled at once, both keep the call that the lower id made. Otherwise the other
+   * end has dialled because it has given up on what we have.
+   */
+  private boolean givesWayTo(Link theirs) {
+    var ours = current(theirs.bulk).get(theirs.node);
+    return ours == null || !ours.wasJustDialled() || theirs.node.compareTo(directory.self()) < 0;
   }
 
   @Override

@@ -137,7 +137,15 @@ class TransportTest {
   }
 
   @Test
-  void aNodeOfAnotherClusterIsNeverTakenForOurNodeOfTheSameId() throws Exception {
+  void aNodeThatHasMovedCanBeAnswered() throws Exception {
+    b.close();
+    b = new Peer("b", Peer.freeAddress());
+    b.send(a.address.toString(), GOSSIP);
+    a.send(a.arrivals.take().node(), GOSSIP);
+    assertThat(b.arrivals.take()).isEqualTo(new Arrival("a", 0, GOSSIP));
+  }
+
+  @Test void aNodeOfAnotherClusterIsNeverTakenForOurNodeOfTheSameId() throws Exception {
     try (var other = new Peer("b", Peer.freeAddress())) {
       other.join("theirs", "a", a.address);
       other.send("a", packet(0, 1));
