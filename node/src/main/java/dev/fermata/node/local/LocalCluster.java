@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * is an {@link IllegalStateException} whose message is meant for the user.
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final Duration TO_START = Duration.ofSeconds(120);
+  private static final Duration TO_START = Duration.ofMinutes(2);
   private static final Duration TO_STOP = Duration.ofSeconds(10);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(25);
   private static final int LOG_LINES_SHOWN = 5;
@@ -75,7 +75,8 @@ public final class LocalCluster implements AutoCloseable {
     var roster = new Layout(plan, dir).roster();
     for (var member : roster.nodes()) {
       Ports.requireFree(member);
-      if (Path.of(member.data()).toFile().list() instanceof String[] files && files.length > 0) {
+      var files = Path.of(member.data()).toFile().list();
+      if (files != null && files.length > 0) {
         throw new IllegalStateException(
             "%s holds data, but %s has no cluster.json. Put that file back, or use an empty folder."
                 .formatted(member.data(), dir));

@@ -36,7 +36,7 @@ public final class LaneLoop implements Loop, Executor {
   private final long originNanos = System.nanoTime();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
-  private final Runnable nextTurn = () -> run(this::turn);
+
   private boolean turnIsDue;
   private long lastLateness;
   private volatile long lagMillis;
@@ -90,7 +90,7 @@ public final class LaneLoop implements Loop, Executor {
   private void askForTurn() {
     if (!turnIsDue) {
       turnIsDue = true;
-      thread.execute(nextTurn);
+      execute(this::turn);
     }
   }
 
@@ -109,7 +109,7 @@ public final class LaneLoop implements Loop, Executor {
     if (turnIsDue) {
       // Netty runs an executed task before it looks at the sockets again, and a scheduled one
       // after.
-      thread.schedule(nextTurn, 0, NANOSECONDS);
+      thread.schedule(() -> run(this::turn), 0, NANOSECONDS);
     }
   }
 

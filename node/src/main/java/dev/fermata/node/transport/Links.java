@@ -102,7 +102,8 @@ final class Links implements Link.Owner {
 
   /**
    * Who calls a seed will not use that link for anything else, so it becomes the way back only if
-   * there is no other. Two links that each carry one direction cost a packet for every acknowledgement.
+   * there is no other. Two links that each carry one direction cost a packet for every
+   * acknowledgement.
    */
   private boolean hasMoved(String node, Hello hello) {
     return !String.valueOf(directory.find(node)).equals(hello.getAddress());

@@ -145,7 +145,8 @@ class TransportTest {
     assertThat(b.arrivals.take()).isEqualTo(new Arrival("a", 0, GOSSIP));
   }
 
-  @Test void aNodeOfAnotherClusterIsNeverTakenForOurNodeOfTheSameId() throws Exception {
+  @Test
+  void aNodeOfAnotherClusterIsNeverTakenForOurNodeOfTheSameId() throws Exception {
     try (var other = new Peer("b", Peer.freeAddress())) {
       other.join("theirs", "a", a.address);
       other.send("a", packet(0, 1));
