@@ -32,7 +32,6 @@ public final class Desk {
   /** A wait starts again when its leader changes, so the desk ends it if the home has not. */
   private static final long WAIT_SLACK_MILLIS = 250;
 
-  private static final long MOST_LAG_MILLIS = 100;
   private static final int MOST_ID_BYTES = 256;
   private static final int SECRET_BYTES = 16;
   private static final String NOT_JOINED =
@@ -186,7 +185,7 @@ public final class Desk {
 
   private void submit(
       Errand<Status> errand, Program program, Start.Builder start, Consumer<Status> started) {
-    if (loop.lagMillis() > MOST_LAG_MILLIS) {
+    if (loop.isOverloaded()) {
       errand.refuseForOverload();
       return;
     }

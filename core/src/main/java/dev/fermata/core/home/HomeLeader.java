@@ -222,12 +222,13 @@ public final class HomeLeader implements Home.Listener {
     var workflow = home.workflows.find(input.getWorkflow());
     var command = HomeCommand.newBuilder().setInput(input).build();
     if (workflow == null || !isLikelyToStand(workflow, answer)) {
-      office.propose(command, reply);
+      office.proposeAtLeisure(command, reply);
       return;
     }
     long arrivedAt = loop.millis();
     var applied = scheduler.foretell(workflow, answer);
-    office.propose(
+    // If the program has anything to do about the answer, its append takes the answer along.
+    office.proposeAtLeisure(
         command,
         response -> {
           applied.run();

@@ -12,6 +12,12 @@ public interface Office {
     propose(command, _ -> {});
   }
 
+  /**
+   * Proposes what nobody is in a hurry for. It keeps its place in the order, but waits a few
+   * milliseconds for another command with which to share a replicated write.
+   */
+  void proposeAtLeisure(HomeCommand command, Consumer<HomeResponse> applied);
+
   /** Calls back once it is certain that this replica still led after the call. */
   void confirm(Runnable confirmed);
 

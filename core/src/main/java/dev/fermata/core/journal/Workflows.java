@@ -117,6 +117,9 @@ public final class Workflows {
       }
       workflow.storedAgenda = agenda;
       store.put(Table.RECORDS.key(workflow.id()), workflow.toRecord().toByteArray());
+      if (agenda == null) {
+        inMemory.remove(workflow.id());
+      }
     }
     changed.clear();
   }

@@ -11,17 +11,31 @@ import dev.fermata.core.schema.ProgramCommand;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.SpaceLeader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One leader's use of the shard's log: it stamps each command with shard time. */
 final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   private static final long MOST_BACKLOG_BYTES = 4 << 20;
-  private static final long MOST_LAG_MILLIS = 100;
+
+  /** Longer than a pause of the collector, and far longer than a replicated write. */
+  private static final long MOST_WRITE_MILLIS = 200;
+
+  private static final long LEISURE_MILLIS = 8;
+
+  private record Proposal(Command.Builder command, Consumer<Object> applied) {}
 
   private final Log<Command, Object> log;
   private final Loop loop;
   private final LongSupplier clock;
+  private final List<Proposal> unhurried = new ArrayList<>();
+  private boolean leisureEndsSoon;
+
+  /** When the one proposal that is being timed was made, or -1. */
+  private long timedSince = -1;
+
   private long lastStamp;
   private boolean over;
 
@@ -48,10 +62,42 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   }
 
   private void propose(Command.Builder command, Consumer<Object> applied) {
-    if (!over) {
-      lastStamp = now();
-      log.propose(command.setTime(lastStamp).build(), applied);
+    sendUnhurried();
+    send(command, applied);
+  }
+
+  @Override
+  public void proposeAtLeisure(HomeCommand command, Consumer<HomeResponse> applied) {
+    var whole = Command.newBuilder().setHome(command);
+    unhurried.add(new Proposal(whole, result -> applied.accept((HomeResponse) result)));
+    if (!leisureEndsSoon) {
+      leisureEndsSoon = true;
+      loop.after(LEISURE_MILLIS, this::endLeisure);
     }
+  }
+
+  private void endLeisure() {
+    leisureEndsSoon = false;
+    sendUnhurried();
+  }
+
+  private void sendUnhurried() {
+    unhurried.forEach(proposal -> send(proposal.command, proposal.applied));
+    unhurried.clear();
+  }
+
+  private void send(Command.Builder command, Consumer<Object> applied) {
+    if (over) {
+      return;
+    }
+    lastStamp = now();
+    boolean timed = timedSince < 0;
+    if (timed) {
+      timedSince = lastStamp;
+    }
+    log.propose(
+        command.setTime(lastStamp).build(),
+        timed ? applied.andThen(_ -> timedSince = -1) : applied);
   }
 
   @Override
@@ -68,7 +114,8 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
 
   @Override
   public boolean isOverloaded() {
-    return log.backlogBytes() > MOST_BACKLOG_BYTES || loop.lagMillis() > MOST_LAG_MILLIS;
+    boolean slow = timedSince >= 0 && now() - timedSince > MOST_WRITE_MILLIS;
+    return slow || log.backlogBytes() > MOST_BACKLOG_BYTES || loop.isOverloaded();
   }
 
   /** Logs the time if nothing else has for this long. */

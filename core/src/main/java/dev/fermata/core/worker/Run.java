@@ -40,6 +40,7 @@ final class Run {
   final String id;
   final Inbox inbox = new Inbox();
   boolean scheduled;
+  boolean yielded;
   boolean parkNow;
 
   private final Worker worker;
@@ -80,6 +81,8 @@ final class Run {
   }
 
   void advance() {
+    scheduled = false;
+    yielded = false;
     if (!busy && !stopped) {
       guarded(this::step);
     }
@@ -124,7 +127,10 @@ final class Run {
     }
     switch (execution.run(worker.loop.wallMillis())) {
       case Pause.Looking(var find) -> look(execution, find);
-      case Pause.Yielded() -> checkAndAppend(execution, false, _ -> {});
+      case Pause.Yielded() -> {
+        yielded = true;
+        checkAndAppend(execution, false, _ -> {});
+      }
       case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
       case Pause.Returned returned -> commit(execution, returned);
       case Pause.Aborted(var ending) -> abort(execution, ending);

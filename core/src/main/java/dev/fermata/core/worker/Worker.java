@@ -27,9 +27,6 @@ public final class Worker {
   private static final long FORGET_AFTER_MILLIS = 30_000;
   private static final int MOST_RESTING = 10_000;
 
-  /** Programs share the lane with everything else, so they get it in short turns. */
-  private static final long TURN_MILLIS = 2;
-
   final Router router;
   final Loop loop;
   final Caller caller;
@@ -37,15 +34,15 @@ public final class Worker {
   final Snapshots snapshots;
 
   private final Map<String, Run> runs = new HashMap<>();
-  private final Queue<Run> ready = new ArrayDeque<>();
+
+  /** Runs that have used up a slice. They get the lane one at a time, between its other work. */
+  private final Queue<Run> lengthy = new ArrayDeque<>();
 
   /** Runs that wait and have progress to append, with the time since when. Oldest first. */
   private final SequencedMap<Run, Long> unparked = new LinkedHashMap<>();
 
   /** Runs that have nothing that their home lacks. */
   private final SequencedMap<Run, Long> resting = new LinkedHashMap<>();
-
-  private boolean turnComing;
 
   public Worker(
       Router router,
@@ -87,11 +84,15 @@ public final class Worker {
 
   void schedule(Run run) {
     resting.remove(run);
-    if (!run.scheduled) {
-      run.scheduled = true;
-      ready.add(run);
+    if (run.scheduled) {
+      return;
     }
-    takeTurnSoon();
+    run.scheduled = true;
+    if (!run.yielded) {
+      loop.soon(run::advance);
+    } else if (lengthy.add(run) && lengthy.size() == 1) {
+      loop.after(0, this::advanceLengthy);
+    }
   }
 
   void parkLater(Run run) {
@@ -113,24 +114,12 @@ public final class Worker {
     run.stop();
   }
 
-  private void takeTurnSoon() {
-    if (!turnComing) {
-      turnComing = true;
-      loop.soon(this::takeTurn);
+  private void advanceLengthy() {
+    var run = lengthy.remove();
+    if (!lengthy.isEmpty()) {
+      loop.after(0, this::advanceLengthy);
     }
-  }
-
-  private void takeTurn() {
-    long until = loop.millis() + TURN_MILLIS;
-    for (int left = ready.size(); left > 0 && loop.millis() <= until; left--) {
-      var run = ready.remove();
-      run.scheduled = false;
-      run.advance();
-    }
-    turnComing = false;
-    if (!ready.isEmpty()) {
-      takeTurnSoon();
-    }
+    run.advance();
   }
 
   private void tick() {

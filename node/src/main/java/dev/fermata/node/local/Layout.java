@@ -73,7 +73,9 @@ final class Layout {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:MaxRAMPercentage=" + Math.clamp(60 / plan.nodes(), 2, 40),
-                "-XX:InitialRAMPercentage=0",
+                // Memory is dearest when first touched, so the heap should not shrink and grow.
+                "-Xms" + Math.clamp(192L * cores / plan.nodes(), 64, 768) + "m",
+                "-XX:+UseTransparentHugePages",
                 "-XX:CICompilerCount=" + Math.clamp(cores / plan.nodes(), 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 "-XX:+UseCompactObjectHeaders",

@@ -23,10 +23,10 @@ import java.util.random.RandomGenerator;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class LaneLoop implements Loop, Executor {
   /** How long a turn may keep the sockets waiting. */
-  private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(8);
 
   private static final int TASKS_BETWEEN_LOOKS_AT_THE_CLOCK = 8;
-  private static final long LAG_PROBE_MILLIS = 100;
+  private static final long LAG_PROBE_MILLIS = 25;
 
   private final ContextInternal context;
   private final EventLoop thread;
@@ -132,17 +132,20 @@ public final class LaneLoop implements Loop, Executor {
         });
   }
 
-  /** One late probe is a pause, which is over by the time it shows. Two in a row are overload. */
+  /**
+   * A probe waits for its timer and then for its turn, as all work does. One late probe is a pause,
+   * which is over by the time it shows. Two in a row are overload.
+   */
   private void probeLag() {
     long due = millis() + LAG_PROBE_MILLIS;
-    after(
-        LAG_PROBE_MILLIS,
+    Runnable arrive =
         () -> {
           long lateness = Math.max(0, millis() - due);
           lagMillis = Math.min(lateness, lastLateness);
           lastLateness = lateness;
           probeLag();
-        });
+        };
+    after(LAG_PROBE_MILLIS, () -> soon(arrive));
   }
 
   @Override

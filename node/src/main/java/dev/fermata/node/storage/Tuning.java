@@ -39,6 +39,13 @@ final class Tuning implements AutoCloseable {
           .setMemtablePrefixBloomSizeRatio(0.05)
           .setMemtableWholeKeyFiltering(true)
           .setMaxBytesForLevelBase(128 * MB)
+          // Most bytes are in records that are written once or twice and seldom read again. Kept
+          // apart from the keys, they are not copied by every compaction.
+          .setEnableBlobFiles(true)
+          .setMinBlobSize(384)
+          .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setEnableBlobGarbageCollection(true)
+          .setBlobGarbageCollectionAgeCutoff(0.1)
           .setTableFormatConfig(
               table()
                   .setFilterPolicy(filter)
