@@ -8,3 +8,7 @@
 | A lambda cast to `Serializable` threw, and a restored exception gave other checkpoint bytes than the original. | `EveryWaitTest` | Lambdas keep that marker; the exception's file name has one identity. |
 | Sorting 100,000 numbers with a comparator ran out of budget. | `BudgetTest` | Boxing is priced apart from other calls of the JDK. |
 | The first match on a field of a large channel kept the loop busy for seconds, longer than an election's timeout. | Timing it on RocksDB with 100,000 tuples | Indexes are built through the log in short steps (`indexes-on-demand.md`). |
+| A new leader whose only live follower was far behind never committed. MicroRaft counts a leader's own sync only for entries that it sends itself, and the guard had sent them. | The story for `DISTRUST_DISKS`, which failed in the wrong way; 280 random seeds had missed it, as they healed every node | The guard sends only committed entries unasked. Every seed now ends by demanding progress with a minority cut off. |
+| Two followers that missed a dead leader in the same tick split the vote: 934 ms to a new leader. | `ReplicasTest` | The one with the later name drops its pre-vote. |
+| About a thousand elections without a commit filled MicroRaft's ring, and the group never committed again. | A bug planted in the founding of groups | `ROOM_FOR_NEW_TERMS`. |
+| A large append was sent again every 100 to 200 ms to a follower that was only slow. | Reading the code after an overloaded benchmark collapsed | The leader asks whether it arrived. |

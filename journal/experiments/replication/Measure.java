@@ -75,12 +75,11 @@ public class Measure {
     Path root = Path.of(args[0]);
     for (String name : List.of("a", "b", "c")) new Node(name, root.resolve(name), true);
     timed("founded", () -> Arrays.stream(leaders).allMatch(Objects::nonNull));
-    load("warm-up", 20_000, 256, 8);
+    load("warm-up", 10_000, 256, 8);
     load("1k/s", 1000, 256, 5);
     load("20k/s", 20_000, 256, 8);
-    load("40k/s", 40_000, 256, 8);
-    load("4 KB at 10k/s", 10_000, 4096, 20);
-    Thread.sleep(15_000);
+    load("4 KB at 4k/s", 4000, 4096, 15);
+    Thread.sleep(10_000);
     long cpu = os.getProcessCpuTime();
     Thread.sleep(5000);
     System.gc();
@@ -90,7 +89,7 @@ public class Measure {
     new ProcessBuilder("du", "-sm", root + "/a/log", root + "/a/state").inheritIO().start().waitFor();
 
     for (String folder : List.of("c", "empty")) {
-      var background = Thread.ofPlatform().start(() -> load("meanwhile", 5000, 256, folder.equals("c") ? 8 : 35));
+      var background = Thread.ofPlatform().start(() -> load("meanwhile", 2000, 256, folder.equals("c") ? 6 : 25));
       Thread.sleep(1000);
       Node old = nodes.remove("c");
       old.loop.close();

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.Follower.Shipment;
 import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Entry;
@@ -19,7 +20,10 @@ final class Feeder {
   /** An empty append this soon after another would only spread the commit index, which can wait. */
   private static final long HEARTBEAT_GAP_MILLIS = 75;
 
-  /** The slowest link allowed for, before a large append is taken for lost. */
+  /** An append is large if fewer than this many of it would fill a batch. */
+  private static final int LARGE_SHARE = 64;
+
+  /** The slowest link allowed for, before a large append is asked after. */
   private static final long BYTES_PER_MILLI = 4 << 10;
 
   /** A larger append goes the way of copies, so that heartbeats do not queue behind it. */
@@ -58,11 +62,16 @@ final class Feeder {
 
   /** Sends entries above an index, which is 0 if the follower's place is not known yet. */
   private void feed(Follower follower, long index, int count, long flow) {
-    boolean inFlight = index == follower.largeAfterIndex && host.now() < follower.largeUntil;
-    if (inFlight || follower.loading || follower.silentMillis(host.now()) >= Host.TIMEOUT_MILLIS) {
+    if (follower.loading || follower.silentMillis(host.now()) >= Host.TIMEOUT_MILLIS) {
       return;
     }
-    if (log.recent().has(index + 1)) {
+    Shipment shipment = follower.shipment;
+    if (shipment != null) {
+      // Sending it all again would bury a follower that is merely slow, so ask whether it arrived.
+      if (host.now() >= shipment.dueAt()) {
+        send(follower, after(shipment.last(), shipment.lastTerm(), flow));
+      }
+    } else if (log.recent().has(index + 1)) {
       int maxBytes = host.settings.batchBytes();
       sendEntries(follower, index, log.recent().from(index + 1, maxBytes, count), flow);
     } else if (index >= log.floor()) {
@@ -132,11 +141,16 @@ final class Feeder {
   private void send(Follower follower, Append.Builder builder) {
     Append append = builder.build();
     int bytes = append.getSerializedSize();
-    long transitMillis = bytes / BYTES_PER_MILLI;
     follower.fedAt = host.now();
-    follower.largeAfterIndex = append.getPriorIndex();
-    follower.largeUntil = transitMillis < Host.TICK_MILLIS ? 0 : host.now() + transitMillis;
     var envelope = leadership.envelopeFor(follower).setAppend(append);
+    if (append.getEntriesCount() > 0 && bytes > host.settings.batchBytes() / LARGE_SHARE) {
+      follower.shipment =
+          new Shipment(
+              envelope.getRound(),
+              append.getPriorIndex() + append.getEntriesCount(),
+              append.getEntriesList().getLast().getTerm(),
+              host.now() + bytes / BYTES_PER_MILLI);
+    }
     leadership.send(follower, envelope, bytes > BULK_BYTES);
   }
 }

@@ -13,6 +13,14 @@ final class Follower {
    */
   record Admission(long index, long round, boolean unanimous) {}
 
+  /**
+   * A large append on its way.
+   *
+   * @param last the index of its last entry, whose term is {@code lastTerm}
+   * @param dueAt when it should have arrived, even over a slow link
+   */
+  record Shipment(long round, long last, int lastTerm, long dueAt) {}
+
   final String name;
 
   /** Answers to earlier rounds belong to an earlier membership of the same node. */
@@ -50,10 +58,8 @@ final class Follower {
   long pingedAt;
   long sentAtRealMillis;
 
-  /** A large append is not sent again to the same place before this time. */
-  long largeUntil;
-
-  long largeAfterIndex;
+  /** The large append that it has not answered yet, if any. */
+  @Nullable Shipment shipment;
 
   /** Entries are being read from disk for it. */
   boolean loading;
@@ -63,6 +69,13 @@ final class Follower {
     this.firstRound = firstRound;
     this.since = now;
     this.countedAt = now;
+  }
+
+  /** It has accepted or rejected the append of this round. */
+  void onVerdict(long round) {
+    if (shipment != null && round >= shipment.round) {
+      shipment = null;
+    }
   }
 
   /** It has answered within a timeout. */

@@ -141,6 +141,9 @@ final class Leadership {
       }
     } else if (reply.getTerm() == term && hear(follower, reply) && engine.isMember(from)) {
       boolean proven = reply.getStanding() == Standing.PROVEN;
+      if (!reply.hasPong()) {
+        follower.onVerdict(reply.getAnswersRound());
+      }
       if (reply.hasAccepted()) {
         long index = reply.getAccepted().getIndex();
         considerAdmitting(follower, index);

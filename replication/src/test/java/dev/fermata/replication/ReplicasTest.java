@@ -116,6 +116,22 @@ class ReplicasTest {
   }
 
   @Test
+  void aLargeEntryIsNotSentAgainToAFollowerThatIsMerelySlow() {
+    s = new Script(3, Settings.DEFAULT);
+    s.c.disk.setSyncMillis(3000);
+    s.links =
+        (_, to, sent) -> {
+          if (to == s.c && sent.getAppend().getEntriesCount() > 0) {
+            s.count("shipments");
+          }
+          return true;
+        };
+    s.a.ledger.write(1, 100_000);
+    s.runFor(5000);
+    assertThat(s.figure("shipments")).isEqualTo(1);
+  }
+
+  @Test
   void theLogIsTrimmed() {
     s = new Script(3, Settings.TINY);
     s.keepWriting(10);
