@@ -210,7 +210,7 @@ public final class CallTable {
       boolean lost =
           reclaim.getCall().isEmpty()
               ? reclaim.getLost().equals(entry.owner)
-              : reclaim.getCall().equals(entry.call) && entry.owner != null;
+              : reclaim.getCall().equals(entry.call) && reclaim.getHeir().equals(entry.owner);
       if (lost && entry.kind == Intent.Kind.KEYED) {
         entry.owner = reclaim.getHeir();
         entry.nonce = reclaim.getNonce();

@@ -73,6 +73,10 @@ public final class Liveness {
 
   private Peer interestIn(String node) {
     var peer = peers.computeIfAbsent(node, _ -> new Peer());
+    if (ticks - peer.askedAboutAt > TICKS_OF_INTEREST) {
+      // Nobody has pinged it since, so its old silence is reason to suspect it but not to give up.
+      peer.silentTicks = Math.min(peer.silentTicks, TICKS_FOR_A_LOST_LINK);
+    }
     peer.askedAboutAt = ticks;
     return peer;
   }
