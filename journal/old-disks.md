@@ -1,0 +1,81 @@
+# Old, empty and damaged disks
+
+**Problem.** Raft assumes that a disk never forgets. People delete data folders and put back copies. With one follower
+behind, the other wiped and the leader gone, SOFAJRaft lost 1,745 of 3,006 acknowledged writes and MicroRaft 1,900 of
+3,004 ([experiments/raft](experiments/raft/README.md)). With random wipes and rollbacks of a minority, plain MicroRaft
+lost a write in 700 of 1,000 seeds ([experiments/microraft-recovery](experiments/microraft-recovery/README.md)).
+
+## Options
+
+| | Why it lost |
+| --- | --- |
+| Ignore votes from empty logs, as Ratis does | An old copy is not empty |
+| A new identity for each blank disk | A copy carries its identity |
+| Ask the peers at every start | Safe, but then no node can restart while another is down |
+| **Distrust every disk, unless a mark outside it vouches for it** | Chosen. A crash and restart is free; a reboot asks the peers |
+
+A replica has one of three standings.
+
+- **Proven.** The mark names the last write that it acknowledged, and its log has that write. Or a leader has admitted it.
+- **Unproven.** There is no mark, as after a reboot. It is filled but counts for nothing, until every other member has
+  answered the leader, or all voters agree on a new one.
+- **Lost.** The same, but it *knows* that it has forgotten: its disk is empty, older than the mark, or damaged. If most
+  voters are lost, not even a unanimous vote counts. That one rule also keeps empty disks from founding a group, and a
+  lone replica from going on with the wrong disk. An operator can vouch.
+
+The marks are in `/dev/shm`, under the boot's id and the folder's path. The path alone was a wrong guess: run a node
+from a second folder, go back to the first, and its old mark still fits. So a node deletes the marks that it left
+elsewhere. Each start also draws a new number for its marks, or a copy taken between a sync and its mark could pass for
+a later history of the same length.
+
+## Damage to the log or the state alone
+
+The state is the starting point, and the log counts as far as it continues that state in one piece. Each entry names
+the term before it, and each write of the log says where the log ends. State is written only after the log behind it
+is durable, so a state that is ahead of its log proves damage. A database that RocksDB finds corrupt is moved aside, not
+repaired. `StorageTest` does ten such things to real folders.
+
+## What the experiment left open
+
+- **The stuck seed** (8373). A learner had the best log, could not stand and would not vote. Now it votes for a worse
+  log, but counts as unproven and never votes against a commit that it knows of (`LEARNER_YIELDS`). The seed means
+  nothing to the new simulation, so its history is a script.
+- **A copy slower than the snapshots** never caught up. Now the log stays on disk for its receiver, up to 2 GB, and is
+  sent from there (`KEEP_LOG_FOR_COPIES`).
+- **Five could admit nobody while one was down.** A member that is gone, and no longer wanted, is now removed first.
+
+## Evidence
+
+A seed is a virtual minute of loss, delay, partitions, pauses, slow clocks, slow and failing syncs, crashes and power
+cuts, on the real code with tiny limits. Then the group must heal, and go on committing with any minority cut off.
+
+28,000 seeds (4,000 each for one replica, and for three and five with damaged disks, moves, or both) held 59.5 million
+writes, 354,000 damaged disks, 215,000 moves and 160,000 power cuts of the whole group. None failed. Nor did 3,000 more
+after the last change.
+
+Each of the 19 rules has a story in `RulesTest` that goes wrong without it. Random faults are far weaker. Of 100 seeds
+with three replicas, this many failed with one rule off:
+
+| Rule | Seeds |
+| --- | --- |
+| `SKIP_TO_COMMIT_INDEX` | 100 |
+| `DISTRUST_DISKS` | 77 |
+| `UNPROVEN_VOTES_NEED_UNANIMITY` | 63 |
+| `LEADER_NEEDS_PROVEN_MAJORITY` | 5 |
+| `LEADER_COUNTS_ONLY_SYNCED` | 4 |
+| `NEW_TERM_AFTER_ROLLBACK`, `SYNC_BEFORE_REPLY` | 3 each |
+| `LEARN_TERM_FROM_PRE_VOTE` | 2 |
+| `TRIM_ONLY_FLUSHED` | 1 |
+| the other ten | 0 |
+
+Three rules of the experiment have no switch any more, or a new one. No voting flag is stored, and the library's
+transfer is not used. A removed candidate's own vote is not discounted: it does not stand.
+
+## Limits
+
+- After a power cut of a whole group, every voter must return, or an operator must vouch.
+- A lone replica cannot tell an old copy from its own disk once the machine has rebooted.
+- A machine restored together with its memory brings its marks along, and is believed.
+- Without `/dev/shm`, or in a container that gets a new one, every restart is like a reboot.
+- A wiped follower costs its group one election, as MicroRaft's match index cannot go back.
+- The state's values have RocksDB's block checksums. Only its head, and the log's records, also carry our own seal.
