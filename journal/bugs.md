@@ -12,3 +12,5 @@
 | Two followers that missed a dead leader in the same tick split the vote: 934 ms to a new leader. | `ReplicasTest` | The one with the later name drops its pre-vote. |
 | About a thousand elections without a commit filled MicroRaft's ring, and the group never committed again. | A bug planted in the founding of groups | `ROOM_FOR_NEW_TERMS`. |
 | A large append was sent again every 100 to 200 ms to a follower that was only slow. | Reading the code after an overloaded benchmark collapsed | The leader asks whether it arrived. |
+| No outside call over HTTP/1.1 was ever sent: asking such a connection about GOAWAY throws. | `CallerTest` | Only HTTP/2 connections are asked. |
+| Nonsense after an HTTP/2 preface let any client write errors into a node's log. | `BadInputIT` | That logger is off. |
