@@ -71,6 +71,6 @@ than about the engine. These are the best and the worst of five runs, each with 
   only for entries that it has sent. Random faults missed it, because they ended by healing every node.
 - **Counting time in ticks cuts both ways.** A busy leader's heartbeats slow down while its followers' patience does
   not, so one limit, on the gap between a leader's messages, is in real time.
-- **One confirmation round at a time** saved a quarter of the packets and cost 170 µs
+- **One confirmation round at a time** saved a fifth of the packets and cost 170 µs at the median
   ([positions.md](positions.md)). Positions are on the path to every ack, so rounds overlap.
 - We thought that one entry in flight made a full log impossible. Each election adds one too.
