@@ -201,6 +201,29 @@ class ReplicasTest {
   }
 
   @Test
+  void aSilentVoterIsKeptWhileAnotherBarsTheNewcomerAnyway() {
+    s = new Script(5, Settings.TINY);
+    s.d.stop(MemoryDisk::crash);
+    s.e.stop(MemoryDisk::crash);
+    s.f.open(false);
+    s.keepMovingTo("ABCDF");
+    s.runFor(15_000);
+    assertThat(s.a.report().voters()).contains("E");
+  }
+
+  @Test
+  void aVoterIsNotDroppedForAShortSilence() {
+    s = new Script(3, Settings.TINY);
+    s.connect("ABD");
+    s.d.open(false);
+    s.keepMovingTo("ABD");
+    s.runFor(5_000);
+    s.b.stop(MemoryDisk::crash);
+    s.connectAll();
+    assertThat(s.writeOn("AC")).isTrue();
+  }
+
+  @Test
   void aLoneReplicaCanMove() {
     s = new Script(1, Settings.TINY);
     s.b.open(false);

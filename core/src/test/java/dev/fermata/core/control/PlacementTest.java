@@ -66,6 +66,18 @@ class PlacementTest implements Planner.Reach {
   }
 
   @Test
+  void aLostNodeIsNoReasonForAControlGroupOfFive() {
+    found(4, 0, 8, 3);
+    edit(draft -> draft.enter("n4", node(4, 0), true));
+    edit(draft -> new Planner(draft, this).plan());
+    assertThat(view.getGroups(0).getWantedList()).hasSize(5);
+
+    lose("n1");
+    edit(draft -> new Planner(draft, this).plan());
+    assertThat(view.getGroups(0).getWantedList()).hasSize(3).doesNotContain("n1");
+  }
+
+  @Test
   void newNodesGetTheirShareWithFewMovesToSpare() {
     found(3, 0, 64, 3);
     edit(draft -> IntStream.range(3, 9).forEach(i -> draft.enter("n" + i, node(i, 0), true)));

@@ -45,6 +45,7 @@ public final class MemoryLoop implements Loop {
   private long wallOffsetMillis = FIRST_WALL_MILLIS;
   private long originMillis;
   private long lagMillis;
+  private long offloadMillis = 1;
   private boolean paused;
   private boolean stopped;
 
@@ -79,6 +80,11 @@ public final class MemoryLoop implements Loop {
   /** Makes it report overload, though its tasks run as promptly as ever. */
   public void setLagMillis(long millis) {
     lagMillis = millis;
+  }
+
+  /** How long work on another thread takes from now on. */
+  public void setOffloadMillis(long millis) {
+    offloadMillis = millis;
   }
 
   public void jumpWallClock(long millis) {
@@ -120,7 +126,7 @@ public final class MemoryLoop implements Loop {
     soon(
         () -> {
           T result = work.get();
-          after(1, () -> then.accept(result));
+          after(offloadMillis, () -> then.accept(result));
         });
   }
 

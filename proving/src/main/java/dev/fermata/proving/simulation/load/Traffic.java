@@ -5,6 +5,7 @@ import dev.fermata.core.lane.Admin;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Conflicts;
+import dev.fermata.examples.classics.probes.Histories;
 import dev.fermata.examples.classics.probes.Waiting;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.history.Json;
@@ -31,6 +32,8 @@ public final class Traffic {
   private static final ByteString TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class));
   private static final ByteString CLASSICS = Program.pack(List.of(Conflicts.class, Waiting.class));
+  private static final ByteString MORE_CLASSICS =
+      Program.pack(List.of(Conflicts.class, Waiting.class, Histories.class));
   private static final ByteString TRIALS =
       Program.pack(
           List.of(
@@ -66,18 +69,21 @@ public final class Traffic {
 
   /** Deploys the programs, and fills the space. */
   public void open() {
-    for (var jar : List.of(TIDEWELL, CLASSICS, TRIALS)) {
-      clients.<Admin.Deployed>demand(
-          "a deploy", (lane, then) -> lane.admin().deploy(jar, SERVICES, then), _ -> {});
-    }
+    List.of(TIDEWELL, CLASSICS, TRIALS).forEach(this::deploy);
     for (var key : catalogue.keys) {
       world.record(new Event.Placement(false, key, Groups.shardOf(key, fleet.shape.shards())));
     }
     place(catalogue.opening());
   }
 
-  /** Spreads bursts of workflows, and reads, over the time to come. */
+  /**
+   * Spreads bursts of workflows, reads and perhaps a new version of a program over the time to
+   * come.
+   */
   public void flowFor(int millis) {
+    if (dice.chance(0.2)) {
+      clients.later("a deploy", dice.between(0, millis), () -> deploy(MORE_CLASSICS));
+    }
     int largestBurst = dice.between(1, 8);
     for (int left = dice.between(40, 100); left > 0; ) {
       int at = dice.between(0, millis);
@@ -100,6 +106,11 @@ public final class Traffic {
   public void audit() {
     orders.forEach(Order::submit);
     new Look(world, clients, catalogue.everything(), dice.between(20, 500)).insist();
+  }
+
+  private void deploy(ByteString jar) {
+    clients.<Admin.Deployed>demand(
+        "a deploy", (lane, then) -> lane.admin().deploy(jar, SERVICES, then), _ -> {});
   }
 
   private void arrive() {

@@ -55,7 +55,7 @@ final class Disks {
   }
 
   boolean slow(Blow blow) {
-    blow.victim.disk.setSyncMillis(blow.dice.scale(Math.min(20, blow.millis), blow.millis));
+    blow.victim.slowDisk(blow.dice.scale(Math.min(20, blow.millis), blow.millis));
     blow.atEnd(blow.victim::mendDisk);
     return true;
   }

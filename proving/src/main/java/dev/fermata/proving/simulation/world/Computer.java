@@ -129,8 +129,14 @@ public final class Computer {
     loops().forEach(loop -> loop.jumpWallClock(millis));
   }
 
+  /** Reads and the node's own records, which other threads see to, are slowed too. */
+  public void slowDisk(long millis) {
+    disk.setSyncMillis(millis);
+    loops().forEach(loop -> loop.setOffloadMillis(millis));
+  }
+
   public void mendDisk() {
-    disk.setSyncMillis(usualSyncMillis);
+    slowDisk(usualSyncMillis);
   }
 
   /** Gives one of its lanes something to do, in its turn. Nothing happens if it is down. */
