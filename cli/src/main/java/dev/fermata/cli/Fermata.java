@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       CheckCommand.class,
       SimulateCommand.class,
+      ChaosCommand.class,
       HelpCommand.class,
     })
 public final class Fermata {

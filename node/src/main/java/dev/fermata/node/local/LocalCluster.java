@@ -187,6 +187,15 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Starts one more node, set up like the others, and returns without waiting for it to join. */
+  public synchronized Member add(String host) {
+    var id = "n" + (members().size() + 1);
+    var newcomer = members().getFirst().twin(id, host, Ports.findFree(2));
+    roster = roster.plus(newcomer);
+    launch(newcomer);
+    return member(id);
+  }
+
   /** SIGKILL. Returns once the process has ended. */
   public void kill(String id) {
     destroy(dismiss(Stream.of(member(id))));

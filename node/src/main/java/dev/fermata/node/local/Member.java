@@ -1,6 +1,10 @@
 package dev.fermata.node.local;
 
+import dev.fermata.node.transport.Address;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -18,5 +22,16 @@ public record Member(
   Member withOption(String name, String value) {
     var longer = Stream.concat(command.stream(), Stream.of(name, value)).toList();
     return new Member(id, http, peer, pid, data, log, longer);
+  }
+
+  /** Another node with the same command, and its files beside this one's. */
+  Member twin(String name, String host, int port) {
+    var folder = Path.of(data).resolveSibling(name).toString();
+    var file = folder + ".log";
+    var own = new ArrayList<>(command);
+    Map.of("--id", name, "--data", folder, "--log", file, "--host", host, "--port", "" + port)
+        .forEach((option, value) -> own.set(own.indexOf(option) + 1, value));
+    var url = "http://" + new Address(host, port);
+    return new Member(name, url, new Address(host, port + 1).toString(), 0, folder, file, own);
   }
 }

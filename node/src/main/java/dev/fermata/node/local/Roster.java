@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,11 @@ record Roster(@Nullable String id, int shards, int replicas, List<Member> nodes)
 
   Roster with(Member changed) {
     var all = nodes.stream().map(node -> node.id().equals(changed.id()) ? changed : node).toList();
+    return new Roster(id, shards, replicas, all);
+  }
+
+  Roster plus(Member newcomer) {
+    var all = Stream.concat(nodes.stream(), Stream.of(newcomer)).toList();
     return new Roster(id, shards, replicas, all);
   }
 

@@ -2,6 +2,7 @@ package dev.fermata.proving.driver;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.proving.history.Event;
+import dev.fermata.proving.history.Event.Cancellation;
 import dev.fermata.proving.history.Event.Query;
 import dev.fermata.proving.history.Event.Read;
 import dev.fermata.proving.history.Event.Refusal;
@@ -76,6 +77,13 @@ public final class Driver implements AutoCloseable {
   /** Sees a workflow to its outcome, unless it is refused more than {@code retries} times. */
   public CompletableFuture<Optional<Status>> offer(Submission submission, int retries) {
     return track(offer(submission.workflow(), announce(submission), retries));
+  }
+
+  /** Cancels a workflow that was accepted, and records whichever outcome it has then. */
+  public CompletableFuture<Status> cancel(String id) {
+    record(new Cancellation(id, clock.now()));
+    var request = Request.delete("/v1/workflows/" + id);
+    return track(nodes.send(request).thenApply(response -> ended(status(request, response))));
   }
 
   public CompletableFuture<Status> transact(String id, Object takesAndPuts) {

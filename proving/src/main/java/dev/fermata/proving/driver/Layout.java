@@ -29,7 +29,10 @@ public record Layout(List<Group> shards, Group sequencer) {
   }
 
   public static Layout of(Driver driver) {
-    var json = Patience.join(driver.get("/v1/cluster"));
+    return of(Patience.join(driver.get("/v1/cluster")));
+  }
+
+  public static Layout of(JsonNode json) {
     return new Layout(
         json.path("shards").valueStream().map(Group::of).toList(),
         Group.of(json.path("sequencer")));

@@ -68,6 +68,10 @@ public final class Rig implements AutoCloseable {
     return driver;
   }
 
+  public List<URI> urls() {
+    return urls;
+  }
+
   public Stubs stubs() {
     return stubs;
   }

@@ -15,4 +15,8 @@ public record Request(HttpMethod method, String path, String body) {
   public static Request post(String path, String body) {
     return new Request(HttpMethod.POST, path, body);
   }
+
+  public static Request delete(String path) {
+    return new Request(HttpMethod.DELETE, path, "");
+  }
 }

@@ -1,0 +1,160 @@
+package dev.fermata.proving.chaos.nemesis;
+
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.local.Member;
+import dev.fermata.proving.chaos.Adversary.Scene;
+import dev.fermata.proving.driver.Layout;
+import dev.fermata.proving.driver.Layout.Group;
+import dev.fermata.proving.driver.Patience;
+import dev.fermata.proving.history.Event.LostMajority;
+import dev.fermata.proving.history.Json;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The cluster as the strikes see it. Each strike finds it calm, and undoes what it has done. */
+final class Arena {
+  private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
+  private static final Duration STEADY_FOR = Duration.ofMillis(700);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
+  final Scene scene;
+  final LocalCluster cluster;
+  final Firewall firewall;
+  final SplittableRandom random;
+  final int replicas;
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private Layout calm;
+
+  Arena(Scene scene, SplittableRandom random) {
+    this.scene = scene;
+    this.cluster = scene.rig().processes().cluster();
+    this.firewall = new Firewall(cluster);
+    this.random = random;
+    this.calm = Layout.of(scene.rig().driver());
+    this.replicas = calm.shards().getFirst().replicas().size();
+  }
+
+  /** The layout before the present strike. */
+  Layout layout() {
+    return calm;
+  }
+
+  List<String> nodes() {
+    return cluster.members().stream().map(Member::id).toList();
+  }
+
+  List<String> nodesBut(List<String> some) {
+    return nodes().stream().filter(node -> !some.contains(node)).toList();
+  }
+
+  Folder folder(String node) {
+    return Folder.of(cluster.member(node));
+  }
+
+  <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  <T> List<T> shuffled(List<T> things) {
+    var copy = new ArrayList<>(things);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+
+  /** Long enough for the cluster to notice a fault, and to act on it. */
+  void linger() {
+    Patience.sleep(Duration.ofMillis(random.nextLong(2000, 4000)));
+  }
+
+  /** Lingers, and tells the checker which groups had no majority meanwhile for want of these. */
+  void lingerWithout(List<String> gone) {
+    lingerWithout(gone, calm.groups());
+  }
+
+  void lingerWithout(List<String> gone, List<Group> groups) {
+    long from = scene.rig().now();
+    linger();
+    long to = scene.rig().now();
+    var later = nodesBut(gone).stream().findFirst().flatMap(this::layoutSeenBy).orElse(calm);
+    // A group that was changing its members may have had another majority than we think.
+    if (members(later).equals(members(calm))) {
+      groups.stream()
+          .filter(group -> !group.keepsMajorityWithout(gone))
+          .forEach(group -> scene.rig().driver().record(new LostMajority(group.id(), from, to)));
+    }
+  }
+
+  /** Waits until every node is ready, every group is led, and no replica is on the move. */
+  void awaitCalm() {
+    require(
+        "the cluster to recover",
+        () -> {
+          var before = Layout.of(scene.rig().driver());
+          Patience.sleep(STEADY_FOR);
+          calm = Layout.of(scene.rig().driver());
+          return calm.isLedWithout(List.of())
+              && calm.shards().stream().allMatch(shard -> shard.replicas().size() == replicas)
+              && members(calm).equals(members(before))
+              && nodes().stream().allMatch(this::isReady);
+        });
+  }
+
+  void require(String what, BooleanSupplier condition) {
+    var _ = await(what, () -> Optional.of(true).filter(_ -> condition.getAsBoolean()));
+  }
+
+  <T> T await(String what, Supplier<Optional<T>> look) {
+    Supplier<Optional<T>> unhurried =
+        () -> {
+          Patience.sleep(BETWEEN_LOOKS);
+          return look.get();
+        };
+    return Patience.poll(what, unhurried, Optional::isPresent).orElseThrow();
+  }
+
+  boolean isLive(String node) {
+    return ask(node, "GET", "/health/live").isPresent();
+  }
+
+  boolean isReady(String node) {
+    return ask(node, "GET", "/health/ready").isPresent();
+  }
+
+  Optional<Layout> layoutSeenBy(String node) {
+    return ask(node, "GET", "/v1/cluster").map(Json::parse).map(Layout::of);
+  }
+
+  /** The body of one node's answer, if that is a 200. */
+  Optional<String> ask(String node, String method, String path) {
+    var request =
+        HttpRequest.newBuilder(URI.create(cluster.member(node).http() + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .timeout(ANSWER_TIME)
+            .build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .thenApply(answer -> Optional.of(answer.body()).filter(_ -> answer.statusCode() == 200))
+        .exceptionally(_ -> Optional.empty())
+        .join();
+  }
+
+  static String name(Group group) {
+    return group.id() == LostMajority.CONTROL_GROUP ? "the control group" : "shard " + group.id();
+  }
+
+  private static List<Set<String>> members(Layout layout) {
+    return layout.groups().stream().map(group -> Set.copyOf(group.replicas())).toList();
+  }
+}

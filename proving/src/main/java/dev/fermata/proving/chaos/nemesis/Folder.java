@@ -1,0 +1,80 @@
+package dev.fermata.proving.chaos.nemesis;
+
+import dev.fermata.node.local.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A node's data folder, and what can happen to the disk under it. */
+record Folder(String data) {
+  /** Enough for a node to start and to work for a while. */
+  private static final long SMALL_DISK_SLACK_BYTES = 32 << 20;
+
+  static Folder of(Member node) {
+    return new Folder(node.data());
+  }
+
+  void wipe() {
+    Sandbox.run("rm", "-rf", data);
+  }
+
+  /** The node must be frozen or down, as a snapshot of a disk is of one instant. */
+  void takeImage() {
+    Sandbox.run("cp", "-a", data, image());
+  }
+
+  /** Puts the image in the folder's place. */
+  void rollBack() {
+    wipe();
+    Sandbox.run("mv", image(), data);
+  }
+
+  /** Deletes the marks by which the node would know its disk to be current, as a reboot does. */
+  void forgetMarks() throws IOException {
+    var marks = Path.of("/dev/shm", "fermata-" + System.getProperty("user.name"));
+    if (Files.notExists(marks)) {
+      return;
+    }
+    try (var owners = Files.newDirectoryStream(marks, "*.marks.owner")) {
+      for (var owner : owners) {
+        if (owner.toFile().canRead() && Files.readAllLines(owner).contains(data)) {
+          Files.deleteIfExists(Path.of(owner.toString().replace(".marks.owner", ".marks")));
+        }
+      }
+    }
+  }
+
+  /** Moves the data, of a node that is down, to a disk with little room to spare. */
+  void moveToSmallDisk() throws IOException {
+    long bytes;
+    try (var files = Files.walk(Path.of(data))) {
+      bytes = files.mapToLong(file -> file.toFile().length()).sum();
+    }
+    Sandbox.run("mv", data, image());
+    Files.createDirectory(Path.of(data));
+    Sandbox.run(
+        "mount", "-t", "tmpfs", "-o", "size=" + (bytes + SMALL_DISK_SLACK_BYTES), "-", data);
+    Sandbox.run("cp", "-aT", image(), data);
+    Sandbox.run("rm", "-rf", image());
+  }
+
+  void fill() {
+    var _ = Sandbox.whyNot("cp", "/dev/zero", ballast()); // It ends by failing.
+  }
+
+  /** Moves the data back as it is, with whatever was half written. */
+  void moveToLargeDisk() {
+    Sandbox.run("rm", "-f", ballast());
+    takeImage();
+    Sandbox.run("umount", data);
+    rollBack();
+  }
+
+  private String image() {
+    return data + ".image";
+  }
+
+  private String ballast() {
+    return data + "/ballast";
+  }
+}

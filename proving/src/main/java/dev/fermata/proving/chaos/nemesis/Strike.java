@@ -1,0 +1,59 @@
+package dev.fermata.proving.chaos.nemesis;
+
+import static dev.fermata.proving.history.Event.Fault.Kind.CRASH;
+import static dev.fermata.proving.history.Event.Fault.Kind.FREEZE;
+
+import dev.fermata.proving.history.Event.Fault;
+import java.io.IOException;
+import java.util.Locale;
+
+/** Every fault that the nemesis knows. */
+public enum Strike {
+  KILL(CRASH, Need.NOTHING, Crashes::kill),
+  STOP(CRASH, Need.NOTHING, Crashes::stop),
+  PAUSE(FREEZE, Need.NOTHING, Crashes::freeze),
+  SUCCESSOR(CRASH, Need.NOTHING, Crashes::killSuccessorToo),
+  MAJORITY(FREEZE, Need.NOTHING, Crashes::takeMajority),
+  REBOOT(CRASH, Need.NOTHING, Crashes::rebootAll),
+  ISOLATE(FREEZE, Need.FIREWALL, Cuts::isolate),
+  ONE_WAY(FREEZE, Need.FIREWALL, Cuts::oneWay),
+  PARTIAL(FREEZE, Need.FIREWALL, Cuts::partial),
+  SPLIT(FREEZE, Need.FIREWALL, Cuts::split),
+  STRAND(FREEZE, Need.FIREWALL, Cuts::strandLeader),
+  WIPE(CRASH, Need.NOTHING, Disks::wipe),
+  ROLL_BACK(CRASH, Need.NOTHING, Disks::rollBack),
+  FULL_DISK(CRASH, Need.MOUNTS, Disks::fill),
+  EMPTY_TRAP(FREEZE, Need.FIREWALL, Disks::trapWithEmptyDisk),
+  OLD_TRAP(FREEZE, Need.FIREWALL, Disks::trapWithOldDisk),
+  ADD(CRASH, Need.NOTHING, Moves::add),
+  DRAIN(CRASH, Need.NOTHING, Moves::drain),
+  OUTSTAY(CRASH, Need.NOTHING, Moves::outstay);
+
+  enum Need {
+    NOTHING,
+    MOUNTS,
+    FIREWALL
+  }
+
+  interface Blow {
+    String deal(Arena arena) throws IOException;
+  }
+
+  final Fault.Kind kind;
+  final Need need;
+
+  @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.
+  final Blow blow;
+
+  Strike(Fault.Kind kind, Need need, Blow blow) {
+    this.kind = kind;
+    this.need = need;
+    this.blow = blow;
+  }
+
+  /** Its name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
