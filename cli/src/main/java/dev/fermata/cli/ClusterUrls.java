@@ -22,6 +22,10 @@ final class ClusterUrls {
   private int patienceSeconds = 20;
 
   Client connect() {
+    return connectTo(urls);
+  }
+
+  Client connectTo(List<String> urls) {
     return Client.of(urls, Duration.ofSeconds(patienceSeconds));
   }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.node.process.NodeCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The root of all commands. */
 @Command(
@@ -27,6 +29,17 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       DownCommand.class,
       DeployCommand.class,
+      StatusCommand.class,
+      StartCommand.class,
+      ListCommand.class,
+      ShowCommand.class,
+      CancelCommand.class,
+      ReplayCommand.class,
+      PutCommand.class,
+      TakeCommand.class,
+      ReadCommand.class,
+      DrainCommand.class,
+      VouchCommand.class,
       NodeCommand.class,
       FoundCommand.class,
       StubsCommand.class,
@@ -44,7 +57,9 @@ public final class Fermata {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Fermata()).setExecutionExceptionHandler(Fermata::explain);
+    return new CommandLine(new Fermata())
+        .registerConverter(JsonNode.class, Output::parse)
+        .setExecutionExceptionHandler(Fermata::explain);
   }
 
   /**
@@ -55,6 +70,7 @@ public final class Fermata {
     boolean foreseen =
         failure instanceof IllegalStateException
             || failure instanceof IllegalArgumentException
+            || failure instanceof TypeConversionException
             || failure instanceof IOException
             || failure instanceof UncheckedIOException;
     if (!foreseen || failure.getMessage() == null) {

@@ -47,6 +47,7 @@ public final class Client implements AutoCloseable {
   private static final Duration TO_ADMINISTER = Duration.ofSeconds(90);
   private static final Duration LONG_POLL = Duration.ofSeconds(20);
   private static final int PAGE_ROWS = 10_000;
+  private static final int PAGE_WORKFLOWS = 250;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -137,6 +138,39 @@ public final class Client implements AutoCloseable {
     return ask("GET", "/v1/cluster", null, TO_ANSWER, JsonNode.class);
   }
 
+  /** Rates, latency and the hottest channels, as {@code GET /v1/activity} gives them. */
+  public JsonNode activity() {
+    return ask("GET", "/v1/activity", null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** One page of {@code GET /v1/workflows}. Its {@code next} is where the page after it begins. */
+  public JsonNode list(Filter filter, @Nullable String after) {
+    var path =
+        "/v1/workflows?limit="
+            + PAGE_WORKFLOWS
+            + parameter("state", filter.state())
+            + parameter("type", filter.type())
+            + parameter("prefix", filter.prefix())
+            + parameter("after", after);
+    return ask("GET", path, null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** A workflow's branches, staged effects and journal, as {@code GET /v1/inspections} has them. */
+  public JsonNode inspect(String id) {
+    return ask("GET", "/v1/inspections/" + encode(id), null, TO_ADMINISTER, JsonNode.class);
+  }
+
+  /** A workflow's journal and program, for a replay. Whoever has it can answer its open calls. */
+  public byte[] export(String id) {
+    var path = "/v1/admin/journals/" + encode(id);
+    return nodes.ask(new Request("GET", path, "application/json", new byte[0], TO_ADMINISTER));
+  }
+
+  /** Vouches for the disk of whichever node answers, so give this client only one. */
+  public JsonNode vouch() {
+    return ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);
+  }
+
   /** The shard of a channel's key, or the home of a workflow's id. */
   public int shardOf(String keyOrId) {
     var path = "/v1/placement?key=" + encode(keyOrId);
@@ -189,6 +223,10 @@ public final class Client implements AutoCloseable {
 
   private static String workflow(String id) {
     return "/v1/workflows/" + encode(id);
+  }
+
+  private static String parameter(String name, @Nullable String value) {
+    return value == null ? "" : "&" + name + "=" + encode(value);
   }
 
   private static String encode(String text) {

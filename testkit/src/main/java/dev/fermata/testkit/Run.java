@@ -67,6 +67,11 @@ public final class Run {
     return status().getEnding();
   }
 
+  /** Its journal so far, for a later version of the code to be replayed against. */
+  public Recording recording() {
+    return new Recording(cluster.done(then -> cluster.lane().inspector().export(id, then)));
+  }
+
   /** As a client's {@code DELETE} would. */
   public void cancel() {
     cluster.<Status>done(then -> cluster.lane().desk().cancel(id, then));

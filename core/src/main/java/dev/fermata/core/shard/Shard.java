@@ -25,6 +25,10 @@ public final class Shard implements Machine<Command, Object> {
     public Settings(Policy homes) {
       this(homes, Monitor.NONE);
     }
+
+    public Settings watchedBy(Monitor other) {
+      return new Settings(homes, other);
+    }
   }
 
   private static final Object NOTHING = new Object();

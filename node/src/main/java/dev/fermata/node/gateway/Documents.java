@@ -39,24 +39,25 @@ final class Documents {
   }
 
   static Buffer status(Status status) {
+    return object(json -> writeStatus(json, status));
+  }
+
+  static void writeStatus(JsonGenerator json, Status status) throws IOException {
     var ending = status.getEnding();
-    return object(
-        json -> {
-          json.writeStringField("id", status.getWorkflow());
-          json.writeStringField("state", status.hasEnding() ? state(ending) : "running");
-          json.writeStringField(
-              "position", ending.hasPosition() ? SerialOrder.text(ending.getPosition()) : null);
-          writeRaw(json, "result", ending.getResult());
-          json.writeStringField("reason", orNull(ending.getReason()));
-          json.writeStringField("worker", orNull(status.getWorker()));
-          json.writeNumberField("events", status.getEvents());
-          json.writeNumberField("rewinds", status.getRewinds());
-          json.writeNumberField("resumes", status.getResumes());
-          json.writeNumberField("mostReplayed", status.getMostReplayed());
-          writeIfAny(json, "type", status.getType());
-          writeIfAny(json, "detail", ending.getDetail());
-          writeIfAny(json, "warning", status.getWarning());
-        });
+    json.writeStringField("id", status.getWorkflow());
+    json.writeStringField("state", status.hasEnding() ? state(ending) : "running");
+    json.writeStringField(
+        "position", ending.hasPosition() ? SerialOrder.text(ending.getPosition()) : null);
+    writeRaw(json, "result", ending.getResult());
+    json.writeStringField("reason", orNull(ending.getReason()));
+    json.writeStringField("worker", orNull(status.getWorker()));
+    json.writeNumberField("events", status.getEvents());
+    json.writeNumberField("rewinds", status.getRewinds());
+    json.writeNumberField("resumes", status.getResumes());
+    json.writeNumberField("mostReplayed", status.getMostReplayed());
+    writeIfAny(json, "type", status.getType());
+    writeIfAny(json, "detail", ending.getDetail());
+    writeIfAny(json, "warning", status.getWarning());
   }
 
   private static String state(Ending ending) {
@@ -107,6 +108,7 @@ final class Documents {
             json.writeNumberField("id", shard.id());
             writeGroup(json, shard);
             json.writeNumberField("committing", shard.census().getCommitting());
+            json.writeNumberField("running", shard.census().getRunning());
             json.writeNumberField("holds", shard.census().getHolds());
             json.writeEndObject();
           }
@@ -121,6 +123,11 @@ final class Documents {
   private static void writeGroup(JsonGenerator json, Overview.Group group) throws IOException {
     json.writeStringField("leader", group.leader());
     writeTexts(json, "replicas", group.replicas());
+    json.writeObjectFieldStart("lag");
+    for (var replica : group.lag().entrySet()) {
+      json.writeNumberField(replica.getKey(), replica.getValue());
+    }
+    json.writeEndObject();
     json.writeObjectFieldStart("waiting");
     for (var replica : group.waiting().entrySet()) {
       json.writeStringField(replica.getKey(), replica.getValue());
@@ -133,13 +140,12 @@ final class Documents {
     json.writeArray(texts.toArray(String[]::new), 0, texts.size());
   }
 
-  private static void writeRaw(JsonGenerator json, String name, ByteString value)
-      throws IOException {
+  static void writeRaw(JsonGenerator json, String name, ByteString value) throws IOException {
     json.writeFieldName(name);
     json.writeRawValue(value.isEmpty() ? "null" : value.toStringUtf8());
   }
 
-  private static void writeIfAny(JsonGenerator json, String name, String text) throws IOException {
+  static void writeIfAny(JsonGenerator json, String name, String text) throws IOException {
     if (!text.isEmpty()) {
       json.writeStringField(name, text);
     }

@@ -79,6 +79,12 @@ final class Exchange {
     };
   }
 
+  void addHeader(String name, String value) {
+    if (!over) {
+      request.response().putHeader(name, value);
+    }
+  }
+
   void answer(int status, Buffer json) {
     answer(status, JSON, json);
   }
@@ -102,7 +108,7 @@ final class Exchange {
     }
   }
 
-  private void apologise(RuntimeException bug) {
+  void apologise(Throwable bug) {
     LOG.error("Failed to handle {} {}", request.method(), request.path(), bug);
     refuse(new Problem(500, "This node failed; its log says why. The outcome is unknown."));
   }

@@ -3,6 +3,7 @@ package dev.fermata.node.gateway;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.core.desk.Desk;
+import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.node.loop.Flushes;
 import dev.fermata.node.loop.LaneLoop;
@@ -40,12 +41,16 @@ public final class Gateway {
    *
    * @param mostSockets connections beyond this are closed, so that the disk keeps its descriptors
    */
-  public Gateway(LaneLoop loop, Desk desk, Admin admin, Meters meters, int mostSockets) {
+  public Gateway(
+      LaneLoop loop, Desk desk, Admin admin, Inspector inspector, Meters meters, int mostSockets) {
     this.loop = loop;
     this.meters = meters;
     this.spareSockets = mostSockets;
     routes.addAll(new DeskRoutes(desk).routes());
     routes.addAll(new AdminRoutes(admin).routes());
+    var backRoom = new BackRoom(loop);
+    routes.addAll(new InspectRoutes(inspector, backRoom).routes());
+    routes.addAll(new ConsoleRoutes(backRoom).routes());
     routes.add(meters.route(loop));
   }
 

@@ -3,12 +3,14 @@ package dev.fermata.node.process;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.FileAppender;
 import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +29,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     if (isOverridden()) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
-    var console = new ConsoleAppender<ILoggingEvent>();
-    console.setTarget("System.err");
-    writeTo(console, context);
+    writeTo(appender(null), text(), context);
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     // MicroRaft warns of every election. What an operator needs of that, replication says itself.
     context.getLogger("io.microraft").setLevel(Level.ERROR);
@@ -42,26 +42,50 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  static void configure(@Nullable Path file, boolean verbose) {
+  static void configure(@Nullable Path file, boolean json, boolean verbose) {
     if (isOverridden() || !(LoggerFactory.getILoggerFactory() instanceof LoggerContext context)) {
       return;
     }
     context.getLogger("dev.fermata").setLevel(verbose ? Level.DEBUG : Level.INFO);
-    if (file != null) {
-      var appender = new FileAppender<ILoggingEvent>();
-      appender.setFile(file.toString());
-      writeTo(appender, context);
+    writeTo(appender(file), json ? json() : text(), context);
+  }
+
+  private static OutputStreamAppender<ILoggingEvent> appender(@Nullable Path file) {
+    if (file == null) {
+      var console = new ConsoleAppender<ILoggingEvent>();
+      console.setTarget("System.err");
+      return console;
     }
+    var appender = new FileAppender<ILoggingEvent>();
+    appender.setFile(file.toString());
+    return appender;
+  }
+
+  private static Encoder<ILoggingEvent> text() {
+    var encoder = new PatternLayoutEncoder();
+    encoder.setPattern(LINE);
+    return encoder;
+  }
+
+  /** A line has the message's template and its arguments apart, as well as put together. */
+  private static Encoder<ILoggingEvent> json() {
+    var encoder = new JsonEncoder();
+    encoder.setWithFormattedMessage(true);
+    encoder.setWithSequenceNumber(false);
+    encoder.setWithNanoseconds(false);
+    encoder.setWithContext(false);
+    return encoder;
   }
 
   private static boolean isOverridden() {
     return System.getProperty("logback.configurationFile") != null;
   }
 
-  private static void writeTo(OutputStreamAppender<ILoggingEvent> appender, LoggerContext context) {
-    var encoder = new PatternLayoutEncoder();
+  private static void writeTo(
+      OutputStreamAppender<ILoggingEvent> appender,
+      Encoder<ILoggingEvent> encoder,
+      LoggerContext context) {
     encoder.setContext(context);
-    encoder.setPattern(LINE);
     encoder.start();
     appender.setContext(context);
     appender.setEncoder(encoder);

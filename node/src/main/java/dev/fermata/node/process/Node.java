@@ -57,6 +57,8 @@ final class Node {
     threads = new Threads(options.lanes().count(), Halt::because);
 
     var storage = outcomeOf(opening);
+    var metrics = new Metrics(outcomeOf(metering).registry());
+    settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
     var commons =
         new Commons(settings, new SecureRandom().nextLong(), records(storage), news(storage));
@@ -75,6 +77,7 @@ final class Node {
     for (int lane = 0; lane < lanes.size(); lane++) {
       serve(lane, own, outcomeOf(metering));
     }
+    metrics.watch(commons, lanes.getFirst().admin(), threads.loops().getFirst());
     LOG.info("{} is at http://{}, with {} lanes", options.id, options.http(), lanes.size());
   }
 
@@ -97,7 +100,8 @@ final class Node {
     var loop = threads.loops().get(index);
     var lane = lanes.get(index);
     meters.watch(index, loop);
-    var gateway = new Gateway(loop, lane.desk(), lane.admin(), meters, shareOfSockets());
+    var gateway =
+        new Gateway(loop, lane.desk(), lane.admin(), lane.inspector(), meters, shareOfSockets());
     var listening = supplyAsync(() -> gateway.listen(own.getHostAddress(), options.port), loop);
     try {
       listening.join().toCompletionStage().toCompletableFuture().join();

@@ -115,6 +115,9 @@ final class Options {
   @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
   @Nullable Path log;
 
+  @Option(names = "--log-json", description = "Log one JSON object a line.")
+  boolean logJson;
+
   @Option(names = "--verbose", description = "Log what happens when all is well, too.")
   boolean verbose;
 

@@ -1,0 +1,56 @@
+package dev.fermata.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.fermata.cli.text.WorkflowText;
+import dev.fermata.client.Transaction;
+import java.util.UUID;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What {@code put} and {@code take} have in common. Each is a transaction of one operation. */
+final class TupleOptions {
+  @Parameters(
+      index = "0",
+      paramLabel = "CHANNEL",
+      showDefaultValue = Visibility.NEVER,
+      description = "The channel's name.")
+  String channel = "";
+
+  @Parameters(
+      index = "1",
+      paramLabel = "KEY",
+      showDefaultValue = Visibility.NEVER,
+      description = "The channel's key.")
+  String key = "";
+
+  @Parameters(
+      index = "2",
+      arity = "0..1",
+      paramLabel = "JSON",
+      description = "The tuple to put, or the fields of those to take.")
+  JsonNode fields = JsonNodeFactory.instance.objectNode();
+
+  @Option(names = "--count", description = "How many copies.")
+  long count = 1;
+
+  @Option(
+      names = "--id",
+      showDefaultValue = Visibility.NEVER,
+      description = "Makes it safe to repeat this command. Random if left out.")
+  private String id = UUID.randomUUID().toString();
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  /** Returns the exit code. */
+  int run(Transaction transaction) {
+    try (var client = cluster.connect()) {
+      var status = client.transact(id, transaction);
+      output.print(status, WorkflowText::line);
+      return status.committed() ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.fermata.cli.text;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The answers of {@code /v1/cluster} and {@code /v1/activity}. */
+public final class ClusterText {
+  private ClusterText() {}
+
+  public static String of(JsonNode cluster, JsonNode activity) {
+    return String.join("\n", nodes(cluster), groups(cluster), activity(activity));
+  }
+
+  /** Each shard, and the sequencer, by its name for people. */
+  public static Map<String, JsonNode> groupsOf(JsonNode cluster) {
+    var groups = new LinkedHashMap<String, JsonNode>();
+    cluster.path("shards").forEach(shard -> groups.put("shard " + shard.path("id"), shard));
+    groups.put("sequencer", cluster.path("sequencer"));
+    return groups;
+  }
+
+  private static String nodes(JsonNode cluster) {
+    var table = new Table("NODE", "STATE", "ZONE", "LEADS", "HTTP");
+    var groups = groupsOf(cluster).values();
+    for (var node : cluster.path("nodes")) {
+      var state =
+          (node.path("up").asBoolean() ? "up" : "DOWN")
+              + (node.path("draining").asBoolean() ? ", draining" : "");
+      long leads =
+          groups.stream().filter(group -> group.path("leader").equals(node.path("id"))).count();
+      table.add(node.path("id"), state, node.path("zone"), leads, node.path("http"));
+    }
+    return table.toString();
+  }
+
+  private static String groups(JsonNode cluster) {
+    var table =
+        new Table("GROUP", "LEADER", "REPLICAS (LAG)", "RUNNING", "COMMITTING", "WAITING FOR");
+    groupsOf(cluster)
+        .forEach(
+            (name, group) ->
+                table.add(
+                    name,
+                    group.path("leader"),
+                    replicas(group),
+                    group.path("running"),
+                    group.path("committing"),
+                    waiting(group)));
+    return table.toString();
+  }
+
+  private static String replicas(JsonNode group) {
+    return group
+        .path("replicas")
+        .valueStream()
+        .map(node -> node.asText() + " (" + group.path("lag").path(node.asText()).asText("?") + ")")
+        .collect(joining(" "));
+  }
+
+  private static String waiting(JsonNode group) {
+    return group
+        .path("waiting")
+        .propertyStream()
+        .map(why -> why.getKey() + ": " + why.getValue().asText())
+        .collect(joining("; "));
+  }
+
+  private static String activity(JsonNode activity) {
+    var table = new Table();
+    table.add(
+        "Each second",
+        "%.1f commits, %.1f aborts, %.1f conflicts"
+            .formatted(
+                activity.path("commitsPerSecond").asDouble(),
+                activity.path("abortsPerSecond").asDouble(),
+                activity.path("conflictsPerSecond").asDouble()));
+    var latency = activity.path("answerToAckMillis");
+    if (latency.isObject()) {
+      table.add(
+          "Answer to ack",
+          "p50 %s ms, p99 %s ms".formatted(latency.path("p50"), latency.path("p99")));
+    }
+    var label = "Hottest";
+    for (var heat : activity.path("hottest")) {
+      var channel = heat.path("channel").asText() + "/" + heat.path("key").asText();
+      table.add(label, "%.1f/s %s".formatted(heat.path("attemptsPerSecond").asDouble(), channel));
+      label = "";
+    }
+    return table.toString();
+  }
+}

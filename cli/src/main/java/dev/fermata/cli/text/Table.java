@@ -1,0 +1,54 @@
+package dev.fermata.cli.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Columns of text. Cells hold what strangers have put, so no control character gets through. */
+public final class Table {
+  private final List<List<String>> rows = new ArrayList<>();
+
+  /** A table with these headings, if there are any. */
+  public Table(String... headings) {
+    if (headings.length > 0) {
+      rows.add(List.of(headings));
+    }
+  }
+
+  public Table add(Object... cells) {
+    rows.add(Stream.of(cells).map(Table::text).toList());
+    return this;
+  }
+
+  /** JSON as it is, but a string without its quotes, and a dash for nothing. */
+  public static String text(Object value) {
+    var text =
+        switch (value) {
+          case JsonNode json when json.isNull() || json.isMissingNode() -> "-";
+          case JsonNode json when json.isTextual() -> json.asText();
+          default -> value.toString();
+        };
+    return text.replaceAll("\\p{Cc}", " ");
+  }
+
+  @Override
+  public String toString() {
+    var widths = new int[rows.stream().mapToInt(List::size).max().orElse(0)];
+    for (var row : rows) {
+      for (int column = 0; column < row.size() - 1; column++) {
+        widths[column] = Math.max(widths[column], row.get(column).length());
+      }
+    }
+    var text = new StringBuilder();
+    for (var row : rows) {
+      var line = new StringBuilder();
+      for (int column = 0; column < row.size(); column++) {
+        var cell = row.get(column);
+        line.append(cell).repeat(' ', Math.max(0, widths[column] - cell.length()) + 2);
+      }
+      text.append(line.toString().stripTrailing()).append('\n');
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,162 @@
+package dev.fermata.cli.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Statuses, inspections and portraits. */
+public final class WorkflowText {
+  private static final int MOST_JSON_CHARS = 600;
+  private static final int BAR_COLUMNS = 24;
+
+  private WorkflowText() {}
+
+  /** One line: its id and how it stands. */
+  public static String line(JsonNode status) {
+    var result = status.path("result");
+    return Table.text(status.path("id"))
+        + ": "
+        + state(status)
+        + (result.isContainerNode() ? " " + Table.text(result) : "")
+        + "\n";
+  }
+
+  public static String list(List<JsonNode> statuses) {
+    var table = new Table("ID", "TYPE", "STATE", "STARTED", "WORKER", "EVENTS");
+    for (var status : statuses) {
+      table.add(
+          status.path("id"),
+          status.path("type"),
+          state(status),
+          status.path("started"),
+          status.path("worker"),
+          status.path("events"));
+    }
+    return table.toString();
+  }
+
+  public static String inspection(JsonNode workflow) {
+    var facts = new Table().add("id", workflow.path("id")).add("state", state(workflow));
+    for (var name :
+        List.of(
+            "type",
+            "detail",
+            "warning",
+            "started",
+            "position",
+            "worker",
+            "program",
+            "trace",
+            "input",
+            "result")) {
+      if (workflow.hasNonNull(name)) {
+        var text = Table.text(workflow.path(name));
+        facts.add(
+            name,
+            text.length() > MOST_JSON_CHARS ? text.substring(0, MOST_JSON_CHARS) + "..." : text);
+      }
+    }
+    var portrait = workflow.path("portrait");
+    if (!portrait.isObject()) {
+      return facts + "\nIts journal has been purged.\n";
+    }
+    boolean running = workflow.path("state").asText().equals("running");
+    var part =
+        portrait.path("from").asLong() == 0
+                && portrait.path("until").equals(workflow.path("events"))
+            ? ""
+            : "\nThis is events %s to %s, of %s. 'fermata replay' runs them all.\n"
+                .formatted(portrait.path("from"), portrait.path("until"), workflow.path("events"));
+    return facts + part + "\n" + portrait(portrait, workflow.path("incidents"), running);
+  }
+
+  public static String portrait(JsonNode portrait, JsonNode incidents, boolean running) {
+    return String.join(
+        "\n", branches(portrait, running), effects(portrait), journal(portrait, incidents));
+  }
+
+  private static String state(JsonNode status) {
+    var reason = status.path("reason");
+    return status.path("state").asText()
+        + (reason.isTextual() ? " (" + Table.text(reason) + ")" : "")
+        + (status.path("committing").asBoolean() ? ", committing" : "");
+  }
+
+  private static String branches(JsonNode portrait, boolean running) {
+    var table = new Table("BRANCH", "OF", "LIFE", "STATE", "AT", "WAITS FOR");
+    for (var branch : portrait.path("branches")) {
+      var need = branch.path("waitingFor");
+      var state = need.isObject() && !running ? "stopped" : branch.path("state");
+      table.add(
+          branch.path("number"),
+          branch.path("parent"),
+          bar(branch, portrait),
+          state,
+          need.path("at"),
+          need(need));
+    }
+    int hidden = portrait.path("forked").asInt() - portrait.path("branches").size();
+    return table + (hidden > 0 ? "and " + hidden + " more\n" : "");
+  }
+
+  private static String bar(JsonNode branch, JsonNode portrait) {
+    long origin = portrait.path("from").asLong();
+    double scale = (BAR_COLUMNS - 1.0) / Math.max(1, portrait.path("until").asLong() - origin);
+    int from = (int) ((branch.path("from").asLong() - origin) * scale);
+    int until = (int) ((branch.path("until").asLong() - origin) * scale);
+    return ".".repeat(from) + "=".repeat(until - from + 1) + ".".repeat(BAR_COLUMNS - 1 - until);
+  }
+
+  private static String effects(JsonNode portrait) {
+    var table = new Table();
+    for (var effect : portrait.path("staged")) {
+      table.add(
+          "staged",
+          "%+d × %s on %s/%s"
+              .formatted(
+                  effect.path("change").asLong(),
+                  effect.path("tuple").asText(),
+                  effect.path("channel").asText(),
+                  effect.path("key").asText()));
+    }
+    portrait.path("claims").forEach(claim -> table.add("claims", claim));
+    return table.toString();
+  }
+
+  private static String journal(JsonNode portrait, JsonNode incidents) {
+    var table = new Table("EVENT", "BRANCH", "AT", "WHAT");
+    var byEvent = Comparator.<JsonNode>comparingLong(row -> row.path("event").asLong());
+    for (var row :
+        Stream.concat(incidents.valueStream(), portrait.path("journal").valueStream())
+            .sorted(byEvent)
+            .toList()) {
+      if (row.has("need")) {
+        var outcome = row.path("outcome").asText();
+        var what = need(row.path("need")) + (outcome.isEmpty() ? "" : " -> " + outcome);
+        table.add(row.path("event"), row.path("branch"), row.path("need").path("at"), what);
+      } else {
+        table.add("", "", "", incident(row));
+      }
+    }
+    return table.toString();
+  }
+
+  private static String incident(JsonNode incident) {
+    var parts = new ArrayList<String>();
+    if (incident.path("resumes").asInt() > 0) {
+      parts.add("resumed on " + incident.path("worker").asText());
+    }
+    if (incident.path("rewinds").asInt() > 0) {
+      parts.add(
+          "rewound %s time(s), undoing %s events"
+              .formatted(incident.path("rewinds"), incident.path("undone")));
+    }
+    return "** " + String.join("; ", parts);
+  }
+
+  private static String need(JsonNode need) {
+    return need.isObject() ? need.path("verb").asText() + " " + need.path("subject").asText() : "";
+  }
+}

@@ -1,0 +1,40 @@
+package dev.fermata.node.gateway;
+
+import static io.vertx.core.http.HttpMethod.GET;
+
+import dev.fermata.node.console.Asset;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+
+/** The static files. They say nothing about the cluster. */
+final class ConsoleRoutes {
+  private final BackRoom backRoom;
+
+  ConsoleRoutes(BackRoom backRoom) {
+    this.backRoom = backRoom;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route(GET, "/", exchange -> serve(exchange, "index.html")),
+        new Route(GET, "/console/{file}", exchange -> serve(exchange, exchange.subject())),
+        new Route(GET, "/openapi.yaml", exchange -> serve(exchange, "openapi.yaml")));
+  }
+
+  private void serve(Exchange exchange, String name) {
+    backRoom.prepare(
+        exchange,
+        () -> Asset.named(name),
+        found ->
+            found.ifPresentOrElse(
+                asset -> send(exchange, asset),
+                () -> exchange.refuse(new Problem(404, "The console has no such file."))));
+  }
+
+  private static void send(Exchange exchange, Asset asset) {
+    exchange.addHeader("content-security-policy", Asset.POLICY);
+    exchange.addHeader("x-content-type-options", "nosniff");
+    exchange.addHeader("cache-control", "no-cache");
+    exchange.answer(200, asset.type(), Buffer.buffer(asset.content()));
+  }
+}

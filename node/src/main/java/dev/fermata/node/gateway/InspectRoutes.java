@@ -1,0 +1,90 @@
+package dev.fermata.node.gateway;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.Browse;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the console and the commands ask in order to look inside. */
+final class InspectRoutes {
+  private static final int USUAL_WORKFLOWS = 50;
+  private static final int MOST_WORKFLOWS = 250;
+
+  private final Inspector inspector;
+  private final BackRoom backRoom;
+
+  InspectRoutes(Inspector inspector, BackRoom backRoom) {
+    this.inspector = inspector;
+    this.backRoom = backRoom;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route(GET, "/v1/workflows", this::list),
+        new Route(GET, "/v1/inspections/{id}", this::inspect),
+        new Route(GET, "/v1/activity", this::activity),
+        new Route(GET, "/v1/admin/journals/{id}", this::export));
+  }
+
+  private void list(Exchange exchange) {
+    var browse =
+        Browse.newBuilder()
+            .setState(state(exchange.parameter("state")))
+            .setType(requireNonNullElse(exchange.parameter("type"), ""))
+            .setPrefix(requireNonNullElse(exchange.parameter("prefix"), ""))
+            .setAfter(requireNonNullElse(exchange.parameter("after"), ""))
+            .setLimit(limit(exchange.parameter("limit")));
+    inspector.list(browse.build(), answering(exchange, Reports::page));
+  }
+
+  private void inspect(Exchange exchange) {
+    inspector.inspect(exchange.subject(), answering(exchange, Reports::inspection));
+  }
+
+  private void activity(Exchange exchange) {
+    inspector.activity(answering(exchange, Reports::activity));
+  }
+
+  private void export(Exchange exchange) {
+    Consumer<Buffer> send = bytes -> exchange.answer(200, "application/x-protobuf", bytes);
+    inspector.export(
+        exchange.subject(),
+        exchange.whenDone(
+            export -> backRoom.prepare(exchange, () -> Buffer.buffer(export.toByteArray()), send)));
+  }
+
+  private <T> Consumer<Outcome<T>> answering(Exchange exchange, Function<T, Buffer> report) {
+    return exchange.whenDone(
+        found ->
+            backRoom.prepare(
+                exchange, () -> report.apply(found), json -> exchange.answer(200, json)));
+  }
+
+  private static Browse.State state(@Nullable String text) {
+    return switch (requireNonNullElse(text, "")) {
+      case "" -> Browse.State.ANY;
+      case "running" -> Browse.State.RUNNING;
+      case "committed" -> Browse.State.COMMITTED;
+      case "aborted" -> Browse.State.ABORTED;
+      default ->
+          throw new IllegalArgumentException("'state' must be running, committed or aborted.");
+    };
+  }
+
+  private static int limit(@Nullable String text) {
+    if (text == null) {
+      return USUAL_WORKFLOWS;
+    }
+    if (!text.matches("[1-9][0-9]{0,2}") || Integer.parseInt(text) > MOST_WORKFLOWS) {
+      throw new IllegalArgumentException("'limit' must be from 1 to " + MOST_WORKFLOWS + ".");
+    }
+    return Integer.parseInt(text);
+  }
+}

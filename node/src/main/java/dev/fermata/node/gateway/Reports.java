@@ -1,0 +1,89 @@
+package dev.fermata.node.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.core.inspect.Activity;
+import dev.fermata.core.inspect.Dossier;
+import dev.fermata.core.inspect.Page;
+import dev.fermata.core.program.Jars;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Incident;
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON of looking inside. Records are written by reflection, so this is not for a lane. */
+final class Reports {
+  private static final ObjectMapper RECORDS = new ObjectMapper();
+
+  private Reports() {}
+
+  static Buffer page(Page page) {
+    return Documents.object(
+        json -> {
+          json.writeArrayFieldStart("workflows");
+          for (var status : page.workflows()) {
+            json.writeStartObject();
+            Documents.writeStatus(json, status);
+            writeStarted(json, status.getStartedWallMillis());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+          json.writeStringField("next", page.next());
+          write(json, "silent", page.silent());
+        });
+  }
+
+  static Buffer activity(Activity activity) {
+    try {
+      return Buffer.buffer(RECORDS.writeValueAsBytes(activity));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Fields are picked one by one, since a start also holds the workflow's secret. */
+  static Buffer inspection(Dossier dossier) {
+    var start =
+        Objects.requireNonNullElse(dossier.history(), History.getDefaultInstance()).getStart();
+    return Documents.object(
+        json -> {
+          Documents.writeStatus(json, dossier.status());
+          writeStarted(json, dossier.status().getStartedWallMillis());
+          json.writeBooleanField("committing", dossier.committing());
+          Documents.writeRaw(json, "input", start.getInput());
+          Documents.writeIfAny(json, "program", Jars.name(start.getProgram()));
+          Documents.writeIfAny(json, "trace", start.getTrace());
+          json.writeArrayFieldStart("incidents");
+          for (var incident : dossier.incidents()) {
+            write(json, incident);
+          }
+          json.writeEndArray();
+          write(json, "portrait", dossier.portray());
+        });
+  }
+
+  private static void write(JsonGenerator json, Incident incident) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("event", incident.getAt());
+    json.writeNumberField("resumes", incident.getResumes());
+    json.writeNumberField("rewinds", incident.getRewinds());
+    json.writeNumberField("undone", incident.getUndone());
+    json.writeStringField("worker", incident.getWorker());
+    json.writeEndObject();
+  }
+
+  private static void write(JsonGenerator json, String name, @Nullable Object value)
+      throws IOException {
+    json.writeFieldName(name);
+    RECORDS.writeValue(json, value);
+  }
+
+  private static void writeStarted(JsonGenerator json, long wallMillis) throws IOException {
+    json.writeStringField("started", Instant.ofEpochMilli(wallMillis).toString());
+  }
+}

@@ -1,0 +1,146 @@
+package dev.fermata.node.process;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.lane.Commons;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Census;
+import dev.fermata.node.loop.LaneLoop;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+
+/**
+ * The core's figures, for Prometheus. A workflow is counted only by its home's leader, so sums over
+ * all nodes are the cluster's.
+ */
+final class Metrics implements Monitor {
+  private static final long READINESS_MILLIS = 2_000;
+  private static final Duration[] BUCKETS =
+      LongStream.of(1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 100, 200, 500, 1_000, 2_000, 5_000, 20_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private record Counters(Counter started, Counter committed, Counter aborted) {}
+
+  private final MeterRegistry registry;
+  private final Timer answerToAck;
+  private final Counter conflicts;
+  private final Map<String, Counters> types = new ConcurrentHashMap<>();
+  private final Map<Integer, Census> censuses = new ConcurrentHashMap<>();
+  private final Map<Integer, List<Gauge>> shards = new ConcurrentHashMap<>();
+  private volatile boolean ready;
+
+  Metrics(MeterRegistry registry) {
+    this.registry = registry;
+    answerToAck =
+        Timer.builder("fermata.answer.to.ack")
+            .description("From a workflow's last answer to its commit, at its home's leader")
+            .serviceLevelObjectives(BUCKETS)
+            .register(registry);
+    conflicts =
+        Counter.builder("fermata.conflicts")
+            .description("Attempts to commit that were aborted")
+            .register(registry);
+  }
+
+  /** Adds the gauges of the node as a whole. */
+  void watch(Commons commons, Admin admin, LaneLoop loop) {
+    loop.execute(
+        () -> loop.every(READINESS_MILLIS, () -> admin.whyNotReady(why -> ready = why.isEmpty())));
+    gauge("fermata.ready", "1 if /health/ready would say so", () -> ready ? 1 : 0);
+    gauge(
+        "fermata.cluster.shards",
+        "Shards in the cluster",
+        () -> Math.max(0, commons.view().getGroupsCount() - 1));
+    gauge(
+        "fermata.cluster.nodes.down",
+        "Nodes that the control group takes for down",
+        () -> commons.view().getNodesList().stream().filter(node -> !node.getUp()).count());
+  }
+
+  @Override
+  public void started(String type) {
+    types.computeIfAbsent(type, this::counters).started().increment();
+  }
+
+  @Override
+  public void ended(String type, boolean committed) {
+    var counters = types.computeIfAbsent(type, this::counters);
+    (committed ? counters.committed() : counters.aborted()).increment();
+  }
+
+  @Override
+  public void acknowledged(long millis) {
+    answerToAck.record(millis, MILLISECONDS);
+  }
+
+  @Override
+  public void conflicted() {
+    conflicts.increment();
+  }
+
+  @Override
+  public void leading(int shard, Census census) {
+    censuses.put(shard, census);
+    shards.computeIfAbsent(shard, this::gauges);
+  }
+
+  @Override
+  public void deposed(int shard) {
+    Objects.<List<Gauge>>requireNonNullElse(shards.remove(shard), List.of())
+        .forEach(registry::remove);
+    censuses.remove(shard);
+  }
+
+  private Counters counters(String type) {
+    var started =
+        Counter.builder("fermata.workflows.started").description("Workflows made durable");
+    return new Counters(
+        started.tag("type", type).register(registry),
+        ended(type, "committed"),
+        ended(type, "aborted"));
+  }
+
+  private Counter ended(String type, String state) {
+    return Counter.builder("fermata.workflows.ended")
+        .description("Workflows that have ended")
+        .tags("type", type, "state", state)
+        .register(registry);
+  }
+
+  private List<Gauge> gauges(int shard) {
+    return List.of(
+        gauge(shard, "running", "Workflows that have not ended", Census::getRunning),
+        gauge(shard, "active", "Workflows that are with a worker", Census::getActive),
+        gauge(
+            shard,
+            "committing",
+            "Commits that are not settled on every shard",
+            Census::getCommitting),
+        gauge(shard, "holds", "Holds that wait for a decision", Census::getHolds));
+  }
+
+  private Gauge gauge(int shard, String name, String description, ToDoubleFunction<Census> count) {
+    return Gauge.builder(
+            "fermata.shard." + name,
+            () -> count.applyAsDouble(censuses.getOrDefault(shard, Census.getDefaultInstance())))
+        .description(description + ", as the shard's leader counts them")
+        .tag("shard", Integer.toString(shard))
+        .register(registry);
+  }
+
+  private void gauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder(name, value).description(description).register(registry);
+  }
+}
