@@ -14,3 +14,4 @@
 | A large append was sent again every 100 to 200 ms to a follower that was only slow. | Reading the code after an overloaded benchmark collapsed | The leader asks whether it arrived. |
 | No outside call over HTTP/1.1 was ever sent: asking such a connection about GOAWAY throws. | `CallerTest` | Only HTTP/2 connections are asked. |
 | Nonsense after an HTTP/2 preface let any client write errors into a node's log. | `BadInputIT` | That logger is off. |
+| A join undercounted a tuple that was both staged and committed, failed, and made a claim that was false from the start. | `ClaimsTest`, seed 2918 | `Allotment` goes by the highest count that any part has seen. |

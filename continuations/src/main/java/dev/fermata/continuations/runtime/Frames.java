@@ -39,6 +39,7 @@ public final class Frames {
 
   private @Nullable Frames inner;
   private long fuel;
+  private long spent;
   private int depth;
   private boolean atWait;
   private @Nullable Object announcedReceiver;
@@ -73,6 +74,7 @@ public final class Frames {
     }
     Frames frames = outer.inner;
     frames.fuel = FUEL;
+    frames.spent = 0;
     frames.depth = 0;
     CURRENT.set(frames);
     return frames;
@@ -84,6 +86,9 @@ public final class Frames {
     unwinding = rewinding = atWait = false;
     announcedReceiver = result = exception = null;
     announcedSignature = null;
+    if (outer != null) {
+      outer.spent += spent + FUEL - fuel;
+    }
     CURRENT.set(outer);
   }
 
@@ -108,13 +113,23 @@ public final class Frames {
     }
   }
 
+  /** Grows by all the fuel that a run has burnt, when that run ends. */
+  public long spent() {
+    return spent;
+  }
+
+  private void refuel() {
+    spent += FUEL - fuel;
+    fuel = FUEL;
+  }
+
   private void runDry() {
     if (outer != null) {
       throw Halt.here(
           "the program computed or allocated too much without waiting. Look for an endless loop,"
               + " or move heavy work to a service.");
     }
-    fuel = FUEL;
+    refuel();
   }
 
   /** Runs before each of the program's handlers, and keeps from them what they must not see. */
@@ -154,13 +169,13 @@ public final class Frames {
               + " back. Use a plain loop, and wait before constructing.");
     }
     atWait = true;
-    fuel = FUEL;
+    refuel();
   }
 
   /** Follows such a call, and tells whether it suspended. */
   public boolean afterWait(int site) {
     atWait = false;
-    fuel = FUEL;
+    refuel();
     if (unwinding) {
       push(site); // The bottom of the stack says where the continuation waits.
     }
@@ -195,7 +210,7 @@ public final class Frames {
   public @Nullable Object land() throws Throwable {
     rewinding = false;
     primitiveCount = 0;
-    fuel = FUEL;
+    refuel();
     if (exception != null) {
       throw exception;
     }

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 /** What one workflow may use up, so that a runaway stops alone. It is counted, never timed. */
 enum Budget {
   EVENTS(2_000_000, "waits", "Look for an endless loop, or go on in another workflow."),
+  TOIL(1_000_000, "units of computing (some seconds)", "Move heavy work to a service."),
   BRANCHES(10_000, "branches that are not joined", "Fork them in batches."),
   CALLS(20_000, "calls, timers and readings of the clock", "Go on in another workflow."),
   SEQUEL(1_000, "calls and starts that wait for its commit", "Let those workflows start the rest."),

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * the pause asks for, and {@linkplain #drain drains} its progress to the workflow's home.
  */
 public final class Execution {
-  /** A checkpoint is due after this many events, so no load replays more. */
+  /** A slice ends, and a checkpoint is due, after so many events at most. No load replays more. */
   private static final int CHECKPOINT_EVENTS = 1_000;
 
   /** Bounds a slice in which few moves are events. */
@@ -49,7 +49,7 @@ public final class Execution {
   private Scheduler scheduler;
   private Checkpoint checkpoint;
 
-  /** In terms of the journal's effort. */
+  /** In terms of {@link #effort}. */
   private long checkpointDue;
 
   private boolean started;
@@ -62,9 +62,9 @@ public final class Execution {
     this.journal = journal;
     this.calls = calls;
     replayed = (int) journal.sinceCheckpoint();
-    checkpointDue = interval();
     started = checkpoint.getAt() > 0;
     scheduler = restore(start);
+    checkpointDue = scheduler.toil() + interval();
   }
 
   /**
@@ -134,7 +134,7 @@ public final class Execution {
 
   /** Whether the next drain holds something that cannot wait: a call, a timer or a checkpoint. */
   public boolean mustAppend() {
-    return calls.hasUrgentNews() || journal.effort() >= checkpointDue;
+    return calls.hasUrgentNews() || effort() >= checkpointDue;
   }
 
   /** What it has done since the last drain. May be called after any pause but a look. */
@@ -143,7 +143,7 @@ public final class Execution {
     journal.drainInto(progress);
     if (end == null) {
       progress.addAllIntents(calls.drainIntents()).addAllCancels(calls.drainCancels());
-      if (journal.effort() >= checkpointDue && journal.expected() == null) {
+      if (effort() >= checkpointDue && journal.expected() == null) {
         takeCheckpoint(progress);
       }
     }
@@ -173,8 +173,7 @@ public final class Execution {
       scheduler.tree().fork(null, program.root(scheduler));
     }
     // A worker that runs on without draining gets another whole slice.
-    long sliceEnd =
-        journal.effort() < checkpointDue ? checkpointDue : journal.effort() + interval();
+    long sliceEnd = effort() < checkpointDue ? checkpointDue : effort() + interval();
     var moves = new Moves(scheduler, calls, journal);
     for (int made = 0; ; made++) {
       var root = scheduler.returnedRoot();
@@ -186,7 +185,7 @@ public final class Execution {
       if (find != null) {
         return new Pause.Looking(find);
       }
-      if (journal.expected() == null && (journal.effort() >= sliceEnd || made >= SLICE_MOVES)) {
+      if (journal.expected() == null && (effort() >= sliceEnd || made >= SLICE_MOVES)) {
         return new Pause.Yielded();
       }
       try {
@@ -244,7 +243,10 @@ public final class Execution {
 
   /** The journal stays the truth, so a refused save costs only a longer replay. */
   private void takeCheckpoint(Progress.Builder progress) {
-    checkpointDue = journal.effort() + interval();
+    checkpointDue = effort() + interval();
+    if (journal.sinceCheckpoint() == 0) {
+      return; // A checkpoint is known by its place in the journal, and this place has one.
+    }
     try {
       var state = Frames.metered(() -> Checkpoints.save(scheduler));
       if (state.size() > MOST_CHECKPOINT_BYTES) {
@@ -276,6 +278,11 @@ public final class Execution {
       }
     }
     return restored;
+  }
+
+  /** Events and computing on one scale, since both take time to run and to replay. */
+  private long effort() {
+    return journal.effort() + scheduler.toil();
   }
 
   private int interval() {

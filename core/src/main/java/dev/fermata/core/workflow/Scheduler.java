@@ -24,7 +24,11 @@ final class Scheduler {
       SavedChannels channels,
       long privateChannels,
       int looksInARow,
-      long observedBytes) {}
+      long observedBytes,
+      long toil) {}
+
+  /** About ten microseconds. A lighter step counts only as the event that it is. */
+  private static final int FUEL_IN_A_UNIT_OF_TOIL = 20_000;
 
   private final Program program;
   private final Start start;
@@ -32,6 +36,7 @@ final class Scheduler {
   private final Queues queues;
   private final Tree tree;
   private long privateChannels;
+  private long toil;
   private @Nullable Branch running;
   private @Nullable Branch returnedRoot;
 
@@ -69,6 +74,11 @@ final class Scheduler {
     return tree;
   }
 
+  /** How much its heavy steps have computed. */
+  long toil() {
+    return toil;
+  }
+
   /** The root, once it has returned and all its branches are joined. */
   @Nullable Branch returnedRoot() {
     return returnedRoot;
@@ -79,8 +89,12 @@ final class Scheduler {
     var routine = Objects.requireNonNull(branch.routine);
     branch.waitingFor = null;
     running = branch;
+    var frames = Frames.current();
+    long spentBefore = frames.spent();
     var step = reply == null ? routine.start() : routine.resume(reply);
     running = null;
+    toil += (frames.spent() - spentBefore) / FUEL_IN_A_UNIT_OF_TOIL;
+    Budget.TOIL.check(toil, routine::location);
     switch (step) {
       case Step.Suspended _ -> queues.makeReady(branch);
       case Step.Returned(var value) when branch.children().isEmpty() ->
@@ -171,7 +185,8 @@ final class Scheduler {
         channels.save(),
         privateChannels,
         looksInARow,
-        observedBytes);
+        observedBytes,
+        toil);
   }
 
   void restore(Saved saved) {
@@ -181,6 +196,7 @@ final class Scheduler {
     privateChannels = saved.privateChannels();
     looksInARow = saved.looksInARow();
     observedBytes = saved.observedBytes();
+    toil = saved.toil();
   }
 
   // Through its flow, a program can see these, so they must be the same in every JVM.

@@ -45,6 +45,14 @@ class ExecutionTest {
   }
 
   @Test
+  void heavyStepsMakeForShortSlicesAndFrequentCheckpoints() {
+    var stage = new Stage(PROGRAM, "laboriously", new Item(50), space);
+
+    assertThat(stage.finish().getCommitted()).isTrue();
+    assertThat(stage.checkpoints).hasSizeGreaterThan(10);
+  }
+
+  @Test
   void forksNestDeeperThanAnyStack() {
     var stage = new Stage(PROGRAM, "deeply", new Item(9_000), space);
 

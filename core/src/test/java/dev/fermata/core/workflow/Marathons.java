@@ -35,6 +35,18 @@ final class Marathons {
   }
 
   @Workflow
+  static long laboriously(Flow flow, Item steps) {
+    long hash = 0;
+    for (int step = 0; step < steps.n(); step++) {
+      for (int i = 0; i < 1_000_000; i++) {
+        hash = 31 * hash + i;
+      }
+      flow.tryRead(A);
+    }
+    return hash;
+  }
+
+  @Workflow
   static int deeply(Flow flow, Item depth) {
     return depth.n() == 0
         ? flow.call(ECHO, depth).n()

@@ -45,6 +45,15 @@ final class Runaways {
   }
 
   @Workflow
+  static void endlessToil(Flow flow, None none) {
+    for (int i = 0; ; i++) {
+      if (i % 100_000 == 0) {
+        flow.tryRead(B);
+      }
+    }
+  }
+
+  @Workflow
   static void endlessPuts(Flow flow, None none) {
     for (int n = 0; ; n++) {
       flow.put(A, new Item(n));
