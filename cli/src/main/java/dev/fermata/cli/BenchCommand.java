@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "bench",
+    footer = {"%nExamples:", "  fermata bench --rate 1000", "  fermata bench hot-item"},
     description = {
       "Measures purchases under open-loop load, or a named scenario, and checks every result.",
       "The last line is JSON. Exits with 1 if a result was wrong, and 3 if a target was missed."

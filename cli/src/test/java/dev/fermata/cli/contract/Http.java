@@ -15,9 +15,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Plain requests, each to the next node and never repeated. Bodies may use ' for ". */
+/** Plain requests, each to the next node and repeated only after a 429. Bodies may use ' for ". */
 final class Http {
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -85,7 +86,22 @@ final class Http {
     if (headers.length > 0) {
       request.headers(headers);
     }
-    return client.sendAsync(request.build(), BodyHandlers.ofString()).thenApply(Response::new);
+    return send(request.build());
+  }
+
+  /** The contract allows a 429 at any time, and a busy test machine brings one about. */
+  private CompletableFuture<Response> send(HttpRequest request) {
+    return client
+        .sendAsync(request, BodyHandlers.ofString())
+        .thenCompose(
+            response -> {
+              if (response.statusCode() != 429) {
+                return CompletableFuture.completedFuture(new Response(response));
+              }
+              long seconds = response.headers().firstValueAsLong("Retry-After").orElseThrow();
+              var later = CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS);
+              return CompletableFuture.supplyAsync(() -> request, later).thenCompose(this::send);
+            });
   }
 
   JsonNode transact(String id, String body) {
