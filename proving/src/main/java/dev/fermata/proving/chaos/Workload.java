@@ -40,7 +40,8 @@ final class Workload {
       Behaviour.PROMPT.after(RICH.stubMillis()).failing(0.01).dropping(0.01);
 
   private static final double POOR_SHARE = 0.2;
-  private static final double SUPPLY_OVER_DEMAND = 0.7;
+  private static final double STOCK_SUPPLIED = 0.7;
+  private static final double FUNDS_SUPPLIED = 0.4;
   private static final double CANCELLED_SHARE = 0.05;
   private static final int MOST_CENTS_MOVED = 20_000;
 
@@ -164,10 +165,10 @@ final class Workload {
     var wish = poor.nextPurchase();
     var puts = new ArrayList<Put>();
     for (var line : wish.lines()) {
-      if (happens(SUPPLY_OVER_DEMAND)) {
+      if (happens(STOCK_SUPPLIED)) {
         puts.add(new Put("stock", line.item(), Map.of(), line.quantity()));
       }
-      if (happens(SUPPLY_OVER_DEMAND)) {
+      if (happens(FUNDS_SUPPLIED)) {
         puts.add(new Put("escrow", wish.buyer(), Map.of(), line.quantity() * line.price()));
       }
     }

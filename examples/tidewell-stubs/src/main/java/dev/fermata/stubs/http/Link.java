@@ -74,6 +74,7 @@ final class Link {
 
   private static Future<Response> exchange(HttpClientRequest stream, String body) {
     ManyStreams.widenWriteBuffer(stream.connection());
+    stream.exceptionHandler(_ -> {}); // The future fails too, and Vert.x would log it otherwise.
     var sent =
         body.isEmpty()
             ? stream.send()

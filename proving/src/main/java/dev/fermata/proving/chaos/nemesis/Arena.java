@@ -92,7 +92,10 @@ final class Arena {
     // A group that was changing its members may have had another majority than we think.
     if (members(later).equals(members(calm))) {
       groups.stream()
-          .filter(group -> !group.keepsMajorityWithout(gone))
+          .filter(
+              group ->
+                  2 * group.replicas().stream().filter(gone::contains).count()
+                      >= group.replicas().size())
           .forEach(group -> scene.rig().driver().record(new LostMajority(group.id(), from, to)));
     }
   }
