@@ -25,6 +25,8 @@ import picocli.CommandLine.Option;
       "Partitions and the full disk need Linux namespaces and nftables, or are left out."
     },
     footer = {
+      "%nExample:",
+      "  fermata chaos --faults kill,isolate",
       "%nOn real machines, with a newly founded cluster whose faults you cause yourself:",
       "  fermata chaos --cluster URLS --stubs-host THIS_MACHINE --faults-from faults.json",
       "Then move that file into place. It has a line for each fault and each sure loss of a",
