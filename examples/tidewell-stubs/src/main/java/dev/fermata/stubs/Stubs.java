@@ -137,7 +137,7 @@ public final class Stubs implements AutoCloseable {
                     vertx
                         .createHttpServer(options)
                         .exceptionHandler(_ -> {}) // Nodes are killed in mid-request on purpose.
-                        .connectionHandler(ManyStreams::widenWriteBuffer)
+                        .connectionHandler(ManyStreams::fit)
                         .requestHandler(this::receive)
                         .listen(address)
                         .onSuccess(server -> port = server.actualPort()),

@@ -1,6 +1,7 @@
 package dev.fermata.node.loop;
 
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpVersion;
@@ -13,6 +14,9 @@ import io.vertx.core.http.impl.UnpooledHttpClientConnection;
  */
 public final class Flushes {
   private static final int MOST_GATHERED = 256;
+
+  /** Netty visits every open stream whenever the write buffer crosses one of these marks. */
+  private static final WriteBufferWaterMark ROOMY = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private Flushes() {}
 
@@ -28,6 +32,9 @@ public final class Flushes {
   }
 
   private static void gatherOn(ChannelHandlerContext context) {
-    context.pipeline().addFirst(new FlushConsolidationHandler(MOST_GATHERED, true));
+    context.channel().config().setWriteBufferWaterMark(ROOMY);
+    context
+        .pipeline()
+        .addFirst(new FailedWrites(), new FlushConsolidationHandler(MOST_GATHERED, true));
   }
 }

@@ -25,6 +25,9 @@ final class Link {
   /** Silence is counted in ticks, so that a pause of this process is not held against the node. */
   private static final int MAX_SILENT_TICKS = 7;
 
+  /** A node that has thousands of requests to read gets longer; moving them would only add load. */
+  private static final int REQUESTS_A_TICK = 1000;
+
   private static final Response LOST = new Response(599, "The connection was lost.");
 
   private final HttpClientAgent client;
@@ -65,7 +68,7 @@ final class Link {
   void tick() {
     if (waiting.isEmpty() && !suspect) {
       silentTicks = 0;
-    } else if (++silentTicks > MAX_SILENT_TICKS) {
+    } else if (++silentTicks > MAX_SILENT_TICKS + waiting.size() / REQUESTS_A_TICK) {
       lose(connection());
     } else if (silentTicks > 1 || suspect) {
       connection().compose(open -> open.ping(Buffer.buffer(new byte[8]))).onSuccess(_ -> heard());
@@ -73,7 +76,6 @@ final class Link {
   }
 
   private static Future<Response> exchange(HttpClientRequest stream, String body) {
-    ManyStreams.widenWriteBuffer(stream.connection());
     stream.exceptionHandler(_ -> {}); // The future fails too, and Vert.x would log it otherwise.
     var sent =
         body.isEmpty()
@@ -90,6 +92,7 @@ final class Link {
     var opening = client.connect(address);
     connection = opening;
     return opening
+        .onSuccess(ManyStreams::fit)
         .onSuccess(open -> open.exceptionHandler(_ -> {}).closeHandler(_ -> lose(opening)))
         .onFailure(_ -> lose(opening));
   }

@@ -1,24 +1,38 @@
 package dev.fermata.stubs.http;
 
+import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.http.HttpConnection;
-import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.impl.HttpServerConnection;
+import io.vertx.core.http.impl.UnpooledHttpClientConnection;
 
 /**
  * Fits an HTTP/2 connection for thousands of open streams. Netty visits every one of them whenever
  * the connection's window or write buffer fills or drains, and with the default of 64 KiB for each,
- * a busy connection does little else.
+ * a busy connection does little else. Vert.x has no public setting for the buffer.
  */
 public final class ManyStreams {
   public static final int WINDOW_BYTES = 16 << 20;
 
+  private static final int MESSAGES_A_WRITE = 64;
+
   private ManyStreams() {}
 
-  /** Vert.x has no public setting for the write buffer of an HTTP/2 connection. */
-  public static void widenWriteBuffer(HttpConnection connection) {
-    if (connection instanceof ConnectionBase base) {
-      var marks = new WriteBufferWaterMark(WINDOW_BYTES / 2, WINDOW_BYTES);
-      base.channel().config().setWriteBufferWaterMark(marks);
+  public static void fit(HttpConnection connection) {
+    if (connection instanceof UnpooledHttpClientConnection dialled) {
+      fit(dialled.unwrap().channelHandlerContext().channel());
+    } else if (connection instanceof HttpServerConnection served
+        && served.protocolVersion() == HttpVersion.HTTP_2) {
+      fit(served.channelHandlerContext().channel());
     }
+  }
+
+  private static void fit(Channel channel) {
+    channel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(WINDOW_BYTES / 2, WINDOW_BYTES));
+    channel.pipeline().addFirst(new FlushConsolidationHandler(MESSAGES_A_WRITE, true));
   }
 }
