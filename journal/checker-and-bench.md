@@ -37,7 +37,7 @@ fills or drains, it visits every open stream. Our first guess, a limit of 100 st
 figure for the stubs' ceiling.
 
 A silent death resets no connection, and a long poll is silent anyway. The driver pings, and moves its requests to
-another node after 0.8 s without a sign of life. That time is part of every failover figure, as it would be for a user.
+another node after 0.8 s without a sign of life (0.1 s more for each 1,000 of them). That time is part of every failover figure, as it would be for a user.
 
 ## Scenarios that tested too little
 
