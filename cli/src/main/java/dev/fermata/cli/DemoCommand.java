@@ -10,13 +10,16 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description = "Runs purchases on three nodes, kills one, checks the books, and cleans up.",
-    footer = {"%nExample:", "  fermata demo"})
+    footer = {"%nExample:", "  fermata demo --stay"})
 final class DemoCommand implements Callable<Integer> {
   @Option(names = "--dir", description = "Where to make the scratch folder.")
   Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(names = "--stay", description = "Then stays up, with the console and an approver's page.")
+  boolean stay;
+
   @Override
-  public Integer call() throws IOException {
-    return Demo.run(scratch, System.out) ? 0 : 1;
+  public Integer call() throws IOException, InterruptedException {
+    return Demo.run(scratch, stay, System.out) ? 0 : 1;
   }
 }

@@ -52,13 +52,22 @@ public final class Demo {
     this.market = Market.open(rig.driver(), rig.chapter(), TRAFFIC, seed, UNITS, CENTS);
   }
 
-  /** Returns whether the books balance and every promise held. */
-  public static boolean run(Path scratch, PrintStream out) throws IOException {
+  /** Returns whether the books balance and every promise held, unless it is to stay up. */
+  public static boolean run(Path scratch, boolean stay, PrintStream out)
+      throws IOException, InterruptedException {
     out.println(
         "1. Starting three nodes, with three replicas of each shard, and Tidewell's stubs.");
     var setup = Setup.local(scratch).with(plan -> plan.jvmFlags(QUICK_START));
     try (var rig = Rig.start(setup, Example.TIDEWELL)) {
-      return new Demo(rig, out).tell();
+      out.println(
+          "   Watch at "
+              + rig.processes().cluster().urls().getFirst()
+              + (stay ? "" : ", or take your time with --stay."));
+      boolean sound = new Demo(rig, out).tell();
+      if (sound && stay) {
+        OpenHouse.hold(rig, TRAFFIC, out);
+      }
+      return sound;
     }
   }
 

@@ -15,7 +15,7 @@ public enum Example {
     this.path = path;
   }
 
-  byte[] jar() throws IOException {
+  public byte[] jar() throws IOException {
     var file = Path.of(System.getProperty("fermata.home", "."), path);
     if (!Files.exists(file)) {
       throw new IllegalStateException(file + " is missing. Run ./fermata build first.");

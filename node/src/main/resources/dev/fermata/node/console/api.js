@@ -1,0 +1,39 @@
+// The HTTP API of the node that served this page.
+
+export class Refusal extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.isFinal = status < 500 && status !== 429;
+  }
+}
+
+export class Unauthorized extends Refusal {}
+
+/** Keeps a token for as long as this tab is open. */
+export function useToken(token) {
+  sessionStorage.setItem('token', token.trim());
+}
+
+export async function ask(method, path, body) {
+  const token = sessionStorage.getItem('token');
+  const headers = { 'content-type': 'application/json' };
+  if (token) headers.authorization = `Bearer ${token}`;
+  const response = await fetch(path, { method, headers, body: JSON.stringify(body) }).catch(() => {
+    throw new Error('This node does not answer. Every other node has this console too.');
+  });
+  const answer = parse(await response.text());
+  if (!response.ok) {
+    throw new (response.status === 401 ? Unauthorized : Refusal)(response.status, answer.detail);
+  }
+  return answer;
+}
+
+export const get = (path) => ask('GET', path);
+
+/** Like JSON.parse, but a number that is too large for a double is written again as it came. */
+export function parse(text) {
+  return JSON.parse(text, (_, value, context) =>
+    typeof value === 'number' && context && Math.abs(value) > Number.MAX_SAFE_INTEGER
+      ? JSON.rawJSON(context.source)
+      : value);
+}

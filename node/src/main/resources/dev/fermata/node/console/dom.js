@@ -1,0 +1,66 @@
+// The parts that pages are made of. A string only ever becomes a text node, never markup.
+
+export function h(tag, { style, ...properties }, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  Object.assign(element.style, style);
+  return fill(element, ...children);
+}
+
+/** Leaves out null and false, so that a part can be conditional. */
+export function fill(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  return element;
+}
+
+export const div = (className, ...children) => h('div', { className }, ...children);
+export const span = (className, ...children) => h('span', { className }, ...children);
+export const card = (title, ...children) => h('section', {}, h('h2', {}, title), ...children);
+export const note = (text) => h('p', { className: 'note' }, text);
+export const code = (text) => h('code', {}, text);
+export const field = (label, input) => h('label', {}, label, input);
+
+/** Only for words that come from a fixed set, since the word picks the colour. */
+export const badge = (word, text = word) => span(`badge ${word}`, text);
+
+export const count = (value) => value.toLocaleString('en', { maximumFractionDigits: value < 100 ? 1 : 0 });
+
+export function address(page, parameters) {
+  const given = Object.entries(parameters).filter(([, value]) => value);
+  return `#/${page}?${new URLSearchParams(given)}`;
+}
+
+export const link = (page, parameters, ...children) => h('a', { href: address(page, parameters) }, ...children);
+
+/** A heading that ends in # is over numbers. A row is a list of cells, or an element. */
+export function table(headings, rows) {
+  const className = (column) => (headings[column].endsWith('#') ? 'number' : '');
+  const cells = (row) => row.map((cell, column) => h('td', { className: className(column) }, cell));
+  const head = headings.map((text, column) => h('th', { className: className(column) }, text.replace('#', '')));
+  return div('scroll', h('table', {},
+    h('thead', {}, h('tr', {}, head)),
+    h('tbody', {}, rows.map((row) => (Array.isArray(row) ? h('tr', {}, cells(row)) : row)))));
+}
+
+export function form(submitted, ...children) {
+  const onsubmit = (event) => {
+    event.preventDefault();
+    submitted(Object.fromEntries(new FormData(event.target)));
+  };
+  return h('form', { onsubmit }, ...children);
+}
+
+/** Draws again only what has changed, so that a refresh does not undo a selection or a click. */
+export function view(draw) {
+  const element = div('view');
+  let drawn;
+  element.show = (...values) => {
+    const text = JSON.stringify(values);
+    if (text !== drawn) fill(element, draw(...values));
+    drawn = text;
+  };
+  return element;
+}
+
+export function silence(shards) {
+  return shards.length > 0 && h('p', { className: 'warning' }, `Left out, since they do not answer: shards ${shards.join(', ')}.`);
+}

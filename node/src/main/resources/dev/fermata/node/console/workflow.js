@@ -1,0 +1,130 @@
+// One workflow: its branches, what they wait for, what it has staged, and its journal.
+
+import { ask, get } from './api.js';
+import { badge, card, code, count, div, h, link, note, span, table, view } from './dom.js';
+
+const REFRESH_MILLIS = 2000;
+const MOST_INDENTS = 6;
+
+export function workflowPage({ id = '' }) {
+  const element = view((workflow) => [summary(workflow, cancel), details(workflow)]);
+
+  async function refresh() {
+    const workflow = await get(`/v1/inspections/${encodeURIComponent(id)}`);
+    element.show(workflow);
+    return workflow.state === 'running' ? REFRESH_MILLIS : 0;
+  }
+
+  function cancel() {
+    if (confirm(`Cancel ${id}? Nothing that it has staged will take effect.`)) {
+      ask('DELETE', `/v1/workflows/${encodeURIComponent(id)}`).then(refresh).catch((failure) => alert(failure.message));
+    }
+  }
+
+  return { element, refresh };
+}
+
+function summary(workflow, cancel) {
+  const facts = {
+    Type: workflow.type,
+    Started: new Date(workflow.started).toLocaleString(),
+    Worker: workflow.worker,
+    Events: workflow.events,
+    Resumes: workflow.resumes,
+    Rewinds: workflow.rewinds,
+    Program: workflow.program?.slice(0, 12),
+    Position: workflow.position,
+    Trace: workflow.trace?.split('-')[1],
+  };
+  return h('section', {},
+    div('title',
+      h('h1', {}, workflow.id),
+      badge(workflow.state, workflow.committing ? 'committing' : workflow.state),
+      span('note', workflow.reason),
+      workflow.state === 'running' && h('button', { className: 'danger', onclick: cancel }, 'Cancel')),
+    h('dl', {}, Object.entries(facts).filter(([, value]) => value != null)
+      .map(([name, value]) => h('div', {}, h('dt', {}, name), h('dd', {}, value)))),
+    [workflow.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)));
+}
+
+function details({ portrait, state, events, incidents, input, result }) {
+  const json = (title, value) => value !== null && card(title, h('pre', {}, JSON.stringify(value, null, 2)));
+  if (!portrait) return [note('Its journal has been purged.'), json('Result', result)];
+  const isPart = portrait.from > 0 || portrait.until < events;
+  return [
+    isPart && h('p', { className: 'warning' },
+      `This is events ${portrait.from} to ${portrait.until}, of ${events}. "fermata replay" runs them all.`),
+    timeline(portrait, state === 'running'),
+    div('columns',
+      journal(portrait.journal, incidents),
+      div('view', effects(portrait, state), json('Result', result), json('Input', input))),
+  ];
+}
+
+function timeline({ branches, forked, from, until, journal: entries }, isRunning) {
+  // The last stretch stands for the time since the last event.
+  const percent = (event) => `${(88 * (event - from)) / Math.max(1, until - from)}%`;
+  const entriesOf = Map.groupBy(entries, ({ branch }) => branch);
+  const rows = inTreeOrder(branches).map(([branch, depth]) => {
+    const waits = branch.state === 'waiting';
+    const state = waits && !isRunning ? 'stopped' : branch.state;
+    const own = entriesOf.get(branch.number) ?? [];
+    const right = state === 'waiting' ? 0 : `calc(100% - ${percent(branch.until)})`;
+    const need = branch.waitingFor ?? own.at(-1)?.need;
+    return [
+      h('span', { style: { paddingLeft: `${Math.min(depth, MOST_INDENTS)}em` } }, branch.parent === null ? 'main' : branch.number),
+      div('track',
+        h('div', { className: `life ${state}`, style: { left: percent(branch.from), right } }),
+        own.map(({ event, need: { verb, subject } }) =>
+          h('i', { title: `${event}: ${verb} ${subject}`, style: { left: percent(event + 1) } }))),
+      badge(state),
+      need && span(waits ? 'need' : 'note', waits ? '' : 'after ', describe(need)),
+      need && span(waits ? 'line' : 'note', code(need.at)),
+    ];
+  });
+  const hidden = forked - branches.length;
+  return card('Branches',
+    table(['Branch', `Events ${from} to ${until}`, 'State', 'Waits for', 'At'], rows),
+    hidden > 0 && note(`${count(hidden)} more are not shown.`));
+}
+
+/** Each branch with its depth, straight after its parent. */
+function inTreeOrder(branches) {
+  const shown = new Set(branches.map(({ number }) => number));
+  const children = Map.groupBy(branches, ({ parent }) => (shown.has(parent) ? parent : null));
+  const beneath = (parent, depth) =>
+    (children.get(parent) ?? []).flatMap((branch) => [[branch, depth], ...beneath(branch.number, depth + 1)]);
+  return beneath(null, 0);
+}
+
+function describe({ verb, subject, request }) {
+  return h('span', { title: request ?? '' }, verb === 'match' ? subject : `${verb} ${subject}`);
+}
+
+function journal(entries, incidents) {
+  const rows = [...incidents, ...entries].sort((a, b) => a.event - b.event).map((row) => (row.need
+    ? [row.event, row.branch || 'main', [describe(row.need), row.outcome && div('note', code(row.outcome))], span('note', code(row.need.at))]
+    : h('tr', { className: 'incident' }, h('td', { colSpan: 4 }, incident(row)))));
+  return card('Journal', rows.length > 0 ? table(['Event#', 'Branch', 'What', 'At'], rows) : note('Nothing has happened yet.'));
+}
+
+function incident({ resumes, rewinds, undone, worker }) {
+  return [
+    resumes > 0 && `Resumed on ${worker}. `,
+    rewinds > 0 && `Rewound ${rewinds === 1 ? 'once' : `${rewinds} times`} for a conflict, which undid ${undone} recorded events.`,
+  ];
+}
+
+function effects({ staged, claims }, state) {
+  const title = { running: 'Staged effects', committed: 'Committed effects', aborted: 'Discarded effects' }[state];
+  const rows = staged.map(({ change, channel, key, tuple }) => [
+    span(change < 0 ? 'taken' : 'put', change < 0 ? '−' : '+', JSON.stringify(change).replace('-', '')),
+    [link('tuples', { channel, key }, `${channel}/${key}`), div('note', code(tuple))],
+  ]);
+  return card(title,
+    rows.length > 0 ? table(['Copies#', 'Channel and tuple'], rows) : note('None.'),
+    state === 'running' && claims.length > 0 && [
+      h('h2', {}, 'It can commit only if there still are'),
+      h('ul', {}, claims.map((claim) => h('li', {}, code(claim)))),
+    ]);
+}
