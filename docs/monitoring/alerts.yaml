@@ -1,0 +1,67 @@
+# Prometheus alert rules for one Fermata cluster, whose nodes are scraped as the job "fermata".
+groups:
+  - name: fermata
+    rules:
+      - alert: FermataShardWithoutLeader
+        expr: max(fermata_cluster_shards) - (count(count by (shard) (fermata_shard_running)) or vector(0)) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards have no leader, so commits that touch them wait."
+          description: "'fermata status' says what each replica is waiting for."
+
+      - alert: FermataCommitsStuck
+        expr: sum(fermata_shard_committing) > 0 and sum(rate(fermata_workflows_ended_total{state="committed"}[2m])) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Commits are open, and none has ended for minutes.
+          description: "A shard or the sequencer may lack a majority. See 'fermata status'."
+
+      - alert: FermataNodeDown
+        expr: up{job="fermata"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: Its shards can lose one replica fewer until it is back or they are rebuilt.
+
+      - alert: FermataNodeNotReady
+        expr: fermata_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is up, but has not caught up."
+          description: Its /health/ready says what it is waiting for.
+
+      - alert: FermataSlowAcks
+        expr: histogram_quantile(0.99, sum by (le) (rate(fermata_answer_to_ack_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of answer-to-ack is {{ $value | humanizeDuration }}."
+          description: Look at lane lag, conflicts, and how long the disks take to sync.
+
+      - alert: FermataOverloaded
+        expr: sum(rate(fermata_http_requests_seconds_count{status="429"}[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster is turning work away.
+          description: Add nodes, or lanes if the nodes have idle cores.
+
+      - alert: FermataManyConflicts
+        expr: sum(rate(fermata_conflicts_total[5m])) > 1 + sum(rate(fermata_workflows_ended_total[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: More attempts meet a conflict than workflows end.
+          description: "'fermata status' shows the hottest channels."
+
+      - alert: FermataFewDescriptorsLeft
+        expr: process_files_open_files{job="fermata"} / process_files_max_files > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is running out of file descriptors."
+          description: Raise its limit, or have clients share connections over HTTP/2.

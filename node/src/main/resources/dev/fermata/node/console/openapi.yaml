@@ -1,0 +1,621 @@
+openapi: 3.1.0
+info:
+  title: Fermata
+  version: 0.1.0
+  description: |
+    Any node answers any request, over HTTP/1.1 or HTTP/2. JSON bodies may have 1 MiB.
+
+    A 4xx means that the request changed nothing; 429 comes with `Retry-After`. A 5xx or a lost
+    connection means that the outcome is **unknown**: send the same request again, to any node.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+
+paths:
+  /v1/workflows/{id}:
+    parameters:
+      - $ref: '#/components/parameters/Id'
+    put:
+      operationId: startWorkflow
+      summary: Start a workflow
+      description: The same id with an equal JSON value is the same workflow. With another it is 409.
+      parameters:
+        - name: traceparent
+          in: header
+          description: W3C Trace Context, which is passed on to every outside call.
+          schema: { type: string }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [type, input]
+              properties:
+                type: { type: string }
+                input: { type: object }
+      responses:
+        '202': { $ref: '#/components/responses/Status', description: The workflow is durable. }
+        default: { $ref: '#/components/responses/Problem' }
+    get:
+      operationId: awaitWorkflow
+      summary: Get a status, or wait for the end
+      parameters:
+        - name: wait
+          in: query
+          description: Holds the answer until the workflow ends, for 60 s at most.
+          schema: { type: string, examples: [30s, 500ms] }
+      responses:
+        '200': { $ref: '#/components/responses/Status' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: cancelWorkflow
+      summary: Abort a workflow, unless it has ended
+      responses:
+        '200': { $ref: '#/components/responses/Status', description: The final status. }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/transactions/{id}:
+    put:
+      operationId: transact
+      summary: Take and put tuples, all or nothing
+      description: It never waits for tuples, but aborts with the reason `no-match`.
+      parameters:
+        - $ref: '#/components/parameters/Id'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                take:
+                  type: array
+                  items:
+                    allOf:
+                      - $ref: '#/components/schemas/Operation'
+                      - properties:
+                          match: { $ref: '#/components/schemas/Match' }
+                put:
+                  type: array
+                  items:
+                    allOf:
+                      - $ref: '#/components/schemas/Operation'
+                      - required: [tuple]
+                        properties:
+                          tuple: { type: object }
+      responses:
+        '200': { $ref: '#/components/responses/Status', description: The final status. }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/reads:
+    post:
+      operationId: read
+      summary: Read committed tuples from one snapshot
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [queries]
+              properties:
+                queries:
+                  type: array
+                  items:
+                    type: object
+                    required: [channel]
+                    properties:
+                      channel: { type: string }
+                      key: { type: [string, 'null'], description: Every key if left out. }
+                      match: { $ref: '#/components/schemas/Match' }
+                limit: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
+                after:
+                  type: [string, 'null']
+                  description: The `next` of the page before. It lasts at least 30 s; then it is 410.
+      responses:
+        '200':
+          description: A list of rows for each query.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, results, next]
+                properties:
+                  position: { type: string, description: It shows exactly the commits below this. }
+                  results:
+                    type: array
+                    items:
+                      type: array
+                      items:
+                        type: object
+                        required: [key, tuple, count]
+                        properties:
+                          key: { type: string }
+                          tuple: { type: object }
+                          count: { type: integer, minimum: 1 }
+                  next: { type: [string, 'null'] }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/replies/{token}:
+    post:
+      operationId: reply
+      summary: Answer a call that a service accepted with 202
+      description: It is 410 if the call has timed out, was lost or cancelled, or its workflow has ended.
+      parameters:
+        - name: token
+          in: path
+          required: true
+          description: The call's `Fermata-Reply-Token` header.
+          schema: { type: string }
+        - name: status
+          in: query
+          description: Any but 200 records a failure.
+          schema: { type: integer, minimum: 200, maximum: 599, default: 200 }
+      requestBody:
+        content:
+          application/json: { schema: {} }
+      responses:
+        '200':
+          description: An answer is durable. Of several, the first stands.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [repeat]
+                properties:
+                  repeat: { type: boolean }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/placement:
+    get:
+      operationId: place
+      summary: Find the shard of a key, or the home of a workflow
+      parameters:
+        - { name: key, in: query, schema: { type: string } }
+        - { name: workflow, in: query, schema: { type: string } }
+      responses:
+        '200':
+          description: It depends on the key or the id alone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard]
+                properties:
+                  shard: { type: integer }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/workflows:
+    get:
+      operationId: listWorkflows
+      summary: List workflows in the order of their ids
+      description: A page may be short or even empty and still have a `next`. It is no snapshot.
+      parameters:
+        - { name: state, in: query, schema: { $ref: '#/components/schemas/State' } }
+        - { name: type, in: query, schema: { type: string } }
+        - { name: prefix, in: query, description: How the ids begin., schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
+      responses:
+        '200':
+          description: Statuses, without their results and details.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [workflows, next, silent]
+                properties:
+                  workflows:
+                    type: array
+                    items: { $ref: '#/components/schemas/Status' }
+                  next: { type: [string, 'null'] }
+                  silent: { $ref: '#/components/schemas/Silent' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/inspections/{id}:
+    get:
+      operationId: inspectWorkflow
+      summary: See a workflow's branches, staged effects and journal
+      description: The node runs the journal again to find out. The texts are for people, and may change.
+      parameters:
+        - $ref: '#/components/parameters/Id'
+      responses:
+        '200':
+          description: Its status, and more.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Inspection' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/activity:
+    get:
+      operationId: activity
+      summary: Rates, latency and the hottest channels
+      responses:
+        '200':
+          description: The whole cluster's last five to ten seconds.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Activity' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: Nodes, shards and leaders
+      responses:
+        '200':
+          description: It comes within a second, whichever groups have no leader.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Cluster' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/founding:
+    post:
+      operationId: found
+      summary: Found a cluster of blank nodes
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [peers]
+              properties:
+                peers: { type: array, items: { type: string, examples: ['10.0.0.1:7101'] } }
+                shards: { type: integer, minimum: 1, maximum: 1024, default: 8 }
+                replicas: { type: integer, minimum: 1, maximum: 5, default: 3 }
+      responses:
+        '200':
+          description: The cluster's id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: { type: string }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/programs:
+    post:
+      operationId: deploy
+      summary: Deploy a JAR of up to 32 MiB
+      parameters:
+        - name: service
+          in: query
+          description: NAME=BASE_URL
+          schema: { type: array, items: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/java-archive: {}
+      responses:
+        '200':
+          description: Any node can run it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hash, types]
+                properties:
+                  hash: { type: string }
+                  types: { $ref: '#/components/schemas/Texts' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/journals/{id}:
+    get:
+      operationId: exportJournal
+      summary: Export a workflow's journal and program
+      description: Whoever has it can answer the workflow's open calls. It is 410 once it is purged.
+      parameters:
+        - $ref: '#/components/parameters/Id'
+      responses:
+        '200':
+          description: An `Export`, as `inspect.proto` has it.
+          content:
+            application/x-protobuf: {}
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/drains/{node}:
+    parameters:
+      - { name: node, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: drain
+      summary: Begin to move all replicas off a node
+      responses:
+        '200': { $ref: '#/components/responses/Drain' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: undrain
+      summary: Let a node have replicas again
+      responses:
+        '200': { $ref: '#/components/responses/Drain' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/vouch:
+    post:
+      operationId: vouch
+      summary: Vouch that the disk of the node that is asked has all that it ever acknowledged
+      description: If that is not so, acknowledged commits can be lost.
+      responses:
+        '200':
+          description: The groups that have a replica on it. Group 0 is the sequencer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  groups: { type: array, items: { type: integer } }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /health/live:
+    get:
+      operationId: live
+      summary: Whether the process answers
+      responses:
+        '200': { $ref: '#/components/responses/Healthy' }
+
+  /health/ready:
+    get:
+      operationId: ready
+      summary: Whether the node has caught up; a 503 says what it waits for
+      responses:
+        '200': { $ref: '#/components/responses/Healthy' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics
+      responses:
+        '200':
+          description: Prometheus text.
+          content:
+            text/plain: {}
+        default: { $ref: '#/components/responses/Problem' }
+
+  /openapi.yaml:
+    get:
+      operationId: describe
+      summary: This file
+      responses:
+        '200':
+          description: OpenAPI 3.1.
+          content:
+            application/yaml: {}
+
+components:
+  parameters:
+    Id:
+      name: id
+      in: path
+      required: true
+      description: Up to 256 bytes with no control character. Workflows and transactions share one set.
+      schema: { type: string, minLength: 1 }
+
+  responses:
+    Status:
+      description: How a workflow or a transaction stands.
+      content:
+        application/json:
+          schema: { $ref: '#/components/schemas/Status' }
+    Drain:
+      description: How many replicas the node still has.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [replicas]
+            properties:
+              replicas: { type: integer }
+    Healthy:
+      description: It does.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: { const: ok }
+    Problem:
+      description: An RFC 9457 problem document.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [type, title, status, detail]
+            properties:
+              type: { type: string }
+              title: { type: string }
+              status: { type: integer }
+              detail: { type: string }
+
+  schemas:
+    Texts: { type: array, items: { type: string } }
+    State: { type: string, enum: [running, committed, aborted] }
+    Match: { type: [object, 'null'], description: The fields that must be equal. }
+    Silent:
+      description: The shards that did not answer in time, and are left out.
+      type: array
+      items: { type: integer }
+
+    Operation:
+      type: object
+      required: [channel, key]
+      properties:
+        channel: { type: string }
+        key: { type: string }
+        count: { type: integer, minimum: 1, maximum: 9007199254740992, default: 1 }
+
+    Status:
+      description: The states `committed` and `aborted` never change, and `committed` is the commit ack.
+      type: object
+      required: [id, state, position, result, reason, worker, events, rewinds, resumes, mostReplayed]
+      properties:
+        id: { type: string }
+        type: { type: string }
+        state: { $ref: '#/components/schemas/State' }
+        position:
+          type: [string, 'null']
+          description: Positions have a fixed width, and sort as text in the serial order.
+        result: { description: What the program returned. }
+        reason: { type: [string, 'null'], description: Why it aborted. }
+        detail: { type: string, description: 'More about the abort, for people.' }
+        warning: { type: string, description: Why a checkpoint could not be taken. }
+        started: { type: string, format: date-time, description: In lists and inspections. }
+        worker: { type: [string, 'null'], description: The node that ran it last. }
+        events: { type: integer, description: The length of its journal. }
+        rewinds: { type: integer, description: How often a conflict made it run again from a match. }
+        resumes: { type: integer, description: How often it was loaded from storage. }
+        mostReplayed: { type: integer, description: The most events that one load ran again. }
+
+    Inspection:
+      allOf:
+        - $ref: '#/components/schemas/Status'
+        - required: [committing, input, incidents, portrait]
+          properties:
+            committing: { type: boolean, description: An attempt to commit is open. }
+            input: { type: [object, 'null'] }
+            program: { type: string, description: The SHA-256 of its JAR. }
+            trace: { type: string }
+            incidents:
+              description: The last 32 appends to the journal that followed a resume or a rewind.
+              type: array
+              items:
+                type: object
+                required: [event, resumes, rewinds, undone, worker]
+                properties:
+                  event: { type: integer }
+                  resumes: { type: integer }
+                  rewinds: { type: integer }
+                  undone: { type: integer }
+                  worker: { type: string }
+            portrait: { $ref: '#/components/schemas/Portrait' }
+
+    Portrait:
+      description: Null once the journal is purged. Long lists and texts are cut short.
+      type: [object, 'null']
+      required: [from, until, forked, branches, journal, staged, claims]
+      properties:
+        from: { type: integer, description: The first event that was run again. }
+        until: { type: integer }
+        forked: { type: integer, description: How many branches there have been. }
+        branches:
+          type: array
+          items:
+            type: object
+            required: [number, parent, from, until, state, waitingFor]
+            properties:
+              number: { type: integer }
+              parent: { type: [integer, 'null'] }
+              from: { type: integer }
+              until: { type: integer }
+              state: { type: string, enum: [waiting, returned, failed, cancelled] }
+              waitingFor: { $ref: '#/components/schemas/Need' }
+        journal:
+          type: array
+          items:
+            type: object
+            required: [event, branch, need, outcome]
+            properties:
+              event: { type: integer }
+              branch: { type: integer }
+              need: { $ref: '#/components/schemas/Need' }
+              outcome: { type: string }
+        staged:
+          type: array
+          items:
+            type: object
+            required: [channel, key, tuple, change]
+            properties:
+              channel: { type: string }
+              key: { type: string }
+              tuple: { type: string }
+              change: { type: integer }
+        claims: { $ref: '#/components/schemas/Texts' }
+
+    Need:
+      type: [object, 'null']
+      required: [verb, subject, request, at]
+      properties:
+        verb: { type: string, enum: [call, match, sleep, now, join] }
+        subject: { type: string }
+        request: { type: [string, 'null'] }
+        at: { type: string, examples: ['Purchase.java:97'] }
+
+    Activity:
+      type: object
+      required:
+        [running, commitsPerSecond, abortsPerSecond, conflictsPerSecond, answerToAckMillis, hottest, silent]
+      properties:
+        running: { type: integer }
+        commitsPerSecond: { type: number }
+        abortsPerSecond: { type: number }
+        conflictsPerSecond: { type: number }
+        answerToAckMillis:
+          type: [object, 'null']
+          required: [p50, p99, max]
+          properties:
+            p50: { type: integer }
+            p99: { type: integer }
+            max: { type: integer }
+        hottest:
+          type: array
+          items:
+            type: object
+            required: [channel, key, attemptsPerSecond]
+            properties:
+              channel: { type: string }
+              key: { type: string }
+              attemptsPerSecond: { type: number }
+        silent: { $ref: '#/components/schemas/Silent' }
+
+    Cluster:
+      type: object
+      required: [id, nodes, shards, sequencer, types]
+      properties:
+        id: { type: [string, 'null'] }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, http, up, peer, zone, draining]
+            properties:
+              id: { type: string }
+              http: { type: string }
+              up: { type: boolean }
+              peer: { type: string }
+              zone: { type: [string, 'null'] }
+              draining: { type: boolean }
+        shards:
+          type: array
+          items:
+            allOf:
+              - $ref: '#/components/schemas/Group'
+              - required: [id, committing, running, holds]
+                properties:
+                  id: { type: integer }
+                  committing:
+                    type: integer
+                    description: The commits that it coordinates and that are not settled on every shard.
+                  running: { type: integer }
+                  holds: { type: integer }
+        sequencer: { $ref: '#/components/schemas/Group' }
+        types: { $ref: '#/components/schemas/Texts' }
+
+    Group:
+      type: object
+      required: [leader, replicas, lag, waiting]
+      properties:
+        leader: { type: [string, 'null'] }
+        replicas: { $ref: '#/components/schemas/Texts' }
+        lag:
+          description: By node, how many log entries it has applied fewer than the furthest replica.
+          type: object
+          additionalProperties: { type: integer }
+        waiting:
+          description: By node, why its replica cannot serve.
+          type: object
+          additionalProperties: { type: string }
