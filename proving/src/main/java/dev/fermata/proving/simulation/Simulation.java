@@ -56,8 +56,8 @@ public final class Simulation {
 
   private void live() {
     finish(() -> fleet.found(clients));
-    finish(traffic::open);
-    finish(this::weatherStorm);
+    finish(this::open);
+    finish(this::work);
     finish(traffic::tail);
     finish(traffic::audit);
     if (!world.hasFailed()) {
@@ -65,9 +65,21 @@ public final class Simulation {
     }
   }
 
-  private void weatherStorm() {
+  /** Some clusters have their first faults before their first election. */
+  private void open() {
+    traffic.open();
+    if (dice.chance(0.15)) {
+      weather(dice.between(200, 2_000));
+    }
+  }
+
+  private void work() {
     int millis = dice.between(3_000, 10_000);
     traffic.flowFor(millis);
+    weather(millis);
+  }
+
+  private void weather(int millis) {
     storm.begin();
     world.runUntil(() -> false, millis);
     storm.end();

@@ -84,7 +84,7 @@ public final class Traffic {
     if (dice.chance(0.2)) {
       clients.later("a deploy", dice.between(0, millis), () -> deploy(MORE_CLASSICS));
     }
-    int largestBurst = dice.between(1, 8);
+    int largestBurst = (int) dice.scale(1, 30);
     for (int left = dice.between(40, 100); left > 0; ) {
       int at = dice.between(0, millis);
       for (int burst = dice.between(1, largestBurst); burst > 0; burst--, left--) {

@@ -1,7 +1,6 @@
 package dev.fermata.proving.simulation.storm;
 
 import dev.fermata.core.control.Views;
-import dev.fermata.core.port.Loop;
 import dev.fermata.proving.simulation.world.Computer;
 import dev.fermata.proving.simulation.world.Dice;
 import dev.fermata.proving.simulation.world.Fleet;
@@ -35,10 +34,12 @@ final class Disks {
     this.dice = Dice.of(fleet.world);
   }
 
-  /** Takes backups now and then, and notices who has recovered. Returns what stops that. */
-  Loop.Timer attend() {
-    backUp();
-    return fleet.world.scheduler.newLoop().every(ROUND_MILLIS, this::round);
+  /** Takes backups now and then, and notices who has recovered. */
+  void attend() {
+    if (backups.isEmpty()) {
+      backUp();
+      fleet.world.scheduler.newLoop().every(ROUND_MILLIS, this::round);
+    }
   }
 
   /** Whether a machine may lose its data now. If so, it is taken to have. */

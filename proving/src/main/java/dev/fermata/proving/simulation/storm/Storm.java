@@ -1,5 +1,6 @@
 package dev.fermata.proving.simulation.storm;
 
+import dev.fermata.core.port.Loop;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.simulation.world.Clients;
 import dev.fermata.proving.simulation.world.Computer;
@@ -47,6 +48,7 @@ public final class Storm {
   private final long meanGapMillis;
   private final Set<Runnable> endings = new LinkedHashSet<>();
   private final Map<Fault, Long> hits = new EnumMap<>(Fault.class);
+  private Loop.Timer nextFault = () -> {};
   private boolean over;
 
   public Storm(Fleet fleet, Clients clients) {
@@ -60,7 +62,9 @@ public final class Storm {
     this.meanGapMillis = dice.scale(200, 1_200);
   }
 
+  /** It may begin again after it has ended. */
   public void begin() {
+    over = false;
     world.tell(() -> "a storm of " + repertoire);
     disks.attend();
     next();
@@ -69,6 +73,7 @@ public final class Storm {
   /** Undoes every fault. Machines that are gone stay gone, and clocks stay wrong. */
   public void end() {
     over = true;
+    nextFault.cancel();
     List.copyOf(endings).forEach(Runnable::run);
     operator.afterStorm();
     world.tell(() -> "the storm is over");
@@ -80,9 +85,6 @@ public final class Storm {
   }
 
   private void next() {
-    if (over) {
-      return;
-    }
     var fault = dice.pick(repertoire);
     if (dice.chance(0.4) && !hits.isEmpty()) {
       world.ambush(
@@ -94,7 +96,8 @@ public final class Storm {
       strike(Fault.CRASH, aim());
     }
     long gapMicros = dice.random().nextLong(2_000 * meanGapMillis);
-    world.scheduler.afterMicros(hits.isEmpty() ? gapMicros / 10 : gapMicros, this::next);
+    nextFault =
+        world.scheduler.afterMicros(hits.isEmpty() ? gapMicros / 10 : gapMicros, this::next);
   }
 
   private Computer aim() {
