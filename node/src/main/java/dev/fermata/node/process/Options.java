@@ -112,6 +112,11 @@ final class Options {
       description = "How many other nodes share these cores, for the default of --lanes.")
   int neighbours;
 
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback with no security: whoever can connect can run code.")
+  boolean insecure;
+
   @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
   @Nullable Path log;
 
