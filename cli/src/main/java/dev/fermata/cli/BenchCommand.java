@@ -22,8 +22,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "bench",
@@ -75,6 +77,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--market", description = "A new name, which all shares of that load give.")
   String market = "market";
 
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin PeersOptions peers = new PeersOptions();
   @Mixin RigOptions rig = new RigOptions();
   @Mixin TrafficOptions traffic = new TrafficOptions();
 
@@ -88,6 +92,9 @@ final class BenchCommand implements Callable<Integer> {
             Duration.ofSeconds(warmUpSeconds),
             duration.orElse(USUAL_DURATION),
             seed != null ? seed : ThreadLocalRandom.current().nextLong(1L << 48));
+    if (peers.wanted) {
+      return peers.run(rig, load.traffic(), load.seed(), spec.commandLine().getParseResult());
+    }
     var setup = rig.prepare();
     var card = new Scorecard(System.out);
     card.note("seed", load.seed());

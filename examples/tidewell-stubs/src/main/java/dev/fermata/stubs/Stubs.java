@@ -2,6 +2,7 @@ package dev.fermata.stubs;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fermata.stubs.http.AnyNode;
+import dev.fermata.stubs.http.Dialect;
 import dev.fermata.stubs.http.ManyStreams;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -43,11 +44,11 @@ public final class Stubs implements AutoCloseable {
   private final String host;
   private volatile int port;
 
-  private Stubs(String host, int loops, List<URI> nodes, Witness witness) {
+  private Stubs(String host, int loops, List<URI> nodes, Dialect dialect, Witness witness) {
     this.host = host;
     this.vertx =
         Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-    this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes), witness);
+    this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes, dialect), witness);
     for (var service : Service.values()) {
       desks.put(path(service), new Desk(service, vertx, callbacks, tally, witness));
     }
@@ -60,7 +61,13 @@ public final class Stubs implements AutoCloseable {
    * @param nodes where to post the answers that go by callback
    */
   public static Stubs start(String host, int port, int loops, List<URI> nodes, Witness witness) {
-    var stubs = new Stubs(host, loops, nodes, witness);
+    return start(host, port, loops, nodes, Dialect.FERMATA, witness);
+  }
+
+  /** Starts stubs whose callbacks go to another system than Fermata. */
+  public static Stubs start(
+      String host, int port, int loops, List<URI> nodes, Dialect dialect, Witness witness) {
+    var stubs = new Stubs(host, loops, nodes, dialect, witness);
     try {
       stubs.listen(port, loops);
       return stubs;

@@ -5,6 +5,7 @@ import dev.fermata.proving.driver.Processes;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.history.Event.Fault;
 import dev.fermata.proving.history.Event.Window;
+import dev.fermata.proving.history.History;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -56,9 +57,7 @@ public final class Bench {
       card.note("nodeCores", nodesMillis / 1000 / window.seconds());
     }
     card.note("driverCores", driverMillis / 1000 / window.seconds());
-    if (figures.refused() > 0 && figures.answerToAck().p99() > STARVED_MILLIS) {
-      history.add(new Fault(Fault.Kind.FREEZE, "overload", start, rig.now()));
-    }
+    noteStarvation(history, figures, new Window(start, rig.now()));
     card.checked(rig.check(history, Math.max(1, figures.offered() / 10)));
     return new Trial(figures, nodesMillis / figures.ended());
   }
@@ -90,6 +89,13 @@ public final class Bench {
       card.note("cpuMsPerPurchase", best.cpuMillisPerPurchase());
     }
     return sustained;
+  }
+
+  /** Tells the checker if the cluster was so overloaded that it may have repeated a call. */
+  public static void noteStarvation(History history, Figures figures, Window time) {
+    if (figures.refused() > 0 && figures.answerToAck().p99() > STARVED_MILLIS) {
+      history.add(new Fault(Fault.Kind.FREEZE, "overload", time.beganAt(), time.endedAt()));
+    }
   }
 
   private Cpu cpuAt(long time) {

@@ -18,11 +18,17 @@ public final class Cores {
     run("taskset", "--all-tasks", "--pid", "--cpu-list", cores, pid);
   }
 
-  static void run(String... command) throws IOException {
+  public static void run(String... command) throws IOException {
+    var _ = output(command);
+  }
+
+  /** Runs a command to its end, and returns what it printed. */
+  public static String output(String... command) throws IOException {
     var process = new ProcessBuilder(command).redirectErrorStream(true).start();
     var output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(String.join(" ", command) + " failed: " + output);
     }
+    return output;
   }
 }

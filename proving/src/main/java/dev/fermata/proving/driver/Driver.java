@@ -10,6 +10,7 @@ import dev.fermata.proving.history.Event.Submission;
 import dev.fermata.proving.history.Json;
 import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.http.AnyNode;
+import dev.fermata.stubs.http.Dialect;
 import dev.fermata.stubs.http.Request;
 import dev.fermata.stubs.http.Response;
 import io.vertx.core.Vertx;
@@ -44,9 +45,13 @@ public final class Driver implements AutoCloseable {
   private final Queue<Throwable> surprises = new ConcurrentLinkedQueue<>();
 
   public Driver(List<URI> urls, int loops, Clock clock, Consumer<Event> history) {
+    this(urls, Dialect.FERMATA, loops, clock, history);
+  }
+
+  public Driver(List<URI> urls, Dialect dialect, int loops, Clock clock, Consumer<Event> history) {
     this.vertx =
         Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-    this.nodes = new AnyNode(vertx, loops, urls);
+    this.nodes = new AnyNode(vertx, loops, urls, dialect);
     this.clock = clock;
     this.history = history;
   }
@@ -112,6 +117,11 @@ public final class Driver implements AutoCloseable {
   public CompletableFuture<JsonNode> get(String path) {
     var request = Request.get(path);
     return nodes.send(request).thenApply(response -> body(request, response));
+  }
+
+  /** How many workflows, transactions and reads have no outcome yet. */
+  public int open() {
+    return open.get();
   }
 
   public boolean isFull() {

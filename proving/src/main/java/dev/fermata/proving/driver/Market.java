@@ -64,6 +64,11 @@ public final class Market {
     return market;
   }
 
+  /** Trades in a market that is open already, or in a system that keeps no books. */
+  public static Market enter(Driver driver, String name, Traffic traffic, long seed) {
+    return new Market(driver, name, traffic, seed);
+  }
+
   public Books books() {
     return books;
   }

@@ -10,25 +10,25 @@ import java.util.Comparator;
  * A rig's folder and the processes that work in it. However the run ends, Ctrl-C included, the
  * processes end too; the folder stays only if it may explain a failure.
  */
-final class Scratch implements AutoCloseable {
+public final class Scratch implements AutoCloseable {
   private final Path folder;
   private final Thread onExit = new Thread(() -> clear(false));
   private volatile boolean keep;
   private boolean proven;
   private boolean cleared;
 
-  Scratch(Path parent, boolean keep) throws IOException {
+  public Scratch(Path parent, boolean keep) throws IOException {
     this.folder =
         Files.createTempDirectory(Files.createDirectories(parent), "fermata-").toRealPath();
     this.keep = keep;
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
-  Path cluster() {
+  public Path cluster() {
     return folder.resolve("cluster");
   }
 
-  Path history(int chapter) {
+  public Path history(int chapter) {
     return folder.resolve("chapter-" + chapter + HistoryFile.SUFFIX);
   }
 
@@ -36,7 +36,7 @@ final class Scratch implements AutoCloseable {
     proven = false;
   }
 
-  void proven(boolean passed) {
+  public void proven(boolean passed) {
     proven = true;
     keep |= !passed;
   }

@@ -42,6 +42,22 @@ public record Traffic(
     }
   }
 
+  public Traffic withReads(double forEachPurchase) {
+    return new Traffic(
+        keys,
+        itemSkew,
+        buyerSkew,
+        fewestSuppliers,
+        mostSuppliers,
+        onceSuppliers,
+        mostLines,
+        forEachPurchase,
+        approvalMillis,
+        stubMillis,
+        termsBytes,
+        rejections);
+  }
+
   /** Makes the stubs answer as this traffic expects. */
   public void tune(Stubs stubs) {
     var usual = Behaviour.PROMPT.after(stubMillis);

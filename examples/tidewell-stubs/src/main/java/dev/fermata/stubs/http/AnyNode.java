@@ -27,12 +27,13 @@ public final class AnyNode implements AutoCloseable {
   private final String deployment;
   private volatile boolean closed;
 
-  public AnyNode(Vertx vertx, int loops, List<URI> nodes) {
+  public AnyNode(Vertx vertx, int loops, List<URI> nodes, Dialect dialect) {
     this.vertx = vertx;
     this.deployment =
         vertx
             .deployVerticle(
-                () -> context -> Future.succeededFuture(lanes.add(new Lane(context, nodes))),
+                () ->
+                    context -> Future.succeededFuture(lanes.add(new Lane(context, nodes, dialect))),
                 new DeploymentOptions().setInstances(loops))
             .await();
   }
@@ -84,10 +85,10 @@ public final class AnyNode implements AutoCloseable {
     private final List<Link> links;
     private int turn;
 
-    Lane(Context context, List<URI> nodes) {
+    Lane(Context context, List<URI> nodes, Dialect dialect) {
       this.context = context;
       var client = newClient();
-      this.links = nodes.stream().map(node -> new Link(client, node)).toList();
+      this.links = nodes.stream().map(node -> new Link(client, node, dialect)).toList();
       vertx.setPeriodic(Link.TICK_MILLIS, _ -> links.forEach(Link::tick));
     }
 

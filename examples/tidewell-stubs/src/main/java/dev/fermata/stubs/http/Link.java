@@ -32,12 +32,14 @@ final class Link {
 
   private final HttpClientAgent client;
   private final HttpConnectOptions address;
+  private final Dialect dialect;
   private final Set<Consumer<Response>> waiting = new LinkedHashSet<>();
   private @Nullable Future<HttpClientConnection> connection;
   private boolean suspect;
   private int silentTicks;
 
-  Link(HttpClientAgent client, URI node) {
+  Link(HttpClientAgent client, URI node, Dialect dialect) {
+    this.dialect = dialect;
     this.client = client;
     this.address = new HttpConnectOptions().setHost(node.getHost()).setPort(node.getPort());
   }
@@ -50,17 +52,18 @@ final class Link {
   /** Calls back exactly once, with a 5xx if the connection is lost. */
   void send(Request request, Consumer<Response> callback) {
     waiting.add(callback);
-    var options = new RequestOptions().setMethod(request.method()).setURI(request.path());
+    var said = dialect.say(request);
+    var options = new RequestOptions().setMethod(said.method()).setURI(said.path());
     connection()
         .compose(open -> open.request(options))
-        .compose(stream -> exchange(stream, request.body()))
+        .compose(stream -> exchange(stream, said.body()))
         .onComplete(
             result -> {
               if (result.succeeded()) {
                 heard();
               }
               if (waiting.remove(callback)) {
-                callback.accept(result.succeeded() ? result.result() : LOST);
+                callback.accept(result.succeeded() ? dialect.hear(request, result.result()) : LOST);
               }
             });
   }

@@ -1,0 +1,73 @@
+// The purchase as a Restate workflow. Each account is a virtual object, so taking stock and taking
+// escrow are separate invocations: both happen, but not atomically.
+import cluster from "node:cluster";
+import http2 from "node:http2";
+import * as restate from "@restatedev/restate-sdk";
+import { callsOf, committed, decide, page } from "../tidewell.js";
+
+const { all } = restate.RestatePromise;
+
+const account = (name) =>
+  restate.object({
+    name,
+    handlers: {
+      add: async (ctx, amount) => {
+        const balance = ((await ctx.get("balance")) ?? 0) + amount;
+        if (balance < 0) throw new restate.TerminalError(`${name} ${ctx.key} is short`, { errorCode: 422 });
+        ctx.set("balance", balance);
+      },
+      balance: restate.handlers.object.shared((ctx) => ctx.get("balance")),
+    },
+  });
+const accounts = { stock: account("stock"), escrow: account("escrow") };
+const at = (ctx, channel, key) => ctx.objectClient(accounts[channel], key);
+
+const purchase = restate.workflow({
+  name: "workflows",
+  handlers: {
+    run: async (ctx, { input }) => {
+      const approval = ctx.awakeable();
+      const steps = callsOf(ctx.key, input, approval.id).map(([name, call]) => ctx.run(name, call));
+      const [verdict, ...answers] = await all([approval.promise, ...steps]);
+      const status = decide(ctx.key, input, verdict, answers);
+      if (status.result) {
+        await all([
+          ...input.lines.map(({ item, quantity }) => at(ctx, "stock", item).add(-quantity)),
+          at(ctx, "escrow", input.buyer).add(-status.result.amount),
+        ]);
+      }
+      return status;
+    },
+  },
+  // Longer than the wait for an approval, so that no purchase pays for suspension and replay.
+  options: { inactivityTimeout: { seconds: 5 } },
+});
+
+const transaction = restate.workflow({
+  name: "transactions",
+  handlers: {
+    run: async (ctx, { put }) => {
+      await all(put.map(({ channel, key, count }) => at(ctx, channel, key).add(count)));
+      return committed(ctx.key);
+    },
+  },
+});
+
+const reads = restate.service({
+  name: "reads",
+  handlers: {
+    run: async (ctx, { queries }) =>
+      page(queries, await all(queries.map(({ channel, key }) => at(ctx, channel, key).balance()))),
+  },
+});
+
+if (cluster.isPrimary) {
+  for (let i = 0; i < Number(process.env.WORKERS); i++) cluster.fork();
+} else {
+  // With few streams on each, Restate opens more connections, which spreads the load over the workers.
+  const options = { maxSessionMemory: 1000, settings: { maxConcurrentStreams: 32 } };
+  const services = [purchase, transaction, reads, ...Object.values(accounts)];
+  http2
+    .createServer(options, restate.createEndpointHandler({ services }))
+    .listen(Number(process.env.PORT), "127.0.0.1");
+}
