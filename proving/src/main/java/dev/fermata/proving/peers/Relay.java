@@ -49,7 +49,7 @@ final class Relay {
             .httpClientBuilder()
             .with(options)
             .with(new PoolOptions().setHttp1MaxSize(HTTP1_CONNECTIONS))
-            .withConnectHandler(ManyStreams::widenWriteBuffer)
+            .withConnectHandler(ManyStreams::fit)
             .build();
     this.purchases = purchases;
   }
@@ -72,7 +72,7 @@ final class Relay {
             .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS));
     return vertx
         .createHttpServer(options)
-        .connectionHandler(ManyStreams::widenWriteBuffer)
+        .connectionHandler(ManyStreams::fit)
         .requestHandler(request -> request.body().onSuccess(body -> serve(request, body)))
         .listen(url.getPort(), url.getHost());
   }
