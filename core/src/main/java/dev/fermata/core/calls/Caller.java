@@ -46,8 +46,11 @@ public final class Caller {
       post(workflow, trace, intent, 0);
       return;
     }
-    var why = "No address is known for the service '%1$s'. Deploy with --service %1$s=URL.";
-    var body = ByteString.copyFromUtf8(why.formatted(intent.getService()));
+    var service = intent.getService();
+    var body =
+        ByteString.copyFromUtf8(
+            "No address is known for '%s'. Deploy with --service %s=URL."
+                .formatted(service, service));
     deliver(workflow, answerOf(intent, new Outside.Responded(NOT_IMPLEMENTED, body)));
   }
 
