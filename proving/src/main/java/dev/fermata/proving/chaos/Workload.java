@@ -1,11 +1,14 @@
 package dev.fermata.proving.chaos;
 
+import static dev.fermata.proving.driver.Market.PLENTY;
+
 import dev.fermata.proving.driver.Books;
 import dev.fermata.proving.driver.Books.Put;
 import dev.fermata.proving.driver.Driver;
 import dev.fermata.proving.driver.Market;
 import dev.fermata.proving.driver.Patience;
 import dev.fermata.proving.driver.Purchase;
+import dev.fermata.proving.driver.Purchase.Line;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.driver.Status;
 import dev.fermata.proving.driver.Traffic;
@@ -25,23 +28,22 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * Every kind of request, arriving whatever the cluster's state. In one market nothing runs out. In
- * the other, supply stays below demand, so purchases fight for the last unit and the last cent.
+ * two small ones supply stays below demand, so purchases fight for the last unit or the last cent.
  */
 final class Workload {
   private static final long APPROVAL_MILLIS = 500;
-  private static final Traffic RICH = traffic(300, 3);
-  private static final Traffic POOR = traffic(6, 2);
+  private static final Traffic LARGE = traffic(300, 3);
+  private static final Traffic SMALL = traffic(6, 2);
   private static final Behaviour SUPPLIER =
-      Behaviour.PROMPT.after(RICH.stubMillis()).failing(0.01).dropping(0.01);
+      Behaviour.PROMPT.after(LARGE.stubMillis()).failing(0.01).dropping(0.01);
 
-  private static final double POOR_SHARE = 0.2;
-  private static final double STOCK_SUPPLIED = 0.7;
-  private static final double FUNDS_SUPPLIED = 0.4;
+  private static final double SUPPLY_OVER_DEMAND = 0.6;
   private static final double CANCELLED_SHARE = 0.05;
   private static final int MOST_CENTS_MOVED = 20_000;
 
@@ -49,6 +51,7 @@ final class Workload {
   private final Stubs stubs;
   private final SplittableRandom random;
   private final Market rich;
+  private final Market scarce;
   private final Market poor;
   private final Queue<String> ended = new ConcurrentLinkedQueue<>();
   private CompletableFuture<Void> arrivals = CompletableFuture.completedFuture(null);
@@ -60,9 +63,10 @@ final class Workload {
     this.driver = rig.driver();
     this.stubs = rig.stubs();
     this.random = new SplittableRandom(seed);
-    this.rich = Market.open(driver, rig.chapter() + "r", RICH, random.nextLong());
-    this.poor = Market.open(driver, rig.chapter() + "p", POOR, random.nextLong(), 10, 50_000);
-    RICH.tune(stubs);
+    this.rich = Market.open(driver, rig.chapter() + "r", LARGE, random.nextLong());
+    this.scarce = Market.open(driver, rig.chapter() + "s", SMALL, random.nextLong(), 10, PLENTY);
+    this.poor = Market.open(driver, rig.chapter() + "p", SMALL, random.nextLong(), PLENTY, 50_000);
+    LARGE.tune(stubs);
   }
 
   private static Traffic traffic(int keys, int mostLines) {
@@ -88,12 +92,12 @@ final class Workload {
     if (chance.nextInt(20) == 0) {
       return List.of(Query.all("stock", null), Query.all("escrow", null));
     }
-    int hot = chance.nextInt(POOR.keys());
-    int cold = chance.nextInt(RICH.keys() / 2, RICH.keys());
+    int hot = chance.nextInt(SMALL.keys());
+    int cold = chance.nextInt(LARGE.keys() / 2, LARGE.keys());
     return List.of(
         Query.all("stock", rich.item(hot)),
         Query.all("escrow", rich.buyer(hot)),
-        Query.all("stock", poor.item(hot)),
+        Query.all("stock", scarce.item(hot)),
         Query.all("escrow", poor.buyer(hot)),
         Query.all("stock", rich.item(cold)),
         Query.all("reservations", rich.item(cold)));
@@ -103,8 +107,9 @@ final class Workload {
   void recall() {
     var ids = List.copyOf(ended);
     var _ = Patience.askEach(ids, driver::await);
-    var keys = new ArrayList<>(keys(rich, RICH));
-    keys.addAll(keys(poor, POOR));
+    var keys = new ArrayList<>(keys(rich, LARGE));
+    keys.addAll(keys(scarce, SMALL));
+    keys.addAll(keys(poor, SMALL));
     place(keys, false);
     place(ids, true);
   }
@@ -114,7 +119,7 @@ final class Workload {
   }
 
   Books[] books() {
-    return new Books[] {rich.books(), poor.books()};
+    return new Books[] {rich.books(), scarce.books(), poor.books()};
   }
 
   private void arriveAt(double rate) {
@@ -124,12 +129,19 @@ final class Workload {
       Patience.require("the cluster to finish what it has", () -> !driver.isFull());
       stubs.behave(
           Service.SUPPLIER, SUPPLIER.by(happens(0.2) ? Delivery.CALLBACK : Delivery.DIRECT));
-      if (happens(POOR_SHARE)) {
-        purchase(poor, at);
-        supply();
-        transfer();
-      } else {
-        purchase(rich, at);
+      switch (random.nextInt(10)) {
+        case 0 -> {
+          purchase(scarce, at);
+          supply(scarce, (_, line) -> new Put("stock", line.item(), Map.of(), line.quantity()));
+        }
+        case 1 -> {
+          purchase(poor, at);
+          supply(
+              poor,
+              (buyer, line) -> new Put("escrow", buyer, Map.of(), line.quantity() * line.price()));
+          transfer();
+        }
+        default -> purchase(rich, at);
       }
     }
   }
@@ -161,19 +173,11 @@ final class Workload {
   }
 
   /** Supplies what an imaginary purchase would use, which has the skew of the real demand. */
-  private void supply() {
-    var wish = poor.nextPurchase();
-    var puts = new ArrayList<Put>();
-    for (var line : wish.lines()) {
-      if (happens(STOCK_SUPPLIED)) {
-        puts.add(new Put("stock", line.item(), Map.of(), line.quantity()));
-      }
-      if (happens(FUNDS_SUPPLIED)) {
-        puts.add(new Put("escrow", wish.buyer(), Map.of(), line.quantity() * line.price()));
-      }
-    }
-    if (!puts.isEmpty()) {
-      follow(driver.transact(poor.nextId(), Map.of("put", puts)));
+  private void supply(Market market, BiFunction<String, Line, Put> need) {
+    if (happens(SUPPLY_OVER_DEMAND)) {
+      var wish = market.nextPurchase();
+      var puts = wish.lines().stream().map(line -> need.apply(wish.buyer(), line)).toList();
+      follow(driver.transact(market.nextId(), Map.of("put", puts)));
     }
   }
 
