@@ -31,6 +31,7 @@ final class Errand<T> {
     if (!over) {
       stopAsking();
       asking = router.askHome(workflow, request, answered);
+      asking.ifCutOff(this::giveUp);
     }
   }
 

@@ -17,6 +17,8 @@ public final class Asking {
   /** Where it was last sent, unless it was turned away there. */
   @Nullable String node;
 
+  @Nullable Runnable cutOff;
+  long strandedAtTick;
   long resendAt;
   int redirects;
   int timeouts;
@@ -35,6 +37,14 @@ public final class Asking {
     this.request = request;
     this.holdMillis = holdMillis;
     this.answered = answered;
+  }
+
+  /**
+   * Says what to do if the request finds no leader for longer than an election takes, while some of
+   * the group's replicas are silent. Another node may then have better luck.
+   */
+  public void ifCutOff(Runnable giveUp) {
+    cutOff = giveUp;
   }
 
   /** Stops asking. The request may take effect all the same. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One lane's requests and responses. A request goes to whoever leads its group, and is sent again
@@ -31,6 +32,7 @@ public final class Router {
   private static final long FIRST_TIMEOUT_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 3;
   private static final int TICKS_BETWEEN_TIMEOUT_SWEEPS = 10;
+  private static final int TICKS_UNTIL_CUT_OFF = 20;
   private static final int PROMPT_REDIRECTS = 2;
 
   private final Owner self;
@@ -231,6 +233,7 @@ public final class Router {
   }
 
   private void strand(Asking ask) {
+    ask.strandedAtTick = ticks;
     stranded.computeIfAbsent(ask.group, _ -> new LinkedHashSet<>()).add(ask);
   }
 
@@ -295,9 +298,20 @@ public final class Router {
     }
     if (++ticks % TICKS_BETWEEN_TIMEOUT_SWEEPS == 0) {
       resendOverdue();
+      tellThoseCutOff();
     }
     stranded.values().removeIf(Set::isEmpty);
     stranded.keySet().forEach(this::seek);
+  }
+
+  private void tellThoseCutOff() {
+    stranded.entrySet().stream()
+        .filter(group -> leaders.candidates(group.getKey()).stream().anyMatch(liveness::isSuspect))
+        .flatMap(group -> group.getValue().stream())
+        .filter(ask -> ticks - ask.strandedAtTick >= TICKS_UNTIL_CUT_OFF)
+        .flatMap(ask -> Stream.ofNullable(ask.cutOff))
+        .toList()
+        .forEach(Runnable::run);
   }
 
   /** Asks every replica whether it leads: a few small packets, however many requests wait. */
