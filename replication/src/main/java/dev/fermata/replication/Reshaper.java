@@ -8,7 +8,6 @@ import dev.fermata.replication.schema.Candidacy;
 import io.microraft.MembershipChangeMode;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +26,8 @@ final class Reshaper {
 
   private static final long GONE_MILLIS = 2 * Host.TIMEOUT_MILLIS;
 
-  /**
-   * Without a voter, three may not survive the loss of another. A newcomer is not worth that risk
-   * until the voter has been silent for this long.
-   */
-  private static final long VOTER_GONE_MILLIS = 10_000;
+  /** A group that has dropped a voter survives one loss fewer, so a mere restart must not do it. */
+  private static final long VOTER_GONE_MILLIS = 8_000;
 
   private record Step(String member, MembershipChangeMode mode) {}
 
@@ -146,12 +142,10 @@ final class Reshaper {
    */
   private Optional<Step> dropVoter() {
     boolean replaced = engine.voters().containsAll(target);
-    boolean heirReady = !learners().isEmpty() && learners().stream().allMatch(this::isNear);
-    Predicate<String> inTheWay =
-        voter -> (someVoterWaits() && isGone(voter)) || (heirReady && isLongGone(voter));
+    boolean inTheWay = someVoterWaits() || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
     return engine.voters().stream()
         .filter(voter -> !target.contains(voter) && !voter.equals(host.self))
-        .filter(voter -> replaced || (inTheWay.test(voter) && allWhoStayAreUp()))
+        .filter(voter -> replaced || (inTheWay && isLongGone(voter) && allWhoStayAreUp()))
         .filter(this::keepsMajorityWithout)
         .findFirst()
         .map(voter -> new Step(voter, REMOVE_MEMBER));

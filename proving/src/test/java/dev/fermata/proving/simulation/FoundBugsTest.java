@@ -42,7 +42,7 @@ class FoundBugsTest {
   private Home home = new Home(store);
 
   @ParameterizedTest
-  @ValueSource(longs = {19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132})
+  @ValueSource(longs = {19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394})
   void aSeedThatOnceFailedPasses(long seed) {
     assertThat(Simulation.run(seed).failures()).isEmpty();
   }
