@@ -142,7 +142,8 @@ final class Reshaper {
    */
   private Optional<Step> dropVoter() {
     boolean replaced = engine.voters().containsAll(target);
-    boolean inTheWay = someVoterWaits() || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
+    boolean inTheWay =
+        someVoterWaits() || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
     return engine.voters().stream()
         .filter(voter -> !target.contains(voter) && !voter.equals(host.self))
         .filter(voter -> replaced || (inTheWay && isLongGone(voter) && allWhoStayAreUp()))

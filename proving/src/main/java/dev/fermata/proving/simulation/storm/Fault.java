@@ -22,6 +22,8 @@ public enum Fault {
   PARTIAL,
   /** A leader loses touch with its followers, but with nobody else. */
   MUTINY,
+  /** A leader sleeps through its replacement, and wakes where its followers cannot tell it. */
+  ZOMBIE,
   LOSS,
   DUPLICATION,
   REORDERING,

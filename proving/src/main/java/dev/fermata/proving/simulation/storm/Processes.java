@@ -11,6 +11,8 @@ final class Processes {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final long OVERLOADED_LAG_MILLIS = 500;
 
+  private static final long ZOMBIE_MILLIS = 600;
+
   private Processes() {}
 
   static boolean stop(Blow blow, List<Computer> victims, Consumer<Computer> how) {
@@ -56,6 +58,22 @@ final class Processes {
       blow.atEnd(loop::resume);
     }
     return !loops.isEmpty();
+  }
+
+  /** It counts time in its own ticks, so it wakes sure of its office for one more timeout. */
+  static boolean zombie(Blow blow) {
+    int group = blow.dice.between(0, blow.fleet.shape.shards());
+    var leaders = blow.fleet.leadersOf(group);
+    if (leaders.isEmpty()) {
+      return false;
+    }
+    var loops = leaders.getFirst().loops();
+    Cuts.cut(blow, Cuts.replication(leaders.getFirst(), group));
+    long asleepMillis = Math.max(blow.millis / 2, blow.millis - ZOMBIE_MILLIS);
+    blow.atEnd(
+        blow.fleet.world.scheduler.after(asleepMillis, () -> loops.forEach(MemoryLoop::resume))
+            ::cancel);
+    return pause(blow, loops);
   }
 
   static boolean stall(Blow blow) {

@@ -139,6 +139,7 @@ public final class Storm {
       case ONE_WAY -> Cuts.oneWay(blow);
       case PARTIAL -> Cuts.partial(blow);
       case MUTINY -> Cuts.mutiny(blow);
+      case ZOMBIE -> Processes.zombie(blow);
       case LOSS -> Cuts.lose(blow);
       case DUPLICATION -> Cuts.duplicate(blow);
       case REORDERING -> Cuts.reorder(blow);
@@ -161,7 +162,7 @@ public final class Storm {
       case OVERLOAD, CLOCK_JUMP, DUPLICATION, ADDITION, DRAIN -> null;
       case CRASH, POWER_CUT, BLACKOUT, OUTAGE, RESTART, FAILED_SYNC -> Event.Fault.Kind.CRASH;
       case WIPE, ROLLBACK, CORRUPTION, REPLACEMENT -> Event.Fault.Kind.CRASH;
-      case PAUSE, STALL, SLOW_DISK, TRAP, MUTINY -> Event.Fault.Kind.FREEZE;
+      case PAUSE, STALL, SLOW_DISK, TRAP, MUTINY, ZOMBIE -> Event.Fault.Kind.FREEZE;
       case ISOLATION, SPLIT, ONE_WAY, PARTIAL, LOSS, REORDERING, RESET -> Event.Fault.Kind.FREEZE;
     };
   }
