@@ -82,7 +82,10 @@ public final class Replicas implements Logs {
       return;
     }
     try {
-      replica.receive(node, Envelope.parseFrom(message));
+      // Entries are most of the bytes, and need no copy of their own.
+      var in = message.newCodedInput();
+      in.enableAliasing(true);
+      replica.receive(node, Envelope.parseFrom(in));
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("Dropped a message from {} for group {}: {}", node, group, e.getMessage());
     }

@@ -7,12 +7,23 @@ import java.security.NoSuchAlgorithmException;
 
 /** Fingerprints of bytes. */
 public final class Digests {
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Digests::newSha256);
+
   private Digests() {}
 
   public static ByteString sha256(ByteString bytes) {
+    return UnsafeByteOperations.unsafeWrap(sha256().digest(bytes.toByteArray()));
+  }
+
+  /** This thread's own digest. Finish with it before anything else can ask for it. */
+  public static MessageDigest sha256() {
+    return SHA_256.get();
+  }
+
+  private static MessageDigest newSha256() {
     try {
-      var digest = MessageDigest.getInstance("SHA-256");
-      return UnsafeByteOperations.unsafeWrap(digest.digest(bytes.toByteArray()));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

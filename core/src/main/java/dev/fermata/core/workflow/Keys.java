@@ -1,9 +1,8 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.tuple.Digests;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * Derives call keys, ids and random numbers from a workflow's secret. They depend on the branch's
@@ -12,7 +11,6 @@ import java.security.NoSuchAlgorithmException;
  */
 final class Keys {
   private static final int KEY_BYTES = 16;
-  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Keys::sha256);
 
   private Keys() {}
 
@@ -30,7 +28,7 @@ final class Keys {
     text.putLong(number).putInt(name.size());
     name.copyTo(text);
     request.copyTo(text);
-    return ByteString.copyFrom(SHA_256.get().digest(text.array()), 0, KEY_BYTES);
+    return ByteString.copyFrom(Digests.sha256().digest(text.array()), 0, KEY_BYTES);
   }
 
   static long number(ByteString key) {
@@ -42,13 +40,5 @@ final class Keys {
     long mixed = (parentPath + ordinal + 1) * 0x9e3779b97f4a7c15L;
     mixed = (mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L;
     return mixed ^ (mixed >>> 32);
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }

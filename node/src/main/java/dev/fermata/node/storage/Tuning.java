@@ -5,6 +5,7 @@ import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -38,14 +39,17 @@ final class Tuning implements AutoCloseable {
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setMemtablePrefixBloomSizeRatio(0.05)
           .setMemtableWholeKeyFiltering(true)
-          .setMaxBytesForLevelBase(128 * MB)
+          // New keys land all over the key space, so levels would be rewritten whole again and
+          // again.
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setLevel0FileNumCompactionTrigger(6)
           // Most bytes are in records that are written once or twice and seldom read again. Kept
           // apart from the keys, they are not copied by every compaction.
           .setEnableBlobFiles(true)
           .setMinBlobSize(384)
           .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
           .setEnableBlobGarbageCollection(true)
-          .setBlobGarbageCollectionAgeCutoff(0.1)
+          .setBlobGarbageCollectionAgeCutoff(0.5)
           .setTableFormatConfig(
               table()
                   .setFilterPolicy(filter)
