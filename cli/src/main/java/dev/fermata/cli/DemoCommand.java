@@ -18,8 +18,11 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--stay", description = "Then stays up, with the console and an approver's page.")
   boolean stay;
 
+  @Option(names = "--port", description = "The nodes' first port; 0 finds free ones.")
+  int port;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return Demo.run(scratch, stay, System.out) ? 0 : 1;
+    return Demo.run(scratch, port, stay, System.out) ? 0 : 1;
   }
 }

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,13 @@ final class Http {
               var later = CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS);
               return CompletableFuture.supplyAsync(() -> request, later).thenCompose(this::send);
             });
+  }
+
+  Response upload(String path, Path file) throws IOException {
+    var request =
+        HttpRequest.newBuilder(URI.create(urls.getFirst() + path))
+            .POST(BodyPublishers.ofFile(file));
+    return new Response(client.sendAsync(request.build(), BodyHandlers.ofString()).join());
   }
 
   JsonNode transact(String id, String body) {

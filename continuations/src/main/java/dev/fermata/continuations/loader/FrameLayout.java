@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -75,6 +76,14 @@ final class FrameLayout {
   List<Slot> liveLocalsAt(MethodInsnNode call) {
     State state = stateAt(call);
     return state.live().stream().mapToObj(i -> new Slot(i, typeOf(state.locals().get(i)))).toList();
+  }
+
+  List<Slot> allLocalsAt(MethodInsnNode call) {
+    List<Object> locals = stateAt(call).locals();
+    return IntStream.range(0, locals.size())
+        .filter(i -> !Opcodes.TOP.equals(locals.get(i)))
+        .mapToObj(i -> new Slot(i, typeOf(locals.get(i))))
+        .toList();
   }
 
   /** The {@code new} instructions whose objects are still unconstructed at a call. */

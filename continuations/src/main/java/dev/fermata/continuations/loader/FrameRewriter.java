@@ -81,11 +81,11 @@ final class FrameRewriter {
     layout = new FrameLayout(owner.name, method, method.maxLocals);
   }
 
-  void rewrite(List<MethodInsnNode> sites) {
+  void rewrite(List<MethodInsnNode> sites, boolean allLocals) {
     delayAllocations(sites);
     var restores = new LabelNode[sites.size()];
     for (int i = 0; i < restores.length; i++) {
-      restores[i] = rewriteSite(i, sites.get(i));
+      restores[i] = rewriteSite(i, sites.get(i), allLocals);
     }
     var start = new LabelNode();
     code.insert(
@@ -107,7 +107,7 @@ final class FrameRewriter {
   }
 
   /** Returns the label of the code that restores the site. */
-  private LabelNode rewriteSite(int number, MethodInsnNode site) {
+  private LabelNode rewriteSite(int number, MethodInsnNode site, boolean allLocals) {
     List<Slot> operands = layout.operandsAt(site);
     int firstArgument = operands.size() - Type.getArgumentCount(site.desc);
     boolean hasReceiver = site.getOpcode() != INVOKESTATIC;
@@ -115,7 +115,7 @@ final class FrameRewriter {
     List<Slot> kept =
         operands.subList(0, isWait && hasReceiver ? firstArgument - 1 : firstArgument);
     List<Slot> saved = new ArrayList<>(kept);
-    saved.addAll(layout.liveLocalsAt(site));
+    saved.addAll(allLocals ? layout.allLocalsAt(site) : layout.liveLocalsAt(site));
 
     var save = new LabelNode();
     var resume = new LabelNode();

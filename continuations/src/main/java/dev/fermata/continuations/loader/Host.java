@@ -12,8 +12,19 @@ import java.util.function.Predicate;
  * @param waits picks the methods of those packages that may suspend. A program cannot implement
  *     such a method, nor call it beneath a stream or another callback. Each call renews the
  *     program's budget, so the host must bound how many there are.
+ * @param debugging whether a frame keeps even the locals that it will not read again. A debugger
+ *     can show none of a frame's variables unless it can read them all
  */
-public record Host(ClassLoader classLoader, Set<String> packages, Predicate<Method> waits) {
+public record Host(
+    ClassLoader classLoader, Set<String> packages, Predicate<Method> waits, boolean debugging) {
+  public Host(ClassLoader classLoader, Set<String> packages, Predicate<Method> waits) {
+    this(classLoader, packages, waits, false);
+  }
+
+  public Host forDebugging() {
+    return new Host(classLoader, packages, waits, true);
+  }
+
   /** Whether a program may use the class with this internal name. */
   boolean offers(String name) {
     return packages.contains(

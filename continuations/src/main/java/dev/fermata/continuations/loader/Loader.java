@@ -171,7 +171,8 @@ public final class Loader {
       var meter = new Meter(world, method);
       var sites = waits.sitesIn(method);
       if (!sites.isEmpty()) {
-        new FrameRewriter(type, method, meter.frames, waits, waitLocations).rewrite(sites);
+        new FrameRewriter(type, method, meter.frames, waits, waitLocations)
+            .rewrite(sites, host.debugging());
       }
       if (!meter.isTrivial()) {
         meter.apply();

@@ -10,6 +10,7 @@ import dev.fermata.core.workflow.Reenactment;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param difference how this run departs from the recorded one; empty if it does not
  */
 public record Replay(Reenactment run, Optional<String> difference) {
+
+  /** The reasons for which a workflow may be aborted without its program's knowing. */
+  private static final Set<String> IMPOSED =
+      Set.of("cancelled", "deadlock", "halted", "overflow", "too-large", "internal-error");
 
   /** With the program that it was started with. */
   public static Replay of(Export export, int mostEntries) {
@@ -59,10 +64,10 @@ public record Replay(Reenactment run, Optional<String> difference) {
     return Optional.empty();
   }
 
-  /** An abort may have come from outside, as a cancel does, and then the program never knew. */
   private static Optional<String> fromOutcome(Export export, Reenactment run) {
     var recorded = export.getStatus().getEnding();
-    return recorded.getCommitted() ? differ(recorded, run.ending()) : Optional.empty();
+    boolean byProgram = export.getStatus().hasEnding() && !IMPOSED.contains(recorded.getReason());
+    return byProgram ? differ(recorded, run.ending()) : Optional.empty();
   }
 
   private static Optional<String> between(Reenactment old, Reenactment run) {
@@ -105,7 +110,7 @@ public record Replay(Reenactment run, Optional<String> difference) {
 
   private static Program load(ByteString jar) {
     try {
-      return jar.isEmpty() ? Program.TRANSACTIONS : Program.load(jar);
+      return jar.isEmpty() ? Program.TRANSACTIONS : Program.loadForDebugging(jar);
     } catch (Program.Refused refused) {
       throw new IllegalArgumentException(
           "The program is refused:\n" + refused.getMessage(), refused);

@@ -151,7 +151,8 @@ final class Survey {
   private Map<String, Long> lag(int group) {
     var lag = new LinkedHashMap<String, Long>();
     for (var node : view.getGroups(group).getReplicasList()) {
-      if (reports.get(new Replica(group, node)) instanceof ReplicaReport report) {
+      var report = reports.get(new Replica(group, node));
+      if (report != null) {
         lag.put(node, report.getAppliedIndex());
       }
     }

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Condition;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.journal.Event;
@@ -50,8 +49,8 @@ final class Captions {
   static String outcome(Event event, Wait wait, CallTable calls) {
     return switch (event.getVerb()) {
       case CALL -> {
-        var answer =
-            wait.awaitedCall() instanceof Intent call ? calls.answerTo(call.getCall()) : null;
+        var call = wait.awaitedCall();
+        var answer = call == null ? null : calls.answerTo(call.getCall());
         yield answer == null ? "" : answer(answer);
       }
       case MATCH -> event.hasFinding() ? finding(event.getFinding()) : "";

@@ -83,8 +83,17 @@ public final class Program {
   }
 
   public static Program load(ByteString jar) throws Refused {
+    return load(jar, HOST);
+  }
+
+  /** For a {@link Reenactment} from the start. No checkpoint fits the frames of such a program. */
+  public static Program loadForDebugging(ByteString jar) throws Refused {
+    return load(jar, HOST.forDebugging());
+  }
+
+  private static Program load(ByteString jar, Host host) throws Refused {
     try {
-      var code = dev.fermata.continuations.Program.load(ClassFiles.ofJar(jar.toByteArray()), HOST);
+      var code = dev.fermata.continuations.Program.load(ClassFiles.ofJar(jar.toByteArray()), host);
       var workflows = new TreeMap<String, Entry>();
       workflowsIn(code.classes())
           .forEach((type, method) -> workflows.put(type, code.entry(method)));

@@ -35,6 +35,7 @@ public final class Reenactment {
     Life(Branch branch, long from) {
       this.branch = branch;
       this.from = from;
+      this.until = from;
     }
   }
 
@@ -109,7 +110,8 @@ public final class Reenactment {
       do {
         followBranches();
       } while (scheduler.returnedRoot() == null && moves.next(0));
-      if (scheduler.returnedRoot() instanceof Branch root) {
+      var root = scheduler.returnedRoot();
+      if (root != null) {
         var result = root.outcome instanceof Reply.Value(var value) ? value : null;
         var json = Frames.metered(() -> Requests.message(result));
         ending = Ending.newBuilder().setCommitted(true).setResult(json).build();
@@ -136,7 +138,8 @@ public final class Reenactment {
     if (journal.expected() == null) {
       throw new JournalEnds();
     }
-    if (history.getUntil() - position() <= mostEntries && branch.waitingFor instanceof Wait wait) {
+    var wait = branch.waitingFor;
+    if (wait != null && history.getUntil() - position() <= mostEntries) {
       var outcome = Captions.outcome(event, wait, calls);
       entries.add(
           new Portrait.Entry(position(), branch.number(), Captions.need(branch, wait), outcome));
@@ -154,10 +157,9 @@ public final class Reenactment {
       }
     }
     for (; noticed < scheduler.tree().forked(); noticed++) {
-      if (living.size() < MOST_BRANCHES && scheduler.tree().find(noticed) instanceof Branch born) {
-        var life = new Life(born, position());
-        life.until = position();
-        living.add(life);
+      var born = scheduler.tree().find(noticed);
+      if (born != null && living.size() < MOST_BRANCHES) {
+        living.add(new Life(born, position()));
       }
     }
     while (living.size() + ended.size() > MOST_BRANCHES) {
@@ -180,6 +182,6 @@ public final class Reenactment {
         life.from,
         life.until,
         state,
-        branch.waitingFor instanceof Wait wait ? Captions.need(branch, wait) : null);
+        branch.waitingFor == null ? null : Captions.need(branch, branch.waitingFor));
   }
 }

@@ -53,11 +53,11 @@ public final class Demo {
   }
 
   /** Returns whether the books balance and every promise held, unless it is to stay up. */
-  public static boolean run(Path scratch, boolean stay, PrintStream out)
+  public static boolean run(Path scratch, int port, boolean stay, PrintStream out)
       throws IOException, InterruptedException {
     out.println(
         "1. Starting three nodes, with three replicas of each shard, and Tidewell's stubs.");
-    var setup = Setup.local(scratch).with(plan -> plan.jvmFlags(QUICK_START));
+    var setup = Setup.local(scratch).with(plan -> plan.port(port).jvmFlags(QUICK_START));
     try (var rig = Rig.start(setup, Example.TIDEWELL)) {
       out.println(
           "   Watch at "

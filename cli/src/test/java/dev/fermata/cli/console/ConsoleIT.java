@@ -1,0 +1,126 @@
+package dev.fermata.cli.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.fermata.cli.Fermata;
+import dev.fermata.client.Client;
+import dev.fermata.client.Transaction;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console and the approver's page, in a browser, on a demo that stays up. */
+class ConsoleIT {
+  private static final String HOSTILE =
+      "<img src=x onerror=\"window.owned=1\"><script>window.owned=1</script>";
+
+  private static Process demo;
+  private static Browser browser;
+  private static String console;
+  private static String approver;
+
+  @BeforeAll
+  static void start(@TempDir Path scratch) throws IOException {
+    assumeTrue(Browser.isInstalled(), "needs chromium and chromium-driver, which .ci/run installs");
+    var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    var command =
+        new ArrayList<>(List.of(java, "-Dfermata.home=" + Path.of("..").toAbsolutePath()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Fermata.class.getName()));
+    command.addAll(List.of("demo", "--stay", "--dir", scratch.toString()));
+    demo = new ProcessBuilder(command).redirectErrorStream(true).start();
+    browser = new Browser();
+    console = addressAfter("Console of n1:");
+    approver = addressAfter("Approver's page:");
+  }
+
+  private static String addressAfter(String label) throws IOException {
+    var output = new StringBuilder();
+    for (String line;
+        (line = demo.inputReader().readLine()) != null;
+        output.append(line).append('\n')) {
+      if (line.contains(label)) {
+        return line.replaceAll(".*(http\\S+).*", "$1");
+      }
+    }
+    throw new AssertionError("The demo has ended:\n" + output);
+  }
+
+  /** That includes anything that the content security policy has blocked. */
+  @AfterEach
+  void theBrowserHasNoComplaint() {
+    assertThat(browser.complaints()).isEmpty();
+  }
+
+  @AfterAll
+  static void stop() throws InterruptedException {
+    try (var _ = browser) {
+      if (demo != null) {
+        demo.destroy();
+        demo.waitFor();
+      }
+    }
+  }
+
+  @Test
+  void theClusterIsShownWithItsTrade() throws IOException {
+    browser
+        .open(console)
+        .shows("sequencer", "serving", "n3", "p50", "stock/shop-i0")
+        .photograph("cluster");
+    browser.click("stock/shop-i0").shows("Tuples", "shop-i0", "As of position");
+  }
+
+  @Test
+  void aPersonSeesWhereAPurchaseWaitsAndApprovesIt() throws IOException {
+    browser.open(approver).photograph("approver").click("for-you-01");
+    browser
+        .shows("call approver/approve", "Purchase.java:", "join branch 2", "Staged effects")
+        .photograph("waiting");
+
+    browser.open(approver).click("Approve").shows("committed").click("for-you-01");
+    browser.shows("Committed effects", "\"approval\": \"you\"").photograph("committed");
+  }
+
+  @Test
+  void aPurchaseIsFoundAndCancelled() throws IOException {
+    browser.open(approver).click("Order something else").shows("for-you-04");
+    browser.open(console + "/#/workflows").shows("Look further").photograph("workflows");
+    browser.type("state", "running").type("prefix", "for-you").click("Show").click("for-you-04");
+
+    browser.click("Cancel").confirm().shows("aborted", "cancelled", "stopped", "Discarded effects");
+  }
+
+  @Test
+  void whatTuplesAndIdsHoldIsOnlyEverText() throws IOException {
+    try (var client = Client.of(List.of(console))) {
+      client.transact(
+          HOSTILE,
+          new Transaction().put("hostile", HOSTILE, Map.of("a", HOSTILE, "n", Long.MAX_VALUE), 1));
+    }
+    var encoded = URLEncoder.encode(HOSTILE, UTF_8);
+
+    browser.open(console + "/#/tuples").type("channel", "hostile").click("Read");
+    browser.shows(HOSTILE, Long.toString(Long.MAX_VALUE)).photograph("tuples");
+    browser.open(console + "/#/workflows?prefix=" + encoded).shows("committed", HOSTILE);
+    browser.open(console + "/#/workflow?id=" + encoded).shows("hostile/" + HOSTILE);
+
+    assertThat(
+            browser.script(
+                "return window.owned ?? document.querySelector('main img, main script')"))
+        .isNull();
+    assertThatThrownBy(() -> browser.script("document.body.innerHTML = '<b>'"))
+        .hasMessageContaining("TrustedHTML");
+    assertThat(browser.complaints()).allMatch(complaint -> complaint.contains("TrustedHTML"));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.fermata.cli.contract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The OpenAPI file says what the nodes do. */
+@ExtendWith(Rig.Shared.class)
+class OpenApiIT {
+  private static final Path GATEWAY = Path.of("../node/src/main/java/dev/fermata/node/gateway");
+  private static final Pattern ROUTE =
+      Pattern.compile("new Route\\([^\";]*?(GET|PUT|POST|DELETE)[^\";]*\"(/[^\"]*)\"");
+
+  private final Rig rig;
+  private final OpenApi api;
+  private final Set<String> tried = new TreeSet<>();
+
+  OpenApiIT(Rig rig) throws IOException {
+    this.rig = rig;
+    this.api = new OpenApi(rig.http.get("/openapi.yaml").raw().body());
+  }
+
+  @Test
+  void everyRouteButTheConsolesIsDescribed() throws IOException {
+    var routes = new TreeSet<String>();
+    try (var sources = Files.list(GATEWAY)) {
+      for (var source : sources.toList()) {
+        ROUTE
+            .matcher(Files.readString(source))
+            .results()
+            .forEach(row -> routes.add(row.group(1) + " " + row.group(2)));
+      }
+    }
+    routes.removeAll(Set.of("GET /", "GET /console/{file}"));
+
+    assertThat(api.operations()).isEqualTo(routes);
+  }
+
+  @Test
+  void everyOperationAnswersAsDescribed() throws IOException {
+    liveAndDie();
+    ask(200, "GET /v1/cluster", "");
+    ask(200, "GET /v1/activity", "");
+    ask(200, "GET /v1/placement", "?key=i7");
+    ask(400, "GET /v1/placement", "");
+    ask(200, "GET /health/live", "");
+    ask(200, "GET /health/ready", "");
+    ask(200, "GET /metrics", "");
+    ask(200, "GET /openapi.yaml", "");
+    ask(409, "PUT /v1/admin/drains/{node}", "n9");
+    ask(200, "DELETE /v1/admin/drains/{node}", "n1");
+    ask(200, "POST /v1/admin/vouch", "");
+    var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
+    ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");
+    checked(200, "POST /v1/admin/programs", rig.http.upload("/v1/admin/programs", Rig.TIDEWELL));
+
+    assertThat(tried).isEqualTo(api.operations());
+  }
+
+  private void liveAndDie() {
+    rig.stock("described");
+    ask(202, "PUT /v1/workflows/{id}", "described", Rig.purchase("described"));
+    var token = rig.partners.approvalPath("described").substring("/v1/replies/".length());
+    ask(200, "GET /v1/inspections/{id}", "described");
+    ask(200, "POST /v1/replies/{token}", token, "{'ref': 'boss', 'approved': true}");
+    ask(200, "GET /v1/workflows/{id}", "described?wait=30s");
+    ask(404, "GET /v1/workflows/{id}", "undescribed");
+    ask(200, "GET /v1/inspections/{id}", "described");
+    ask(200, "GET /v1/admin/journals/{id}", "described");
+    ask(200, "DELETE /v1/workflows/{id}", "described");
+    ask(200, "GET /v1/workflows", "?state=committed&limit=2");
+    ask(400, "GET /v1/workflows", "?state=asleep");
+    ask(200, "POST /v1/reads", "", "{'queries': [{'channel': 'orders', 'match': {}}], 'limit': 1}");
+    ask(
+        200,
+        "PUT /v1/transactions/{id}",
+        "described-take",
+        "{'take': [{'channel': 'c', 'key': 'k', 'match': {}}], 'put': [{'channel': 'c', 'key': 'k', 'tuple': {}}]}");
+  }
+
+  private void ask(int status, String operation, String rest) {
+    ask(status, operation, rest, "");
+  }
+
+  /** {@code rest} takes the place of the path's parameter, or follows the path. */
+  private void ask(int status, String operation, String rest, String body) {
+    if (!body.isEmpty()) {
+      api.checkRequest(operation, Http.json(body));
+    }
+    var words = operation.replaceAll("\\{.*", "").split(" ", 2);
+    checked(status, operation, rig.http.send(words[0], words[1] + rest, body).join());
+  }
+
+  private void checked(int status, String operation, Http.Response response) {
+    assertThat(response.raw().statusCode())
+        .as(operation + ": " + response.raw().body())
+        .isEqualTo(status);
+    api.checkResponse(operation, response);
+    tried.add(operation);
+  }
+}

@@ -1,0 +1,221 @@
+package dev.fermata.testkit.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.home.Policy;
+import dev.fermata.core.inspect.Activity;
+import dev.fermata.core.inspect.Dossier;
+import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.inspect.Page;
+import dev.fermata.core.inspect.Replay;
+import dev.fermata.core.journal.Catalogue;
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.Export;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.shard.Shard;
+import dev.fermata.core.workflow.Portrait;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.testkit.memory.SoloCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class InspectorTest {
+  private static final long LONG_ENOUGH_TO_PARK = 3_000;
+  private static final Shard.Settings RETENTION =
+      new Shard.Settings(new Policy(Duration.ofMinutes(10), Duration.ofDays(1), false));
+
+  private final List<Consumer<Outside.Result>> calls = new ArrayList<>();
+  private final SoloCluster cluster =
+      new SoloCluster(1, 3, RETENTION, _ -> (_, then) -> calls.add(then));
+  private final Inspector inspector = cluster.lane().inspector();
+  private int transactions;
+
+  @BeforeEach
+  void deploy() {
+    var jar = Program.pack(List.of(Shop.class));
+    cluster.<Admin.Deployed>done(
+        then -> cluster.lane().admin().deploy(jar, Map.of("till", "http://till"), then));
+  }
+
+  @Test
+  void pagesMeetEachWorkflowOnceWhetherOrNotItWasSavedYet() {
+    var running = new ArrayList<String>();
+    for (int i = 0; i < 900; i++) {
+      // Java sorts these two the other way round than the store does.
+      var id = (i % 2 == 0 ? "\uFFFD" : "\uD83D\uDE00") + i;
+      start(id, "sell", 0);
+      if (i % 100 < 2) {
+        running.add(id);
+      } else {
+        cluster.<Status>done(then -> cluster.lane().desk().cancel(id, then));
+      }
+      cluster.scheduler().runFor(i == 600 ? LONG_ENOUGH_TO_PARK : 0);
+    }
+    running.sort(Catalogue.ID_ORDER);
+
+    assertThat(list(Browse.newBuilder().setState(Browse.State.RUNNING).setLimit(4)))
+        .isEqualTo(running);
+    assertThat(list(Browse.newBuilder().setLimit(250)))
+        .hasSize(900)
+        .doesNotHaveDuplicates()
+        .isSortedAccordingTo(Catalogue.ID_ORDER);
+    assertThat(list(Browse.newBuilder().setState(Browse.State.ABORTED).setLimit(7))).hasSize(882);
+    assertThat(list(Browse.newBuilder().setType("count").setLimit(7))).isEmpty();
+    assertThat(list(Browse.newBuilder().setPrefix("\uFFFD88").setLimit(2))).hasSize(6);
+
+    assertThat(activity().running()).isEqualTo(running.size());
+    cluster.failOver();
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    assertThat(activity().running()).isEqualTo(running.size());
+  }
+
+  @Test
+  void showsWhatEachBranchWaitsForAndWhatIsStaged() {
+    transact("put", "tuple", "a", 7);
+    start("w", "sell", 1);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+
+    var portrait = inspect("w").portray();
+
+    assertThat(portrait.branches())
+        .extracting(Portrait.Strand::waitingFor)
+        .allMatch(need -> need.at().matches("Shop.java:\\d+"))
+        .extracting(Portrait.Need::verb, Portrait.Need::subject)
+        .containsExactly(tuple("join", "branch 1"), tuple("call", "till/price"));
+    assertThat(portrait.staged())
+        .map(Object::toString)
+        .containsExactly("-1 × {\"number\":7} on tickets/a", "+1 × {\"number\":7} on sold/a");
+    assertThat(portrait.claims()).containsExactly("at least 1 × {\"number\":7} on tickets/a");
+    assertThat(calls).hasSize(1);
+  }
+
+  @Test
+  void aCancelledWorkflowIsShownWhereItStopped() {
+    transact("put", "tuple", "a", 7);
+    start("w", "sell", 1);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    cluster.<Status>done(then -> cluster.lane().desk().cancel("w", then));
+
+    assertThat(inspect("w").portray().branches().getLast().waitingFor().verb()).isEqualTo("call");
+    assertThat(replay("w").difference()).isEmpty();
+  }
+
+  @Test
+  void remembersResumesAndRewinds() {
+    transact("put", "tuple", "a", 7);
+    start("w", "sell", 1);
+    cluster.scheduler().runFor(Duration.ofMinutes(5).toMillis());
+    transact("take", "match", "a", 7);
+    transact("put", "tuple", "a", 8);
+    calls
+        .getFirst()
+        .accept(new Outside.Responded(200, ByteString.copyFromUtf8("{\"number\":950}")));
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+
+    var dossier = inspect("w");
+
+    assertThat(dossier.incidents()).anyMatch(incident -> incident.getResumes() == 1);
+    assertThat(dossier.incidents())
+        .anyMatch(
+            incident ->
+                incident.getRewinds() == 1 && incident.getAt() == 0 && incident.getUndone() > 0);
+    assertThat(dossier.portray().journal())
+        .extracting(Portrait.Entry::outcome)
+        .containsExactly("1 × {\"number\":8}", "{\"number\":950}", "");
+    assertThat(replay("w").difference()).isEmpty();
+    assertThat(activity().answerToAckMillis()).isNotNull();
+    assertThat(activity().hottest()).extracting(Activity.Heat::channel).contains("tickets", "sold");
+  }
+
+  @Test
+  void aLongJournalIsShownFromItsCheckpointAndExportedWhole() {
+    start("w", "count", 60_500);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+
+    var portrait = inspect("w").portray();
+    assertThat(portrait.from()).isEqualTo(60_000);
+    assertThat(portrait.until()).isEqualTo(60_500);
+    assertThat(portrait.branches().getFirst().waitingFor().subject())
+        .isEqualTo("take 1 × any tuple on tickets/late");
+
+    transact("put", "tuple", "late", 3);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    assertThat(inspect("w").portray().until()).isEqualTo(20_000);
+    var replay = replay("w");
+    assertThat(replay.difference()).isEmpty();
+    assertThat(replay.run().position()).isEqualTo(60_501);
+    assertThat(Replay.fate(replay.run().ending())).isEqualTo("returns {\"number\":3}");
+  }
+
+  @Test
+  void ofManyBranchesOnlySomeAreShown() {
+    start("w", "crowd", 2_000);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+
+    var portrait = inspect("w").portray();
+
+    assertThat(portrait.forked()).isEqualTo(2_001);
+    assertThat(portrait.branches()).hasSize(300);
+  }
+
+  @Test
+  void aPurgedWorkflowHasOnlyItsStatus() {
+    transact("put", "tuple", "a", 7);
+    assertThat(replay("t0").difference()).isEmpty();
+    cluster.scheduler().runFor(Duration.ofMinutes(11).toMillis());
+
+    assertThat(inspect("t0").portray()).isNull();
+    assertThat(cluster.<Outcome<Export>>await(then -> inspector.export("t0", then)))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.why()).isEqualTo(Outcome.Why.GONE));
+  }
+
+  private void start(String id, String type, int size) {
+    var input = ByteString.copyFromUtf8("{\"size\":" + size + "}");
+    cluster.<Status>done(then -> cluster.lane().desk().start(id, type, input, "", then));
+  }
+
+  private void transact(String verb, String field, String key, int number) {
+    var body =
+        "{\"%s\":[{\"channel\":\"tickets\",\"key\":\"%s\",\"%s\":{\"number\":%d}}]}"
+            .formatted(verb, key, field, number);
+    var id = "t" + transactions++;
+    cluster.<Status>done(
+        then -> cluster.lane().desk().transact(id, ByteString.copyFromUtf8(body), then));
+  }
+
+  private List<String> list(Browse.Builder browse) {
+    var ids = new ArrayList<String>();
+    for (var after = ""; after != null; ) {
+      browse.setAfter(after);
+      Page page = cluster.done(then -> inspector.list(browse.build(), then));
+      assertThat(page.workflows()).hasSizeLessThanOrEqualTo(browse.getLimit());
+      page.workflows().forEach(status -> ids.add(status.getWorkflow()));
+      after = page.next();
+    }
+    return ids;
+  }
+
+  private Dossier inspect(String id) {
+    return cluster.done(then -> inspector.inspect(id, then));
+  }
+
+  private Replay replay(String id) {
+    return Replay.of(cluster.<Export>done(then -> inspector.export(id, then)), 0);
+  }
+
+  private Activity activity() {
+    return cluster.done(inspector::activity);
+  }
+}

@@ -1,0 +1,15 @@
+package dev.fermata.testkit.inspect;
+
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+import dev.fermata.testkit.inspect.Wares.Job;
+import dev.fermata.testkit.inspect.Wares.Ticket;
+
+/** A later version of {@link Shop#sell}. */
+public final class PutsElsewhere {
+  @Workflow
+  public static Ticket sell(Flow flow, Job job) {
+    flow.put(Wares.SOLD.at("b"), flow.take(Wares.TICKETS.at("a")));
+    return flow.fork(branch -> branch.call(Wares.PRICE, job)).join();
+  }
+}
