@@ -3,7 +3,6 @@ package dev.fermata.replication;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.port.Log;
@@ -16,6 +15,7 @@ import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.StateHead;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -86,7 +86,7 @@ public final class Replicas implements Logs {
       var in = message.newCodedInput();
       in.enableAliasing(true);
       replica.receive(node, Envelope.parseFrom(in));
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       LOG.warn("Dropped a message from {} for group {}: {}", node, group, e.getMessage());
     }
   }
