@@ -3,16 +3,12 @@ package dev.fermata.cli;
 import dev.fermata.proving.bench.Bench;
 import dev.fermata.proving.bench.Load;
 import dev.fermata.proving.bench.Scorecard;
-import dev.fermata.proving.bench.Share;
 import dev.fermata.proving.driver.Example;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.driver.Setup;
-import dev.fermata.proving.history.HistoryFile;
 import dev.fermata.proving.scenario.Scenario;
 import dev.fermata.proving.scenario.Scenarios;
 import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,22 +64,13 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--scale", description = "Multiplies a scenario's sizes; targets are for 1.")
   double scale = 1;
 
-  @Option(
-      names = "--stubs",
-      paramLabel = "URL",
-      description = "Makes one share of a load from many machines, with these stubs: see 'check'.")
-  @Nullable URI stubs;
-
-  @Option(names = "--market", description = "A new name, which all shares of that load give.")
-  String market = "market";
-
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin PeersOptions peers = new PeersOptions();
   @Mixin RigOptions rig = new RigOptions();
   @Mixin TrafficOptions traffic = new TrafficOptions();
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     var duration = Optional.ofNullable(seconds).map(Duration::ofSeconds);
     var load =
         new Load(
@@ -101,8 +88,6 @@ final class BenchCommand implements Callable<Integer> {
     if (scenario != null) {
       Scenarios.named(scenario)
           .run(new Scenario.Terms(setup, load, p99Millis, duration, scale, variants), card);
-    } else if (stubs != null) {
-      share(setup, stubs, load.seed()).drive(load, card);
     } else {
       measure(setup, load, card);
     }
@@ -118,14 +103,5 @@ final class BenchCommand implements Callable<Integer> {
         bench.measure(load, card);
       }
     }
-  }
-
-  private Share share(Setup setup, URI stubsUrl, long ownSeed) throws IOException {
-    if (setup.existing().isEmpty()) {
-      throw new IllegalArgumentException("--stubs needs --cluster too.");
-    }
-    var name = market + "-" + ownSeed + HistoryFile.SUFFIX;
-    var file = Files.createDirectories(setup.scratch()).resolve(name);
-    return new Share(setup.existing(), stubsUrl, market, setup.loops(), file);
   }
 }

@@ -1,15 +1,16 @@
 package dev.fermata.cli;
 
 import dev.fermata.proving.bench.Scorecard;
-import dev.fermata.proving.bench.Share;
 import dev.fermata.proving.checker.Limits;
 import dev.fermata.proving.history.HistoryFile;
+import dev.fermata.proving.spread.Review;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
       "%nExample, a load from many machines:",
       "  fermata stubs --host S --cluster URLS --history stubs.history     on one machine",
       "  fermata deploy ...                                                as the stubs print it",
-      "  fermata bench --cluster URLS --stubs http://S:7000 --market m1    on each driver, at once",
+      "  fermata load --cluster URLS --clock http://S:7000 --market m1 ... on each driver, at once",
       "  fermata check FOLDER                                              with all the histories"
     })
 final class CheckCommand implements Callable<Integer> {
@@ -34,11 +35,21 @@ final class CheckCommand implements Callable<Integer> {
   @Option(names = "--clock-error-ms", description = "How far the recorders' clocks may differ.")
   long clockErrorMillis = 2;
 
+  @Option(names = "--waits", paramLabel = "CSV", description = "Lists each purchase's wait here.")
+  @Nullable Path waits;
+
+  @Option(names = "--shards", description = "The cluster's, so that --waits can name those used.")
+  int shards = 8;
+
   @Override
   public Integer call() throws IOException {
     var card = new Scorecard(System.out);
     var limits = Limits.atLeast(minCommits).withClockError(Duration.ofMillis(clockErrorMillis));
-    Share.judge(HistoryFile.read(paths), limits, card);
+    var review = new Review(HistoryFile.read(paths));
+    if (waits != null) {
+      review.writeWaits(waits, shards);
+    }
+    review.judge(limits, card);
     return card.finish();
   }
 }

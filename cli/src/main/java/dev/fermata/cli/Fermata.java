@@ -23,7 +23,7 @@ import picocli.CommandLine.TypeConversionException;
     scope = ScopeType.INHERIT,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:done", "1:failed, and says why", "2:the command line is wrong"},
-    footer = {"%nAlso: ./fermata build, ./fermata test, ./fermata format"},
+    footer = {"%nAlso: ./fermata build, ./fermata dist, ./fermata test, ./fermata format"},
     subcommands = {
       DemoCommand.class,
       UpCommand.class,
@@ -44,6 +44,7 @@ import picocli.CommandLine.TypeConversionException;
       FoundCommand.class,
       StubsCommand.class,
       BenchCommand.class,
+      LoadCommand.class,
       CheckCommand.class,
       SimulateCommand.class,
       ChaosCommand.class,

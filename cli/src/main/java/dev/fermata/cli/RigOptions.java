@@ -53,8 +53,7 @@ final class RigOptions {
       names = "--cluster",
       split = ",",
       paramLabel = "URL",
-      description =
-          "Uses these nodes and starts none. Deploys Tidewell there, unless --stubs is given.")
+      description = "Uses these nodes and starts none. Deploys Tidewell there.")
   List<URI> cluster = new ArrayList<>();
 
   @Option(names = "--stubs-host", description = "This machine's address, as those nodes reach it.")

@@ -3,6 +3,7 @@ package dev.fermata.cli;
 import dev.fermata.proving.driver.Scribe;
 import dev.fermata.proving.history.HistoryFile;
 import dev.fermata.stubs.Stubs;
+import dev.fermata.stubs.Timekeeper;
 import dev.fermata.stubs.Witness;
 import java.net.URI;
 import java.nio.file.Path;
@@ -39,10 +40,19 @@ final class StubsCommand implements Callable<Integer> {
   @Option(names = "--history", description = "Records every request in this *.history file.")
   @Nullable Path history;
 
+  @Option(
+      names = "--clock",
+      paramLabel = "URL",
+      description = "Keeps the time of these stubs, when stubs run on several machines.")
+  @Nullable URI clock;
+
   @Mixin TrafficOptions traffic = new TrafficOptions();
 
   @Override
   public Integer call() throws InterruptedException {
+    if (clock != null) {
+      var _ = Timekeeper.follow(clock);
+    }
     var stubs = Stubs.start(host, port, loops, cluster, witness());
     traffic.traffic().tune(stubs);
     System.out.print(

@@ -38,8 +38,8 @@ final class Layout {
 
     var command = new ArrayList<>(plan.prefix());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(jvmFlags(id));
-    command.addAll(plan.jvmFlags());
+    command.add("-XX:ErrorFile=" + dir.resolve(id + ".crash.log"));
+    command.addAll(JvmFlags.forOneOf(plan.nodes(), plan.jvmFlags()));
     command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
     command.addAll(List.of("--id", id, "--data", data, "--log", log));
     command.addAll(List.of("--host", http.host(), "--port", Integer.toString(http.port())));
@@ -62,34 +62,6 @@ final class Layout {
   private String seeds() {
     int count = Math.min(plan.nodes(), MOST_SEEDS);
     return IntStream.range(0, count).mapToObj(this::peer).collect(joining(","));
-  }
-
-  /** The JVM sizes itself as if it had the machine alone. See journal/threads-and-lanes.md. */
-  private List<String> jvmFlags(String id) {
-    int cores = Runtime.getRuntime().availableProcessors();
-    var flags =
-        new ArrayList<>(
-            List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:MaxRAMPercentage=" + Math.clamp(60 / plan.nodes(), 2, 40),
-                // Memory is dearest when first touched, so the heap should not shrink and grow.
-                "-Xms" + Math.clamp(192L * cores / plan.nodes(), 64, 768) + "m",
-                "-XX:+UseTransparentHugePages",
-                "-XX:CICompilerCount=" + Math.clamp(cores / plan.nodes(), 2, 4),
-                "-XX:ParallelGCThreads=" + Math.min(cores, 4),
-                "-XX:+UseCompactObjectHeaders",
-                // Otherwise an exception's message changes once the code that throws it is
-                // compiled.
-                "-XX:-OmitStackTraceInFastThrow",
-                // Otherwise a pause can last as long as a write to a busy disk.
-                "-XX:+PerfDisableSharedMem",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:ErrorFile=" + dir.resolve(id + ".crash.log")));
-    if (plan.jvmFlags().stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
-    }
-    return flags;
   }
 
   /** A folder of libraries goes in whole, so the command outlives a change of their versions. */

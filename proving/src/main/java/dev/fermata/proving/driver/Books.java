@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** The channels that a run has filled, so that it can end by reading all of them back. */
 public final class Books {
@@ -52,7 +53,14 @@ public final class Books {
 
   /** Reads every account into the history, where the checker compares it with its own. */
   public List<Read> audit() {
-    return accounts.stream()
+    return audit(0, 1);
+  }
+
+  /** Reads one of so many parts of the accounts, for drivers that share the books. */
+  public List<Read> audit(int part, int parts) {
+    return IntStream.range(0, accounts.size())
+        .filter(n -> n % parts == part)
+        .mapToObj(accounts::get)
         .gather(Gatherers.windowFixed(QUERIES_A_READ))
         .map(some -> Patience.join(driver.read(some, driver.clock().now())))
         .toList();

@@ -1,0 +1,45 @@
+package dev.fermata.node.local;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The flags of a node's JVM, for {@code fermata up} and {@code fermata node} alike. Left alone, a
+ * JVM sizes itself as if it had the machine to itself. See journal/threads-and-lanes.md.
+ */
+public final class JvmFlags {
+  private JvmFlags() {}
+
+  /** For the launcher: prints those of a node that has this machine alone, and then the given. */
+  public static void main(String[] own) {
+    forOneOf(1, List.of(own)).forEach(System.out::println);
+  }
+
+  /** Ours for one of so many nodes on this machine, followed by the operator's own, which win. */
+  static List<String> forOneOf(int nodes, List<String> own) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    var flags =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:MaxRAMPercentage=" + Math.clamp(60 / nodes, 2, 40),
+                // Memory is dearest when first touched, so the heap should not shrink and grow.
+                "-Xms" + Math.clamp(192L * cores / nodes, 64, 768) + "m",
+                "-XX:+UseTransparentHugePages",
+                "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
+                "-XX:ParallelGCThreads=" + Math.min(cores, 4),
+                "-XX:+UseCompactObjectHeaders",
+                // Otherwise an exception's message changes once the code that throws it is
+                // compiled.
+                "-XX:-OmitStackTraceInFastThrow",
+                // Otherwise a pause can last as long as a write to a busy disk.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+ExitOnOutOfMemoryError"));
+    if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
+      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    }
+    flags.addAll(own);
+    return flags;
+  }
+}
