@@ -31,7 +31,7 @@ public final class Report {
   /** Writes the report and its plot into a folder, and returns the report's file. */
   public Path writeTo(Path folder) throws IOException {
     Files.createDirectories(folder);
-    Files.writeString(folder.resolve("latency.svg"), Plot.of(timeline));
+    Files.writeString(folder.resolve("latency.svg"), Plot.of(timeline).toString());
     return Files.writeString(
         folder.resolve("report.md"),
         """

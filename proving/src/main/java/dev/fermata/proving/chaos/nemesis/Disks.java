@@ -41,7 +41,9 @@ final class Disks {
     folder.moveToSmallDisk();
     arena.cluster.restart(node);
     arena.awaitCalm();
+    arena.cluster.pause(node);
     folder.fill();
+    arena.cluster.resume(node);
     boolean stopped = Patience.until(TO_RUN_OUT, () -> !arena.cluster.isRunning(node));
     arena.cluster.kill(node);
     folder.moveToLargeDisk();

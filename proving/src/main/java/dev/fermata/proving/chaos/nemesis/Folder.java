@@ -58,7 +58,9 @@ record Folder(String data) {
     Sandbox.run("rm", "-rf", image());
   }
 
+  /** The node must be frozen. The room that RocksDB has set aside in its files goes too. */
   void fill() {
+    Sandbox.run("find", data, "-type", "f", "-exec", "truncate", "--size=+0", "{}", "+");
     var _ = Sandbox.whyNot("cp", "/dev/zero", ballast()); // It ends by failing.
   }
 

@@ -35,7 +35,13 @@ public record Nemesis(List<Strike> strikes, int rounds, long seed) implements Ad
     if (plan.replicas() < 3) {
       throw new IllegalArgumentException("Only 3 or 5 replicas can survive these faults.");
     }
-    return plan.hosts(IntStream.range(0, plan.nodes()).mapToObj(Nemesis::host).toList());
+    var flags = new ArrayList<>(plan.jvmFlags());
+    if (Runtime.getRuntime().availableProcessors() < plan.nodes()) {
+      // Nodes that keep starting afresh would spend the few cores on the optimising compiler.
+      flags.add("-XX:TieredStopAtLevel=1");
+    }
+    return plan.jvmFlags(flags)
+        .hosts(IntStream.range(0, plan.nodes()).mapToObj(Nemesis::host).toList());
   }
 
   static String host(int index) {
