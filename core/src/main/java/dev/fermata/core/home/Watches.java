@@ -94,7 +94,8 @@ final class Watches implements Duty {
       return;
     }
     if (current != null) {
-      vigils.remove(workflow.id()).stop();
+      vigils.remove(workflow.id());
+      current.stop();
     }
     if (blocked != null) {
       var vigil = new Vigil(workflow.id(), workflow.revision());

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -291,11 +290,12 @@ public final class Router {
 
   private void tick() {
     liveness.tick();
-    for (var node : List.copyOf(outAt.keySet())) {
-      if (outAt.get(node)[0] > 0 && liveness.isSuspect(node)) {
-        strandAllAt(node);
-      }
-    }
+    outAt.forEach(
+        (node, out) -> {
+          if (out[0] > 0 && liveness.isSuspect(node)) {
+            strandAllAt(node);
+          }
+        });
     if (++ticks % TICKS_BETWEEN_TIMEOUT_SWEEPS == 0) {
       resendOverdue();
       tellThoseCutOff();
