@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.fermata.cli.Fermata;
 import dev.fermata.client.Client;
 import dev.fermata.client.Transaction;
+import dev.fermata.proving.driver.Patience;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -74,10 +75,10 @@ class ConsoleIT {
 
   @Test
   void theClusterIsShownWithItsTrade() throws IOException {
-    browser
-        .open(console)
-        .shows("sequencer", "serving", "n3", "p50", "stock/shop-i0")
-        .photograph("cluster");
+    browser.open(console).shows("sequencer", "serving", "n3", "p50", "stock/shop-i0");
+    var points = "return document.querySelector('polyline').points.length > 5";
+    Patience.require("the charts to move", () -> browser.script(points).equals(true));
+    browser.photograph("cluster");
     browser.click("stock/shop-i0").shows("Tuples", "shop-i0", "As of position");
   }
 
