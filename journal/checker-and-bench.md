@@ -39,6 +39,10 @@ figure for the stubs' ceiling.
 A silent death resets no connection, and a long poll is silent anyway. The driver pings, and moves its requests to
 another node after 0.8 s without a sign of life (0.1 s more for each 1,000 of them). That time is part of every failover figure, as it would be for a user.
 
+The driver at first retried every 100 ms, also after a 429, and gave a slow node up as often as a dead one. Three cold
+nodes that shared one core's worth of CPU then made no first call for two minutes, at 400 purchases a second. Pauses
+now grow to 1 s, and a node that is given up repeatedly gets twice as long each time.
+
 ## Scenarios that tested too little
 
 - *Lost coordinator.* The backlog is built by freezing the majority of the item's shard. At first we thawed it after the

@@ -20,7 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class AnyNode implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 5;
-  private static final long LONGEST_PAUSE_MILLIS = 100;
+  private static final long LONGEST_PAUSE_MILLIS = 1000;
 
   private final Vertx vertx;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
@@ -100,8 +100,10 @@ public final class AnyNode implements AutoCloseable {
                 if (!response.isUnknown() && !(insist && response.isOverloaded())) {
                   answer.complete(response);
                 } else if (!closed) {
-                  long longer = Math.min(2 * pause, LONGEST_PAUSE_MILLIS);
-                  vertx.setTimer(pause, _ -> attempt(request, true, longer, answer));
+                  // Growing slowly keeps a failover brief, and still calms a storm of retries.
+                  long now = response.isOverloaded() ? LONGEST_PAUSE_MILLIS : pause;
+                  long next = Math.min(now + now / 4, LONGEST_PAUSE_MILLIS);
+                  vertx.setTimer(now, _ -> attempt(request, true, next, answer));
                 }
               });
     }

@@ -28,6 +28,7 @@ final class Link {
   /** A node that has thousands of requests to read gets longer; moving them would only add load. */
   private static final int REQUESTS_A_TICK = 1000;
 
+  private static final double GRACE_FADE = 0.1;
   private static final Response LOST = new Response(599, "The connection was lost.");
 
   private final HttpClientAgent client;
@@ -37,6 +38,9 @@ final class Link {
   private @Nullable Future<HttpClientConnection> connection;
   private boolean suspect;
   private int silentTicks;
+
+  /** A node that is given up again and again is only slow: its time doubles, and then fades. */
+  private double graceTicks;
 
   Link(HttpClientAgent client, URI node, Dialect dialect) {
     this.dialect = dialect;
@@ -69,9 +73,11 @@ final class Link {
   }
 
   void tick() {
+    graceTicks = Math.max(0, graceTicks - GRACE_FADE);
     if (waiting.isEmpty() && !suspect) {
       silentTicks = 0;
-    } else if (++silentTicks > MAX_SILENT_TICKS + waiting.size() / REQUESTS_A_TICK) {
+    } else if (++silentTicks > MAX_SILENT_TICKS + graceTicks + waiting.size() / REQUESTS_A_TICK) {
+      graceTicks += suspect ? 0 : MAX_SILENT_TICKS + graceTicks;
       lose(connection());
     } else if (silentTicks > 1 || suspect) {
       connection().compose(open -> open.ping(Buffer.buffer(new byte[8]))).onSuccess(_ -> heard());
