@@ -3,11 +3,14 @@ package dev.fermata.proving.peers;
 import dev.fermata.stubs.http.ManyStreams;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
@@ -23,14 +26,17 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One event loop of a server that has a purchase's HTTP exchanges and nothing else: the submission,
- * the wait, the calls and the approval. It stores nothing and decides nothing, so no system that
- * uses the same HTTP library can cost less.
+ * the wait, the calls and the approval. It stores nothing and decides nothing, and uses the HTTP
+ * library that a node does.
  */
 final class Relay {
   private static final int MAX_STREAMS = 1_000_000;
   private static final int HTTP1_CONNECTIONS = 4096;
 
-  private final HttpClient stubs;
+  @SuppressWarnings("FieldCanBeLocal") // Vert.x closes a client that nothing refers to.
+  private final HttpClientAgent agent;
+
+  private final Future<HttpClient> stubs;
   private final Map<String, Pending> purchases;
 
   private record Pending(CompletableFuture<?> calls, CompletableFuture<Boolean> approval) {}
@@ -44,19 +50,19 @@ final class Relay {
                 url.getScheme().equals("h2c") ? HttpVersion.HTTP_2 : HttpVersion.HTTP_1_1)
             .setHttp2ClearTextUpgrade(false)
             .setHttp2ConnectionWindowSize(ManyStreams.WINDOW_BYTES);
+    this.agent =
+        vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(HTTP1_CONNECTIONS));
+    var address = new HttpConnectOptions().setHost(url.getHost()).setPort(url.getPort());
     this.stubs =
-        vertx
-            .httpClientBuilder()
-            .with(options)
-            .with(new PoolOptions().setHttp1MaxSize(HTTP1_CONNECTIONS))
-            .withConnectHandler(ManyStreams::fit)
-            .build();
+        options.getProtocolVersion() == HttpVersion.HTTP_2
+            ? agent.connect(address).onSuccess(ManyStreams::fit).map(connection -> connection)
+            : Future.succeededFuture(agent);
     this.purchases = purchases;
   }
 
   /** Takes the stubs' URL, the first port, and how many loops there are, each with its own port. */
   static void main(String[] args) {
-    var vertx = Vertx.vertx();
+    var vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
     var purchases = new ConcurrentHashMap<String, Pending>();
     for (var url : Servers.urls(Integer.parseInt(args[1]), Integer.parseInt(args[2]))) {
       vertx
@@ -114,7 +120,7 @@ final class Relay {
 
   private Future<Buffer> call(String id, String name, String path, JsonObject body) {
     return stubs
-        .request(HttpMethod.POST, path)
+        .compose(client -> client.request(HttpMethod.POST, path))
         .compose(
             request ->
                 request
