@@ -40,6 +40,8 @@ import picocli.CommandLine.TypeConversionException;
       ReadCommand.class,
       DrainCommand.class,
       VouchCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       NodeCommand.class,
       FoundCommand.class,
       StubsCommand.class,

@@ -189,7 +189,21 @@ public final class Client implements AutoCloseable {
 
   /** Founds a cluster of blank nodes, given by their peer addresses, and returns its id. */
   public String found(List<String> peers, int shards, int replicas) {
-    var order = Map.of("peers", peers, "shards", shards, "replicas", replicas);
+    return found(Map.of("peers", peers, "shards", shards, "replicas", replicas));
+  }
+
+  /** Founds a cluster that serves nobody until it has been loaded from the backup of this name. */
+  public String foundFrom(String origin, List<String> peers, int shards, int replicas) {
+    return found(Map.of("peers", peers, "shards", shards, "replicas", replicas, "origin", origin));
+  }
+
+  /** One step of a backup or a restore: a request of {@code backup.proto}, and its response. */
+  public byte[] backupStep(byte[] step) {
+    var type = "application/x-protobuf";
+    return nodes.ask(new Request("POST", "/v1/admin/backups", type, step, TO_ANSWER));
+  }
+
+  private String found(Map<String, ?> order) {
     return ask("POST", "/v1/admin/founding", order, TO_ADMINISTER, JsonNode.class)
         .path("id")
         .asText();

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -77,6 +78,15 @@ public final class Attempts {
     }
     stored.addAll(changed);
     changed.clear();
+  }
+
+  public List<AttemptId> undecided() {
+    return all().stream().filter(attempt -> !attempt.getDecided()).map(Attempt::getId).toList();
+  }
+
+  /** For a home that has left its cluster, and so has no shards to tell. */
+  public void forgetAll() {
+    List.copyOf(attempts.keySet()).forEach(this::forget);
   }
 
   boolean contains(AttemptId id) {

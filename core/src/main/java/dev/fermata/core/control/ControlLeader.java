@@ -55,7 +55,7 @@ final class ControlLeader implements Server {
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
       case MOVED -> edits.add(new Asked(request, reply));
-      case DEPLOY, DRAIN -> {
+      case DEPLOY, DRAIN, RESTORED -> {
         edits.add(new Asked(request, reply));
         revise();
       }
@@ -64,7 +64,9 @@ final class ControlLeader implements Server {
   }
 
   private ControlResponse positions(int count) {
-    var first = Position.newBuilder().setTerm(term).setCounter(nextCounter);
+    // A restored cluster counts its terms on from its backup's, so that its positions sort later.
+    long era = view.getOrigin().getPosition().getTerm();
+    var first = Position.newBuilder().setTerm(era + term).setCounter(nextCounter);
     nextCounter += count;
     return ControlResponse.newBuilder().setFirst(first).build();
   }
@@ -138,7 +140,11 @@ final class ControlLeader implements Server {
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
     }
     var refused =
-        request.hasDeploy() ? draft.deploy(request.getDeploy()) : draft.drain(request.getDrain());
+        switch (request.getKindCase()) {
+          case DEPLOY -> draft.deploy(request.getDeploy());
+          case RESTORED -> draft.endRestore(request.getRestored());
+          default -> draft.drain(request.getDrain());
+        };
     if (refused != null) {
       return () -> asked.reply().accept(refusal(refused));
     }

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Drain;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Restored;
 import dev.fermata.core.schema.View;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -125,6 +126,15 @@ final class Draft {
     deploy.getTypesList().forEach(type -> next.putTypes(type, deploy.getProgram()));
     next.putAllServices(deploy.getServicesMap()).setDeployedIn(version);
     return null;
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String endRestore(Restored restored) {
+    if (next.getRestoring()) {
+      next.setRestoring(false).setDeployedIn(version);
+      next.putAllTypes(restored.getTypesMap()).putAllServices(restored.getServicesMap());
+    }
+    return next.hasOrigin() ? null : "this cluster was not founded from a backup";
   }
 
   /** Orders a move. Those who are to leave keep their replicas until it is settled. */

@@ -3,6 +3,7 @@ package dev.fermata.core.desk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.backup.Backups;
 import dev.fermata.core.calls.Caller;
 import dev.fermata.core.calls.ReplyToken;
 import dev.fermata.core.port.Loop;
@@ -143,17 +144,15 @@ public final class Desk {
       int limit,
       @Nullable String after,
       Consumer<Outcome<Snapshots.Reading>> then) {
-    if (hasJoined()) {
+    if (isOpen()) {
       snapshots.read(queries, limit, after, then);
     } else {
-      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+      then.accept(closed());
     }
   }
 
   public Outcome<Integer> shardOf(String keyOrId) {
-    return hasJoined()
-        ? new Outcome.Done<>(router.shardOf(keyOrId))
-        : new Outcome.Unknown<>(NOT_JOINED);
+    return isOpen() ? new Outcome.Done<>(router.shardOf(keyOrId)) : closed();
   }
 
   private <T> void begin(
@@ -163,10 +162,10 @@ public final class Desk {
         || id.chars().anyMatch(Character::isISOControl)) {
       var rule = "An id has 1 to " + MOST_ID_BYTES + " bytes, and no control characters.";
       then.accept(new Outcome.Refused<>(Why.INVALID, rule));
-    } else if (hasJoined()) {
+    } else if (isOpen()) {
       steps.accept(new Errand<>(id, patienceMillis, router, loop, then));
     } else {
-      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+      then.accept(closed());
     }
   }
 
@@ -250,7 +249,11 @@ public final class Desk {
         .setAwait(Await.newBuilder().setWorkflow(id).setWaitMillis(waitMillis));
   }
 
-  private boolean hasJoined() {
-    return router.view().getGroupsCount() > 0;
+  private boolean isOpen() {
+    return router.view().getGroupsCount() > 0 && !router.view().getRestoring();
+  }
+
+  private <T> Outcome<T> closed() {
+    return new Outcome.Unknown<>(router.view().getRestoring() ? Backups.RESTORING : NOT_JOINED);
   }
 }

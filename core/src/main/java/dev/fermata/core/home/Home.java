@@ -9,6 +9,8 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Decide;
 import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Ending;
@@ -19,6 +21,8 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Verdict;
+import java.util.List;
 import java.util.function.Function;
 
 /** The replicated state of a shard's workflows and their attempts, and the commands on it. */
@@ -79,6 +83,20 @@ public final class Home {
     workflows.save();
     attempts.save();
     retention.save();
+  }
+
+  public List<AttemptId> undecided() {
+    return attempts.undecided();
+  }
+
+  /** For a home that comes from a backup: whoever was attempting a commit must try again. */
+  public void dropAttempts() {
+    var conflict = Conflict.newBuilder().setVerdict(Verdict.UNREACHABLE);
+    for (var attempt : attempts.undecided()) {
+      var abort = Decision.newBuilder().setAttempt(attempt);
+      decide(Decide.newBuilder().setDecision(abort).setConflict(conflict).build());
+    }
+    attempts.forgetAll();
   }
 
   static HomeResponse statusOf(Workflow workflow) {

@@ -210,7 +210,9 @@ public final class Workflow {
     journal.dropCheckpoints();
     calls.cancelAll();
     if (ending.getCommitted()) {
-      record.addAllChildren(ending.getSequel().getWorkflowsList());
+      for (var child : ending.getSequel().getWorkflowsList()) {
+        record.addChildren(child.toBuilder().setPromisedAt(ending.getPosition()));
+      }
       for (var intent : ending.getSequel().getCallsList()) {
         // A promised call has no timeout: it is sent until the service takes it.
         calls.intend(intent.toBuilder().clearTimeoutMillis().build(), CallTable.NOBODY, 0, time);

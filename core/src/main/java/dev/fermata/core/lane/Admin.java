@@ -1,20 +1,25 @@
 package dev.fermata.core.lane;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.Asks;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask of a node. Everything here is safe to repeat, and ends in time. */
 public final class Admin {
@@ -24,6 +29,7 @@ public final class Admin {
   private static final int MOST_SHARDS = 1_024;
   private static final int MOST_JAR_BYTES = 32 << 20;
   private static final long DRAIN_DEADLINE_MILLIS = 10_000;
+  private static final long BACKUP_DEADLINE_MILLIS = 10_000;
   private static final long HAND_OVER_DEADLINE_MILLIS = 3_000;
   private static final long HAND_OVER_ROUND_MILLIS = 50;
   private static final String NOT_JOINED =
@@ -40,6 +46,16 @@ public final class Admin {
    * already, and gives its id.
    */
   public void found(List<String> peers, int shards, int replicas, Consumer<Outcome<String>> then) {
+    found(peers, shards, replicas, null, then);
+  }
+
+  /** Given an origin, the new cluster does nothing but wait to be loaded from that backup. */
+  public void found(
+      List<String> peers,
+      int shards,
+      int replicas,
+      @Nullable Origin origin,
+      Consumer<Outcome<String>> then) {
     if (shards < 1 || shards > MOST_SHARDS) {
       then.accept(invalid("a cluster has 1 to " + MOST_SHARDS + " shards"));
     } else if (replicas != 1 && replicas != 3 && replicas != 5) {
@@ -47,7 +63,7 @@ public final class Admin {
     } else if (peers.isEmpty() || !peers.stream().allMatch(peer -> peer.contains(":"))) {
       then.accept(invalid("list the nodes by their peer addresses, as host:port"));
     } else {
-      new Founding(errands, peers, shards, replicas, then).start();
+      new Founding(errands, peers, shards, replicas, origin, then).start();
     }
   }
 
@@ -58,9 +74,22 @@ public final class Admin {
       then.accept(invalid("a JAR may have up to " + MOST_JAR_BYTES + " bytes"));
     } else if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
+    } else if (errands.router.view().getRestoring()) {
+      then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
       new Deployment(errands, jar, services, then).start();
     }
+  }
+
+  /** Takes one step of a backup or of a restore. */
+  public void backup(BackupRequest step, Consumer<Outcome<BackupResponse>> then) {
+    if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+      return;
+    }
+    var late = "shard %d or the control group did not answer".formatted(step.getShard());
+    var errand = errands.begin(BACKUP_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    Backups.relay(errands.router, step, errand::end, errand::atEnd);
   }
 
   /** Answers within a second, whichever groups have no leader. */
@@ -106,6 +135,9 @@ public final class Admin {
       reasons.add(NOT_JOINED);
     } else if (!errands.commons.isInTouch()) {
       reasons.add("the control group does not answer");
+    }
+    if (errands.router.view().getRestoring()) {
+      reasons.add(Backups.RESTORING);
     }
     if (errands.commons.isStopping()) {
       reasons.add("this node is stopping");

@@ -9,12 +9,14 @@ import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Founds a cluster, or finds that it has been founded.
@@ -36,6 +38,7 @@ final class Founding {
   private final List<String> addresses;
   private final int shards;
   private final int replicas;
+  private final @Nullable Origin origin;
   private final Errands.Errand<Outcome<String>> errand;
   private final Map<String, Gossip> answers = new HashMap<>();
   private View charter = View.getDefaultInstance();
@@ -48,11 +51,13 @@ final class Founding {
       List<String> addresses,
       int shards,
       int replicas,
+      @Nullable Origin origin,
       Consumer<Outcome<String>> then) {
     this.errands = errands;
     this.addresses = addresses.stream().distinct().toList();
     this.shards = shards;
     this.replicas = replicas;
+    this.origin = origin;
     this.founded = errands.commons.view();
     this.errand = errands.begin(DEADLINE_MILLIS, this::late, then);
   }
@@ -108,6 +113,9 @@ final class Founding {
     } else {
       var cluster = HexFormat.of().toHexDigits(errands.loop.random().nextLong());
       charter = Charter.of(cluster, nodes, shards, replicas);
+      if (origin != null) {
+        charter = charter.toBuilder().setOrigin(origin).setRestoring(true).build();
+      }
       arbiter = founders.getFirst().getAskedAs();
       send(arbiter, charter);
     }
@@ -118,6 +126,13 @@ final class Founding {
   }
 
   private void spread() {
+    if (origin != null && !origin.equals(founded.getOrigin())) {
+      refuse(
+          Why.CONFLICT,
+          "these nodes are in cluster %s, which is not from this backup. A restore needs blank ones."
+              .formatted(founded.getCluster()));
+      return;
+    }
     if (Groups.shardCount(founded) != shards || founded.getReplicasPerShard() != replicas) {
       refuse(
           Why.CONFLICT,

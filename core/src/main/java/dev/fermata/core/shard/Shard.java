@@ -1,5 +1,8 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.backup.Images;
+import dev.fermata.core.backup.Loader;
+import dev.fermata.core.backup.Restoration;
 import dev.fermata.core.home.Home;
 import dev.fermata.core.home.Policy;
 import dev.fermata.core.port.Log;
@@ -7,10 +10,12 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.program.Shelf;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.space.Space;
 import java.util.function.Consumer;
@@ -40,10 +45,17 @@ public final class Shard implements Machine<Command, Object> {
   final Consumer<Consumer<Position>> positions;
   final Settings settings;
   final ShardClock clock;
-  final Space space;
-  final Home home;
   final Shelf shelf;
-  private @Nullable ShardLeader leader;
+  final Images images;
+  final Restoration restoration;
+
+  /** These two are built again while a backup is being loaded beneath them. */
+  Space space;
+
+  Home home;
+
+  /** Ends what this replica does as the leader. */
+  private @Nullable Runnable stepDown;
 
   public Shard(
       int number,
@@ -60,13 +72,21 @@ public final class Shard implements Machine<Command, Object> {
     this.positions = positions;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);
-    this.space = new Space(store);
-    this.home = new Home(store);
-    this.shelf = new Shelf(store);
+    this.images = new Images(store);
+    this.space = new Space(images);
+    this.home = new Home(images);
+    this.shelf = new Shelf(images);
+    this.restoration = new Restoration(store);
   }
 
   @Override
   public Object apply(Command command) {
+    var result = execute(command);
+    images.applied(command, result);
+    return result;
+  }
+
+  private Object execute(Command command) {
     long time = clock.advanceTo(command.getTime());
     return switch (command.getKindCase()) {
       case SPACE -> space.apply(command.getSpace(), time);
@@ -75,8 +95,30 @@ public final class Shard implements Machine<Command, Object> {
         shelf.apply(command.getProgram());
         yield NOTHING;
       }
+      case RESTORE -> {
+        restoration.load(command.getRestore(), this::restore);
+        yield NOTHING;
+      }
       case KIND_NOT_SET -> NOTHING;
     };
+  }
+
+  /** The piece's entries, if it has any, are in the store by now. */
+  private void restore(Piece piece) {
+    clock.advanceTo(piece.getTime());
+    if (piece.getEntriesCount() > 0) {
+      return;
+    }
+    save();
+    space = new Space(images);
+    home = new Home(images);
+    piece
+        .getCommandsList()
+        .forEach(it -> execute(Stored.parse(Command.parser(), it.toByteArray())));
+    if (piece.getLast()) {
+      space.dropAttempts();
+      home.dropAttempts();
+    }
   }
 
   @Override
@@ -88,16 +130,28 @@ public final class Shard implements Machine<Command, Object> {
 
   @Override
   public void lead(long term) {
-    leader = new ShardLeader(this, term);
-    router.host(Groups.ofShard(number), leader);
+    if (router.view().getRestoring()) {
+      Runnable open =
+          () -> {
+            follow();
+            lead(term);
+          };
+      var loader = new Loader(restoration, log, router, loop, open);
+      stepDown = loader::close;
+      router.host(Groups.ofShard(number), loader);
+    } else {
+      var leader = new ShardLeader(this, term);
+      stepDown = leader::close;
+      router.host(Groups.ofShard(number), leader);
+    }
   }
 
   @Override
   public void follow() {
     router.unhost(Groups.ofShard(number));
-    if (leader != null) {
-      leader.close();
-      leader = null;
+    if (stepDown != null) {
+      stepDown.run();
+      stepDown = null;
     }
   }
 }

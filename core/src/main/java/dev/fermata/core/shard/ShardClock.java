@@ -33,6 +33,10 @@ final class ShardClock {
     return applied;
   }
 
+  long applied() {
+    return applied;
+  }
+
   /** The clock that a leader who starts now stamps its commands with. */
   LongSupplier lead() {
     long offset = applied - appliedAtMillis;

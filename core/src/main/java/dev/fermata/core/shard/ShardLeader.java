@@ -1,5 +1,6 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.backup.BackupLeader;
 import dev.fermata.core.home.HomeLeader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ShelfLeader;
@@ -25,6 +26,7 @@ final class ShardLeader implements Server {
   private final SpaceLeader space;
   private final HomeLeader home;
   private final ShelfLeader shelf;
+  private final BackupLeader backup;
   private final Loop.Timer ticker;
   private long ticks;
 
@@ -44,6 +46,7 @@ final class ShardLeader implements Server {
             shard.loop,
             shard.settings.monitor(),
             shard.positions);
+    backup = new BackupLeader(shard.images, new Sitter(shard, term), shard.loop);
     home.open();
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
   }
@@ -61,6 +64,8 @@ final class ShardLeader implements Server {
           reply.accept(response.setDecisions(home.answer(request.getInquiry())).build());
       case INSPECT ->
           home.inspect(request.getInspect(), r -> reply.accept(response.setInspect(r).build()));
+      case BACKUP ->
+          backup.serve(request.getBackup(), r -> reply.accept(response.setBackup(r).build()));
       case CENSUS -> reply.accept(response.setCensus(census()).build());
       case CONTROL, KIND_NOT_SET -> reply.accept(response.build());
     }
@@ -72,6 +77,7 @@ final class ShardLeader implements Server {
     shard.settings.monitor().deposed(shard.number);
     home.close();
     space.close();
+    backup.close();
   }
 
   private Census census() {
@@ -85,6 +91,7 @@ final class ShardLeader implements Server {
 
   private void tick() {
     home.tick();
+    backup.tick();
     if (ticks++ % TICKS_BETWEEN_REPORTS == 0) {
       shard.settings.monitor().leading(shard.number, census());
     }

@@ -118,6 +118,11 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
     return slow || log.backlogBytes() > MOST_BACKLOG_BYTES || loop.isOverloaded();
   }
 
+  /** Calls back once all that has been proposed so far is applied. */
+  void flush(Runnable applied) {
+    propose(Command.newBuilder(), _ -> applied.run());
+  }
+
   /** Logs the time if nothing else has for this long. */
   void markTimeAfter(long quietMillis) {
     if (now() - lastStamp >= quietMillis) {

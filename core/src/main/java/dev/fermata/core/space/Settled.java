@@ -71,6 +71,11 @@ final class Settled {
     }
   }
 
+  void clear() {
+    homes.clear();
+    changed = true;
+  }
+
   void save() {
     if (!changed) {
       return;

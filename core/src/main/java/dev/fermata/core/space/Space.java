@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.channel.Channels;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,17 @@ public final class Space {
   /** How many holds wait for their decision. */
   public int holds() {
     return holds.size();
+  }
+
+  /** The attempts that have a hold. */
+  public List<AttemptId> holders() {
+    return holds.upTo(Long.MAX_VALUE).stream().map(Hold::attempt).toList();
+  }
+
+  /** For a space that comes from a backup, into a cluster whose attempts are named afresh. */
+  public void dropAttempts() {
+    List.copyOf(holds.upTo(Long.MAX_VALUE)).forEach(hold -> release(hold, false));
+    settled.clear();
   }
 
   void observe(Observer observer) {

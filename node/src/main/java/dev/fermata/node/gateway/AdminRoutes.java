@@ -5,8 +5,11 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.backup.Backups;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
 import io.vertx.core.buffer.Buffer;
@@ -18,6 +21,7 @@ import java.util.function.Function;
 /** What operators and their probes ask. */
 final class AdminRoutes {
   private static final int MOST_JAR_BYTES = 32 << 20;
+  private static final int MOST_PIECE_BYTES = 16 << 20;
   private static final int MOST_SHARDS = 1_024;
   private static final int MOST_REPLICAS = 5;
 
@@ -34,6 +38,7 @@ final class AdminRoutes {
         new Route(GET, "/health/ready", this::ready),
         new Route(POST, "/v1/admin/founding", this::found),
         new Route(POST, "/v1/admin/programs", MOST_JAR_BYTES, this::deploy),
+        new Route(POST, "/v1/admin/backups", MOST_PIECE_BYTES, this::backup),
         new Route(PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
         new Route(DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
         new Route(POST, "/v1/admin/vouch", this::vouch));
@@ -59,12 +64,13 @@ final class AdminRoutes {
   }
 
   private void found(Exchange exchange) {
-    var form = Form.ofBody(exchange.body(), List.of("peers", "shards", "replicas"));
+    var form = Form.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
     var peers = form.items("peers").stream().map(peer -> Address.parse(Form.text("peers", peer)));
     admin.found(
         peers.map(Address::toString).toList(),
         form.count("shards", 8, MOST_SHARDS),
         form.count("replicas", 3, MOST_REPLICAS),
+        form.has("origin") ? Backups.parse(form.text("origin")) : null,
         answering(exchange, id -> json -> json.writeStringField("id", id)));
   }
 
@@ -87,6 +93,18 @@ final class AdminRoutes {
       json.writeStringField("hash", program.hash());
       Documents.writeTexts(json, "types", program.types());
     };
+  }
+
+  private void backup(Exchange exchange) {
+    try {
+      admin.backup(
+          BackupRequest.parseFrom(exchange.body()),
+          exchange.whenDone(
+              it ->
+                  exchange.answer(200, "application/x-protobuf", Buffer.buffer(it.toByteArray()))));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("The body must be a BackupRequest of backup.proto.", e);
+    }
   }
 
   private void drain(Exchange exchange, boolean draining) {

@@ -52,12 +52,17 @@ public final class LocalCluster implements AutoCloseable {
    * down. Returns once every shard has a leader.
    */
   public static LocalCluster up(Plan plan) {
+    return up(plan, cluster -> Probe.found(cluster.roster));
+  }
+
+  /** Like {@link #up(Plan)}, with a founder that is given the blank nodes and returns their id. */
+  public static LocalCluster up(Plan plan, Function<LocalCluster, String> founder) {
     var cluster = existsIn(plan.dir()) ? open(plan.dir()) : lay(plan);
     boolean founding = cluster.roster.id() == null;
     try {
       cluster.startThoseDown();
       if (founding) {
-        cluster.found();
+        cluster.found(founder);
       }
       cluster.awaitLeaders();
       return cluster;
@@ -115,9 +120,9 @@ public final class LocalCluster implements AutoCloseable {
     roster.write(dir);
   }
 
-  private synchronized void found() {
+  private synchronized void found(Function<LocalCluster, String> founder) {
     awaitAll(Probe::whyNotLive);
-    roster = roster.foundedAs(Probe.found(roster));
+    roster = roster.foundedAs(founder.apply(this));
     roster.write(dir);
   }
 

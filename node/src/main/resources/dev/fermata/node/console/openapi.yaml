@@ -265,6 +265,10 @@ paths:
                 peers: { type: array, items: { type: string, examples: ['10.0.0.1:7101'] } }
                 shards: { type: integer, minimum: 1, maximum: 1024, default: 8 }
                 replicas: { type: integer, minimum: 1, maximum: 5, default: 3 }
+                origin:
+                  type: string
+                  description: >-
+                    CLUSTER@POSITION of a backup. The new cluster serves nobody until that is loaded.
       responses:
         '200':
           description: The cluster's id.
@@ -313,6 +317,23 @@ paths:
       responses:
         '200':
           description: An `Export`, as `inspect.proto` has it.
+          content:
+            application/x-protobuf: {}
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/backups:
+    post:
+      operationId: backupStep
+      summary: Take one step of a backup or of a restore
+      description: '`fermata backup` and `fermata restore` take the steps in their order.'
+      requestBody:
+        required: true
+        description: A `BackupRequest`, as `backup.proto` has it.
+        content:
+          application/x-protobuf: {}
+      responses:
+        '200':
+          description: A `BackupResponse`.
           content:
             application/x-protobuf: {}
         default: { $ref: '#/components/responses/Problem' }

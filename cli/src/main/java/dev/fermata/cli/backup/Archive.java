@@ -1,0 +1,123 @@
+package dev.fermata.cli.backup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.schema.Piece;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
+
+/**
+ * A backup's file: a line that names the format, the manifest, and the shards' pieces, each shard's
+ * in order. The whole is one gzip stream, whose checksum covers it.
+ */
+public final class Archive {
+  private static final byte[] FORMAT = "Fermata backup 1\n".getBytes(US_ASCII);
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private Archive() {}
+
+  /** Reads a whole file, and returns its manifest only if nothing is damaged or missing. */
+  public static Manifest verify(Path file) throws IOException {
+    return read(file, _ -> {});
+  }
+
+  static Manifest read(Path file, Consumer<Piece> reader) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new IOException("There is no file " + file + ".");
+    }
+    try (var raw = Files.newInputStream(file);
+        var in = new GZIPInputStream(raw, BUFFER_BYTES)) {
+      var manifest =
+          Arrays.equals(in.readNBytes(FORMAT.length), FORMAT)
+              ? Manifest.parseDelimitedFrom(in)
+              : null;
+      if (manifest == null) {
+        throw new ZipException("it does not begin like one");
+      }
+      readPieces(in, manifest.getShards(), reader);
+      return manifest;
+    } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
+      throw new IOException(file + " is not a whole backup: " + e.getMessage(), e);
+    }
+  }
+
+  private static void readPieces(InputStream in, int shards, Consumer<Piece> reader)
+      throws IOException {
+    int whole = 0;
+    for (Piece piece; (piece = Piece.parseDelimitedFrom(in)) != null; ) {
+      whole += piece.getLast() ? 1 : 0;
+      reader.accept(piece);
+    }
+    if (whole != shards) {
+      throw new EOFException("it has %d of %d shards".formatted(whole, shards));
+    }
+  }
+
+  /**
+   * Writes beside the file, which appears only once it is whole and on disk, for its owner alone.
+   */
+  static final class Writer implements AutoCloseable {
+    private final Path file;
+    private final Path draft;
+    private final FileChannel channel;
+    private final GZIPOutputStream out;
+
+    Writer(Path file) throws IOException {
+      this.file = file.toAbsolutePath();
+      this.draft = Files.createTempFile(folder(), file.getFileName() + ".", ".part");
+      this.channel = FileChannel.open(draft, WRITE);
+      this.out = new QuickGzip(Channels.newOutputStream(channel));
+      out.write(FORMAT);
+    }
+
+    synchronized void add(MessageLite manifestOrPiece) throws IOException {
+      manifestOrPiece.writeDelimitedTo(out);
+    }
+
+    void finish() throws IOException {
+      out.finish();
+      channel.force(true);
+      Files.move(draft, file, ATOMIC_MOVE);
+      try (var folder = FileChannel.open(folder(), READ)) {
+        folder.force(true);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (out) {
+        Files.deleteIfExists(draft);
+      }
+    }
+
+    private Path folder() {
+      return file.resolveSibling(".");
+    }
+  }
+
+  /** The shards keep what changes until it has been read, so speed matters more than size. */
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream out) throws IOException {
+      super(out, BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
+}

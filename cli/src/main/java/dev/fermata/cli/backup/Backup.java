@@ -1,0 +1,121 @@
+package dev.fermata.cli.backup;
+
+import static dev.fermata.cli.backup.Steps.on;
+
+import dev.fermata.client.Client;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
+import dev.fermata.core.schema.Fetch;
+import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.Seal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * One try at a backup: an image of every shard, then a position, then the seals, then the pieces.
+ */
+public final class Backup {
+  /** Shards take turns, so that each is read before it thinks itself abandoned. */
+  private static final int PIECES_AT_ONCE = 4;
+
+  private final Steps steps;
+  private final LongConsumer progress;
+  private final int shards;
+  private final Map<Integer, Long> images = new ConcurrentHashMap<>();
+  private final Semaphore turns = new Semaphore(PIECES_AT_ONCE, true);
+  private volatile boolean failed;
+
+  private Backup(Client client, LongConsumer progress) {
+    this.steps = new Steps(client);
+    this.progress = progress;
+    this.shards = describe().getShards();
+  }
+
+  /** Tells {@code progress} the bytes of each piece, from any thread. */
+  public static Manifest take(Client client, Path file, LongConsumer progress) throws IOException {
+    var backup = new Backup(client, progress);
+    try (var archive = new Archive.Writer(file)) {
+      var manifest = backup.cut();
+      archive.add(manifest);
+      backup.onEveryShard(shard -> backup.copy(shard, archive));
+      archive.finish();
+      return manifest;
+    } finally {
+      backup.release();
+    }
+  }
+
+  private Manifest cut() {
+    long number = ThreadLocalRandom.current().nextLong();
+    onEveryShard(shard -> open(shard, number));
+    var manifest = describe();
+    var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition()).build();
+    onEveryShard(shard -> steps.take(on(shard).setSeal(seal.toBuilder().setImage(imageOf(shard)))));
+    return manifest;
+  }
+
+  private Manifest describe() {
+    return steps.take(BackupRequest.newBuilder().setDescribe(true)).getManifest();
+  }
+
+  private BackupResponse open(int shard, long number) {
+    var opened = steps.take(on(shard).setOpen(number));
+    images.put(shard, opened.getImage());
+    return opened;
+  }
+
+  private Piece copy(int shard, Archive.Writer archive) {
+    var piece = Piece.getDefaultInstance();
+    for (long number = 0; !piece.getLast() && !failed; number++) {
+      var fetch = Fetch.newBuilder().setImage(imageOf(shard)).setNumber(number);
+      turns.acquireUninterruptibly();
+      try {
+        piece = steps.take(on(shard).setFetch(fetch)).getPiece();
+        archive.add(piece);
+        progress.accept(piece.getSerializedSize());
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot write the backup: " + e.getMessage(), e);
+      } finally {
+        turns.release();
+      }
+    }
+    return piece;
+  }
+
+  /** A shard that does not hear this lets go by itself, so no failure here matters. */
+  private void release() {
+    images.entrySet().stream()
+        .map(image -> Steps.begin(() -> steps.take(on(image.getKey()).setClose(image.getValue()))))
+        .toList()
+        .forEach(closing -> closing.exceptionally(_ -> BackupResponse.getDefaultInstance()).join());
+  }
+
+  private long imageOf(int shard) {
+    return Objects.requireNonNull(images.get(shard));
+  }
+
+  private void onEveryShard(IntFunction<?> work) {
+    Steps.await(
+        CompletableFuture.allOf(
+            IntStream.range(0, shards)
+                .mapToObj(shard -> Steps.begin(() -> work.apply(shard)).whenComplete(this::ended))
+                .toArray(CompletableFuture[]::new)));
+  }
+
+  private void ended(Object result, Throwable failure) {
+    if (failure != null) {
+      failed = true;
+    }
+  }
+}

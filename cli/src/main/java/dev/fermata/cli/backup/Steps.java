@@ -1,0 +1,37 @@
+package dev.fermata.cli.backup;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.client.Client;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** Takes steps through a client, and many at once. */
+record Steps(Client client) {
+  static BackupRequest.Builder on(int shard) {
+    return BackupRequest.newBuilder().setShard(shard);
+  }
+
+  BackupResponse take(BackupRequest.Builder step) {
+    try {
+      return BackupResponse.parseFrom(client.backupStep(step.build().toByteArray()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
+    }
+  }
+
+  static <T> CompletableFuture<T> begin(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+  }
+
+  static void await(CompletableFuture<?> work) {
+    try {
+      work.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.fermata.core.backup;
+
+import dev.fermata.core.control.Asks;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Restored;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.function.Consumer;
+
+/** Takes one step of a backup or a restore to the group that it is for. Any node can do that. */
+public final class Backups {
+  public static final String RESTORING =
+      "This cluster is being restored, and serves nobody until 'fermata restore' has finished.";
+
+  private final Router router;
+  private final Consumer<Outcome<BackupResponse>> then;
+  private final Consumer<Runnable> atEnd;
+
+  private Backups(Router router, Consumer<Outcome<BackupResponse>> then, Consumer<Runnable> atEnd) {
+    this.router = router;
+    this.then = then;
+    this.atEnd = atEnd;
+  }
+
+  /** Gives {@code atEnd} what calls off each request that it makes. */
+  public static void relay(
+      Router router,
+      BackupRequest step,
+      Consumer<Outcome<BackupResponse>> then,
+      Consumer<Runnable> atEnd) {
+    new Backups(router, then, atEnd).take(step);
+  }
+
+  /** How a backup is named to people: CLUSTER@POSITION. */
+  public static String text(Origin origin) {
+    return origin.getCluster() + "@" + SerialOrder.text(origin.getPosition());
+  }
+
+  public static Origin parse(String text) {
+    int at = text.indexOf('@');
+    if (at < 1) {
+      throw new IllegalArgumentException("An origin is of the form CLUSTER@POSITION.");
+    }
+    var position = SerialOrder.parse(text.substring(at + 1));
+    return Origin.newBuilder().setCluster(text.substring(0, at)).setPosition(position).build();
+  }
+
+  static BackupResponse refusal(String why) {
+    return BackupResponse.newBuilder().setRefusal(why).build();
+  }
+
+  private void take(BackupRequest step) {
+    var view = router.view();
+    if (step.hasFinish()) {
+      finish(step.getFinish());
+    } else if (step.hasLoad() && view.hasOrigin() && !view.getRestoring()) {
+      done(BackupResponse.getDefaultInstance());
+    } else if (!step.hasLoad() && view.getRestoring()) {
+      refuse(Why.CONFLICT, RESTORING);
+    } else if (step.hasDescribe()) {
+      describe();
+    } else if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(view)) {
+      refuse(Why.INVALID, "There is no shard " + step.getShard() + ".");
+    } else {
+      askShard(step);
+    }
+  }
+
+  /** The view is fetched first, so that the shards have every program in it below the position. */
+  private void describe() {
+    var position = ControlRequest.newBuilder().setPositions(1);
+    await(
+        Asks.refresh(
+            router,
+            () -> {
+              var manifest = manifest();
+              await(Asks.control(router, position, it -> describe(manifest, it.getFirst())));
+            }));
+  }
+
+  private Manifest.Builder manifest() {
+    var view = router.view();
+    return Manifest.newBuilder()
+        .setOrigin(Origin.newBuilder().setCluster(view.getCluster()))
+        .setShards(Groups.shardCount(view))
+        .setReplicas(view.getReplicasPerShard())
+        .putAllTypes(view.getTypesMap())
+        .putAllServices(view.getServicesMap());
+  }
+
+  private void describe(Manifest.Builder manifest, Position position) {
+    manifest.getOriginBuilder().setPosition(position);
+    done(BackupResponse.newBuilder().setManifest(manifest).build());
+  }
+
+  private void finish(Manifest manifest) {
+    var restored =
+        Restored.newBuilder()
+            .putAllTypes(manifest.getTypesMap())
+            .putAllServices(manifest.getServicesMap());
+    await(
+        Asks.control(
+            router,
+            ControlRequest.newBuilder().setRestored(restored),
+            response -> {
+              if (response.hasRefusal()) {
+                refuse(Why.CONFLICT, response.getRefusal());
+              } else {
+                done(BackupResponse.getDefaultInstance());
+              }
+            }));
+  }
+
+  private void askShard(BackupRequest step) {
+    await(
+        router.ask(
+            Groups.ofShard(step.getShard()),
+            Request.newBuilder().setBackup(step).build(),
+            response -> {
+              var answer = response.getBackup();
+              if (answer.hasRefusal()) {
+                refuse(
+                    Why.CONFLICT, "Shard %d: %s.".formatted(step.getShard(), answer.getRefusal()));
+              } else {
+                done(answer);
+              }
+            }));
+  }
+
+  private void await(Asking asking) {
+    atEnd.accept(asking::cancel);
+  }
+
+  private void done(BackupResponse response) {
+    then.accept(new Outcome.Done<>(response));
+  }
+
+  private void refuse(Why why, String detail) {
+    then.accept(new Outcome.Refused<>(why, detail));
+  }
+}

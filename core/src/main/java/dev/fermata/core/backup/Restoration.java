@@ -1,0 +1,36 @@
+package dev.fermata.core.backup;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Piece;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * How much of a backup a shard has loaded. Each piece counts once, so a restore can be repeated.
+ */
+public final class Restoration {
+  private static final byte[] LOADED = {0x02};
+
+  private final Store store;
+
+  public Restoration(Store store) {
+    this.store = store;
+  }
+
+  /** If it is this piece's turn, writes its entries and leaves the rest to the shard. */
+  public void load(Piece piece, Consumer<Piece> shard) {
+    if (piece.getNumber() == loaded()) {
+      for (var entry : piece.getEntriesList()) {
+        store.put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
+      }
+      shard.accept(piece);
+      long loaded = piece.getLast() ? Long.MAX_VALUE : piece.getNumber() + 1;
+      store.put(LOADED, ByteBuffer.allocate(Long.BYTES).putLong(loaded).array());
+    }
+  }
+
+  long loaded() {
+    var stored = store.get(LOADED);
+    return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fermata.core.shard;
+
+import dev.fermata.core.backup.BackupLeader;
+import java.util.HashSet;
+import java.util.function.BooleanSupplier;
+
+/** A shard and its leader's term, as they sit for a backup. */
+record Sitter(Shard shard, Term term) implements BackupLeader.Host {
+  @Override
+  public long save() {
+    shard.save();
+    return shard.clock.applied();
+  }
+
+  @Override
+  public void flush(Runnable applied) {
+    term.flush(applied);
+  }
+
+  @Override
+  public BooleanSupplier openCommitsAreOver() {
+    var attempts = new HashSet<>(shard.home.undecided());
+    var holders = new HashSet<>(shard.space.holders());
+    return () ->
+        shard.home.undecided().stream().noneMatch(attempts::contains)
+            && shard.space.holders().stream().noneMatch(holders::contains);
+  }
+}
