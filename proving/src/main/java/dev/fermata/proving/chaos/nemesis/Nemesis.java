@@ -23,9 +23,12 @@ public record Nemesis(List<Strike> strikes, int rounds, long seed) implements Ad
     if (!Sandbox.isInside()) {
       strikes.removeIf(strike -> strike.need != Need.NOTHING);
       System.out.println("Without a sandbox, this run has no partitions and no full disk.");
-    } else if (Firewall.whyNot().orElse(null) instanceof String why) {
+      return new Nemesis(strikes, rounds, seed);
+    }
+    var obstacle = Firewall.whyNot();
+    if (obstacle.isPresent()) {
       strikes.removeIf(strike -> strike.need == Need.FIREWALL);
-      System.out.println("Without nftables, this run has no partitions. " + why);
+      System.out.println("Without nftables, this run has no partitions. " + obstacle.get());
     }
     return new Nemesis(strikes, rounds, seed);
   }
