@@ -3,6 +3,7 @@ package dev.fermata.cli.text;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -26,14 +27,23 @@ public final class ClusterText {
     var table = new Table("NODE", "STATE", "ZONE", "LEADS", "HTTP");
     var groups = groupsOf(cluster).values();
     for (var node : cluster.path("nodes")) {
-      var state =
-          (node.path("up").asBoolean() ? "up" : "DOWN")
-              + (node.path("draining").asBoolean() ? ", draining" : "");
+      var state = state(node, groups) + (node.path("draining").asBoolean() ? ", draining" : "");
       long leads =
           groups.stream().filter(group -> group.path("leader").equals(node.path("id"))).count();
       table.add(node.path("id"), state, node.path("zone"), leads, node.path("http"));
     }
     return table.toString();
+  }
+
+  /** Without a majority, the control group cannot say that a node is down. Its silence does. */
+  private static String state(JsonNode node, Collection<JsonNode> groups) {
+    if (!node.path("up").asBoolean()) {
+      return "DOWN";
+    }
+    var id = node.path("id").asText();
+    boolean missed = groups.stream().anyMatch(group -> group.path("waiting").has(id));
+    boolean heard = groups.stream().anyMatch(group -> group.path("lag").has(id));
+    return missed && !heard ? "SILENT" : "up";
   }
 
   private static String groups(JsonNode cluster) {
@@ -46,8 +56,8 @@ public final class ClusterText {
                     name,
                     group.path("leader"),
                     replicas(group),
-                    group.path("running"),
-                    group.path("committing"),
+                    group.hasNonNull("leader") ? group.path("running") : "?",
+                    group.hasNonNull("leader") ? group.path("committing") : "?",
                     waiting(group)));
     return table.toString();
   }

@@ -18,10 +18,14 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The console and the approver's page, in a browser, on a demo that stays up. */
+@TestMethodOrder(OrderAnnotation.class)
 class ConsoleIT {
   private static final String HOSTILE =
       "<img src=x onerror=\"window.owned=1\"><script>window.owned=1</script>";
@@ -123,5 +127,18 @@ class ConsoleIT {
     assertThatThrownBy(() -> browser.script("document.body.innerHTML = '<b>'"))
         .hasMessageContaining("TrustedHTML");
     assertThat(browser.complaints()).allMatch(complaint -> complaint.contains("TrustedHTML"));
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void shardsWithoutAMajoritySayWhy() throws IOException {
+    demo.descendants()
+        .filter(node -> !node.info().commandLine().orElse("").contains("/n1"))
+        .forEach(ProcessHandle::destroyForcibly);
+
+    browser
+        .open(console)
+        .shows("no leader", "n2: no answer", "silent", "Left out")
+        .photograph("outage");
   }
 }

@@ -13,6 +13,8 @@ import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +61,23 @@ final class Reports {
           Documents.writeIfAny(json, "program", Jars.name(start.getProgram()));
           Documents.writeIfAny(json, "trace", start.getTrace());
           json.writeArrayFieldStart("incidents");
-          for (var incident : dossier.incidents()) {
+          for (var incident : inJournalOrder(dossier.incidents())) {
             write(json, incident);
           }
           json.writeEndArray();
           write(json, "portrait", dossier.portray());
         });
+  }
+
+  /** One whose event was later undone belongs just before the rewind that undid it. */
+  private static List<Incident> inJournalOrder(List<Incident> incidents) {
+    var moved = new ArrayList<Incident>();
+    long latest = Long.MAX_VALUE;
+    for (var incident : incidents.reversed()) {
+      latest = Math.min(latest, incident.getAt());
+      moved.add(incident.toBuilder().setAt(latest).build());
+    }
+    return moved.reversed();
   }
 
   private static void write(JsonGenerator json, Incident incident) throws IOException {

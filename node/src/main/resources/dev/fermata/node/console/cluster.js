@@ -43,8 +43,8 @@ function shardsCard({ shards, sequencer }) {
     name,
     group.replicas.map((node) => replica(node, group)),
     count(Math.max(0, ...Object.values(group.lag))),
-    group.running,
-    group.committing,
+    group.leader && group.running,
+    group.leader && group.committing,
     health(group),
   ];
   return card('Shards',
@@ -67,11 +67,18 @@ function nodesCard({ nodes, shards, sequencer }) {
   const groups = [...shards, sequencer];
   return card('Nodes', table(['Node', 'State', 'Address', 'Leads#', 'Replicas#'], nodes.map((node) => [
     [node.id, node.zone && span('note', ` ${node.zone}`)],
-    [badge(node.up ? 'up' : 'down'), node.draining && badge('draining')],
+    [state(node, groups), node.draining && badge('draining')],
     span('note', node.http),
     groups.filter(({ leader }) => leader === node.id).length,
     groups.filter(({ replicas }) => replicas.includes(node.id)).length,
   ])));
+}
+
+/** Without a majority, the control group cannot say that a node is down. Its silence does. */
+function state({ id, up }, groups) {
+  if (!up) return badge('down');
+  const isIn = (part) => groups.some((group) => Object.hasOwn(group[part], id));
+  return isIn('waiting') && !isIn('lag') ? badge('down', 'silent') : badge('up');
 }
 
 function hottestCard(hottest) {
