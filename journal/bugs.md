@@ -17,3 +17,10 @@
 | A join undercounted a tuple that was both staged and committed, failed, and made a claim that was false from the start. | `ClaimsTest`, seed 2918 | `Allotment` goes by the highest count that any part has seen. |
 | A client that dropped an HTTP/2 connection stalled its lane, since Vert.x tells every open stream of every failed write. Other clients then gave up theirs, and the cluster never recovered. | `bench sleepers`: about 13,000 of 1,000,000 answers were taken in four minutes | `FailedWrites` turns them into one close. After a reset with 20,000 waits and 40,000 unread answers, a probe took 0.2 s, and before over 25 s. |
 | A debugger could show no variable of a frame that had been resumed, since its dead locals were not restored. | `jdb` on `fermata replay --debug` | A replay loads the program with frames that keep every local. |
+| An answer to a call that a commit had promised, coming after a 202, changed a finished workflow in memory only. Replicas then gave different receipts. | Simulation, seeds 19 (`ONE_STATE`) and 287 (`ONE_LOG`) | Every command marks its workflow as changed. |
+| A lost node counted towards the size of the control group, which grew to five with a dead member and no spare. Drains then waited for ever. | Simulation, seeds 60 and 236 | Lost nodes don't count, and a group with no spare for a lost voter shrinks if it may. |
+| For its first 1.5 s a founder would not stand, even when handed the lead. Each offer only unseated the leader, every 200 ms. | Reading the trace of seed 60 | Being handed the lead ends the head start. |
+| A pong that answered an earlier start of the asking node was dated by that process's clock. A dead owner's once call was then never declared lost, or a live owner's keyed call was sent twice. | Simulation, seeds 660 (`FINISHES`) and 1063 (`FETCHED_ONCE`) | A ping names the start that sent it. |
+| To admit a newcomer, a leader dropped any leaving voter that had been silent for 1.2 s, even while a dead one still barred the way. The even group that was left then lost its majority for good. | Simulation, seeds 2140, 2985, 3875 and 5132; seed 14394 showed that the first fix was half of one | It waits 8 s, and only if all who stay are answering. |
+| A late report of a broken connection took a keyed call away from its new owner, which had already sent it. | Simulation, seed 1398 (`FETCHED_ONCE`) | Only the owner's report counts. |
+| A node that had been silent long ago, and not pinged since, counted as gone the moment that it owned a call again. | Reading `Liveness` for seed 1398 | Old silence makes it suspect, not gone. |

@@ -3,15 +3,19 @@ package dev.fermata.proving.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.commit.Attempts;
+import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.home.Home;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
@@ -87,6 +91,15 @@ class FoundBugsTest {
 
     scheduler.runFor(60_000);
     assertThat(liveness.isGone(SECOND, 0)).isFalse();
+  }
+
+  /** The one planted bug that no seed has caught. */
+  @Test
+  void aDeposedHomeSaysNothingOfItsSuccessorsAttempts() {
+    var router = lonelyRouter(new Scheduler(1));
+    var deposed = new Coordinator(0, 2, new Attempts(store), router, _ -> {}, _ -> {});
+    var inquiry = Inquiry.newBuilder().addAttempts(AttemptId.newBuilder().setTerm(3).setCounter(1));
+    assertThat(deposed.answer(inquiry.build()).getDecisionsList()).isEmpty();
   }
 
   private static Router lonelyRouter(Scheduler scheduler) {
