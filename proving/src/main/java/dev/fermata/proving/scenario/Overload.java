@@ -69,14 +69,15 @@ final class Overload implements Scenario {
     best.traffic().tune(rig.stubs());
     var market = Market.open(rig.driver(), rig.chapter(), best.traffic(), best.seed());
     double normalRate = best.rate() * NORMAL_SHARE;
+    boolean flood = variant == Variant.FLOOD;
+    // Also in the normal phases, whose last purchases may meet the silent supplier.
+    UnaryOperator<Purchase> vary = flood ? same -> same : some -> some.quoting(0, QUOTE_TIMEOUT);
     var before = next(rig, NORMAL);
-    market.trade(normalRate, before).join();
+    market.trade(normalRate, before, 0, vary).join();
 
     var during = next(rig, best.duration());
-    boolean flood = variant == Variant.FLOOD;
     var suppliers = Behaviour.PROMPT.after(best.traffic().stubMillis());
     rig.stubs().behave(Service.SUPPLIER, suppliers.silentAs(flood ? null : "s1"));
-    UnaryOperator<Purchase> vary = flood ? same -> same : some -> some.quoting(0, QUOTE_TIMEOUT);
     var trading = market.trade(flood ? best.rate() * FLOOD : normalRate, during, RETRIES, vary);
     var secondHalf = secondHalf(during);
     rig.driver().clock().sleepUntil(secondHalf.beganAt());
@@ -86,7 +87,7 @@ final class Overload implements Scenario {
 
     rig.stubs().behave(Service.SUPPLIER, suppliers);
     var after = next(rig, NORMAL);
-    market.trade(normalRate, after).join();
+    market.trade(normalRate, after, 0, vary).join();
 
     var history = rig.endChapter(market.books());
     var troubled = Figures.of(history, secondHalf);

@@ -76,7 +76,8 @@ final class Link {
     graceTicks = Math.max(0, graceTicks - GRACE_FADE);
     if (waiting.isEmpty() && !suspect) {
       silentTicks = 0;
-    } else if (++silentTicks > MAX_SILENT_TICKS + graceTicks + waiting.size() / REQUESTS_A_TICK) {
+    } else if (++silentTicks
+        > MAX_SILENT_TICKS + (int) graceTicks + waiting.size() / REQUESTS_A_TICK) {
       graceTicks += suspect ? 0 : MAX_SILENT_TICKS + graceTicks;
       lose(connection());
     } else if (silentTicks > 1 || suspect) {
