@@ -10,6 +10,8 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Reclaim;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,12 @@ public final class Caller {
   private static final long FIRST_BACKOFF_MILLIS = 20;
   private static final int MOST_DOUBLINGS = 8;
 
+  /** These two keep a request of several answers far below the largest command. */
+  private static final int MOST_TOGETHER = 64;
+
+  private static final int SHARED_BYTES = 16 << 10;
+
+  private final Map<String, Input.Builder> arrived = new LinkedHashMap<>();
   private final Router router;
   private final Loop loop;
   private final Outside outside;
@@ -110,9 +118,26 @@ public final class Caller {
         });
   }
 
+  /** Quotes that arrive in one turn share a request, a command and a wake. */
   private void deliver(String workflow, Answer answer) {
-    var input = Input.newBuilder().setWorkflow(workflow).setAnswer(answer);
-    router.askHome(workflow, HomeRequest.newBuilder().setInput(input), _ -> {});
+    if (arrived.isEmpty()) {
+      loop.soon(this::deliverArrived);
+    }
+    var input = arrived.computeIfAbsent(workflow, _ -> Input.newBuilder().setWorkflow(workflow));
+    input.addAnswers(answer);
+    if (answer.getBody().size() > SHARED_BYTES || input.getAnswersCount() == MOST_TOGETHER) {
+      arrived.remove(workflow);
+      deliver(input);
+    }
+  }
+
+  private void deliverArrived() {
+    arrived.values().forEach(this::deliver);
+    arrived.clear();
+  }
+
+  private void deliver(Input.Builder input) {
+    router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), _ -> {});
   }
 
   private static Answer answerOf(Intent intent, Outside.Responded response) {

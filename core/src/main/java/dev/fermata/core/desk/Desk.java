@@ -128,7 +128,7 @@ public final class Desk {
     var input =
         Input.newBuilder()
             .setWorkflow(id)
-            .setAnswer(Caller.answer(parsed.get().call(), status, body));
+            .addAnswers(Caller.answer(parsed.get().call(), status, body));
     begin(
         id,
         PATIENCE_MILLIS,

@@ -161,7 +161,9 @@ public final class Home {
   }
 
   private static HomeResponse record(Workflow workflow, Input input) {
-    return HomeResponse.newBuilder().setReceipt(workflow.record(input.getAnswer())).build();
+    var response = HomeResponse.newBuilder();
+    input.getAnswersList().forEach(answer -> response.setReceipt(workflow.record(answer)));
+    return response.build();
   }
 
   private static HomeResponse reclaim(Workflow workflow, Reclaim reclaim) {

@@ -25,6 +25,7 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Start;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -218,16 +219,16 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private void input(Input input, Consumer<HomeResponse> reply) {
-    var answer = input.getAnswer();
     var workflow = home.workflows.find(input.getWorkflow());
     var command = HomeCommand.newBuilder().setInput(input).build();
-    if (workflow == null || !isLikelyToStand(workflow, answer)) {
+    var likely = workflow == null ? List.<Answer>of() : likelyToStand(workflow, input);
+    if (workflow == null || likely.isEmpty()) {
       office.proposeAtLeisure(command, reply);
       return;
     }
     long arrivedAt = loop.millis();
-    var applied = scheduler.foretell(workflow, answer);
-    // If the program has anything to do about the answer, its append takes the answer along.
+    var applied = scheduler.foretell(workflow, likely);
+    // If the program has anything to do about the answers, its append takes them along.
     office.proposeAtLeisure(
         command,
         response -> {
@@ -239,11 +240,16 @@ public final class HomeLeader implements Home.Listener {
         });
   }
 
-  private boolean isLikelyToStand(Workflow workflow, Answer answer) {
-    return answer.getKind() != Answer.Kind.ACCEPTED
-        && workflow.isOpen()
-        && workflow.calls().isOpen(answer.getCall())
-        && !cancelling.contains(workflow.id());
+  private List<Answer> likelyToStand(Workflow workflow, Input input) {
+    var likely = new ArrayList<Answer>();
+    if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
+      for (var answer : input.getAnswersList()) {
+        if (answer.getKind() != Answer.Kind.ACCEPTED && workflow.calls().isOpen(answer.getCall())) {
+          likely.add(answer);
+        }
+      }
+    }
+    return likely;
   }
 
   private Extracted extract(Extract extract) {

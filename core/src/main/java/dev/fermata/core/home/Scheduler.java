@@ -84,13 +84,13 @@ final class Scheduler implements Duty {
   }
 
   /**
-   * Lets the worker act on an answer while the log is still writing it, which takes one replicated
-   * write off the way to the ack. Returns what to run once the answer has been applied.
+   * Lets the worker act on answers while the log is still writing them, which takes one replicated
+   * write off the way to the ack. Returns what to run once they have been applied.
    */
-  Runnable foretell(Workflow workflow, Answer answer) {
+  Runnable foretell(Workflow workflow, List<Answer> answers) {
     var assignment = assign(workflow);
     assignment.foretold++;
-    tell(workflow, assignment, List.of(answer));
+    tell(workflow, assignment, answers);
     return () -> assignment.foretold--;
   }
 

@@ -30,6 +30,9 @@ public final class JvmFlags {
                 "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 "-XX:+UseCompactObjectHeaders",
+                // No path is hot and many are warm, so smaller code compiles and runs sooner.
+                "-XX:FreqInlineSize=100",
+                "-XX:InlineSmallCode=1000",
                 // Otherwise an exception's message changes once the code that throws it is
                 // compiled.
                 "-XX:-OmitStackTraceInFastThrow",
@@ -37,7 +40,7 @@ public final class JvmFlags {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+ExitOnOutOfMemoryError"));
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:GCTimeRatio=4"));
     }
     flags.addAll(own);
     return flags;

@@ -128,7 +128,7 @@ class FoundBugsTest {
     var input =
         Input.newBuilder()
             .setWorkflow("w")
-            .setAnswer(Answer.newBuilder().setCall(CALL).setKind(kind));
+            .addAnswers(Answer.newBuilder().setCall(CALL).setKind(kind));
     return apply(HomeCommand.newBuilder().setInput(input)).getReceipt();
   }
 
