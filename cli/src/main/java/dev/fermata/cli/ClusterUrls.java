@@ -1,9 +1,15 @@
 package dev.fermata.cli;
 
 import dev.fermata.client.Client;
+import dev.fermata.client.Credentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that talk to a cluster. */
@@ -21,11 +27,35 @@ final class ClusterUrls {
       description = "How long to keep asking while no node gives an answer.")
   private int patienceSeconds = 20;
 
+  @Option(
+      names = "--authority",
+      paramLabel = "FILE",
+      description = "A secured cluster's authority.pem. Default: $FERMATA_AUTHORITY.")
+  private @Nullable Path authority;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Holds a token for it. Default: the token in $FERMATA_TOKEN.")
+  private @Nullable Path tokenFile;
+
   Client connect() {
     return connectTo(urls);
   }
 
   Client connectTo(List<String> urls) {
-    return Client.of(urls, Duration.ofSeconds(patienceSeconds));
+    return Client.of(urls, Duration.ofSeconds(patienceSeconds), credentials());
+  }
+
+  /** No option takes the token itself, since any user of a machine can see a command line. */
+  private Credentials credentials() {
+    var inherited = Credentials.fromEnvironment();
+    try {
+      return new Credentials(
+          authority == null ? inherited.authority() : authority,
+          tokenFile == null ? inherited.token() : Files.readString(tokenFile).strip());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read a token from " + tokenFile + ".", e);
+    }
   }
 }

@@ -44,6 +44,8 @@ import picocli.CommandLine.TypeConversionException;
       RestoreCommand.class,
       NodeCommand.class,
       FoundCommand.class,
+      CertifyCommand.class,
+      TokenCommand.class,
       StubsCommand.class,
       BenchCommand.class,
       LoadCommand.class,

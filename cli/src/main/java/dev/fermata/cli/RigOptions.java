@@ -43,6 +43,9 @@ final class RigOptions {
   @Option(names = "--node-flag", paramLabel = "FLAG", description = "Given to each node.")
   List<String> nodeFlags = new ArrayList<>();
 
+  @Option(names = "--tls", description = "Secures the nodes: TLS on both ports, and tokens.")
+  boolean tls;
+
   @Option(names = "--dir", description = "Where to make the folder for data, logs and histories.")
   Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -82,6 +85,7 @@ final class RigOptions {
         .port(port)
         .prefix(serverCores == null ? List.of() : Cores.prefix(serverCores))
         .jvmFlags(jvmFlags)
-        .nodeFlags(nodeFlags);
+        .nodeFlags(nodeFlags)
+        .tls(tls);
   }
 }

@@ -1,10 +1,12 @@
 package dev.fermata.cli;
 
+import dev.fermata.client.Credentials;
 import dev.fermata.proving.driver.Scribe;
 import dev.fermata.proving.history.HistoryFile;
 import dev.fermata.stubs.Stubs;
 import dev.fermata.stubs.Timekeeper;
 import dev.fermata.stubs.Witness;
+import dev.fermata.stubs.http.Pass;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,10 +52,11 @@ final class StubsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    var pass = new Pass(Credentials.fromEnvironment().authority(), null);
     if (clock != null) {
       var _ = Timekeeper.follow(clock);
     }
-    var stubs = Stubs.start(host, port, loops, cluster, witness());
+    var stubs = Stubs.start(host, port, loops, cluster, pass, witness());
     traffic.traffic().tune(stubs);
     System.out.print(
         "Listening. To use these stubs:\n  ./fermata deploy examples/tidewell/target/tidewell.jar --cluster "

@@ -2,6 +2,7 @@ package dev.fermata.cli;
 
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Plan;
+import dev.fermata.node.security.Authority;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,21 +59,46 @@ final class UpCommand implements Runnable {
       description = "For every 'fermata node', such as --node-flag=--lanes=2.")
   private List<String> nodeFlags = new ArrayList<>();
 
+  @Option(
+      names = "--tls",
+      description = "Secures it, with an authority of its own in DIR/security.")
+  private boolean tls;
+
   @Override
   public void run() {
     int count = nodes != null ? nodes : hosts.size() > 1 ? hosts.size() : 3;
     int copies = replicas != null ? replicas : count < 3 ? 1 : 3;
     var plan =
         new Plan(
-            folder.dir, count, shards, copies, port, hosts, zones, List.of(), jvmFlags, nodeFlags);
+            folder.dir,
+            count,
+            shards,
+            copies,
+            port,
+            hosts,
+            zones,
+            List.of(),
+            jvmFlags,
+            nodeFlags,
+            tls);
     System.out.printf(
         LocalCluster.existsIn(folder.dir)
             ? "Starting the nodes of %s that are down...%n"
             : "Founding a cluster in %s...%n",
         folder.dir);
-    for (var member : LocalCluster.up(plan).members()) {
+    var cluster = LocalCluster.up(plan);
+    for (var member : cluster.members()) {
       System.out.printf("  %-4s %s  pid %d%n", member.id(), member.http(), member.pid());
     }
+    cluster.authority().ifPresent(UpCommand::showWayIn);
     System.out.println("Every shard has a leader. To stop: ./fermata down --dir " + folder.dir);
+  }
+
+  private static void showWayIn(Authority authority) {
+    System.out.println("It is secured. To use it:");
+    System.out.println("  export FERMATA_AUTHORITY=" + authority.certificate().toAbsolutePath());
+    System.out.printf(
+        "  export FERMATA_TOKEN=$(./fermata token --dir %s --role admin)%n",
+        authority.certificate().getParent());
   }
 }

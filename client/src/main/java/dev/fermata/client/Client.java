@@ -65,7 +65,16 @@ public final class Client implements AutoCloseable {
 
   /** A client that stops repeating a request once it has tried for this long. */
   public static Client of(List<String> urls, Duration patience) {
-    return new Client(new Nodes(urls, patience, JSON));
+    return of(urls, patience, Credentials.NONE);
+  }
+
+  /** A client of a secured cluster. */
+  public static Client of(List<String> urls, Credentials credentials) {
+    return of(urls, USUAL_PATIENCE, credentials);
+  }
+
+  public static Client of(List<String> urls, Duration patience, Credentials credentials) {
+    return new Client(new Nodes(urls, patience, credentials, JSON));
   }
 
   /** Returns once the workflow is durable. The same id and input again are the same workflow. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLHandshakeException;
 
 /**
  * Sends a request until some node answers it. Every request of the API is safe to repeat, so an
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Nodes implements AutoCloseable {
   private static final Duration TO_CONNECT = Duration.ofSeconds(1);
+  private static final Duration TO_SHAKE_HANDS = Duration.ofSeconds(3);
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final int MOST_DOUBLINGS = 6;
 
@@ -34,19 +36,31 @@ final class Nodes implements AutoCloseable {
   private final List<String> urls;
   private final Duration patience;
   private final ObjectMapper json;
-  private final HttpClient http = HttpClient.newBuilder().connectTimeout(TO_CONNECT).build();
+  private final Credentials credentials;
+  private final HttpClient http;
 
   /** The node that answered last. */
   private final AtomicInteger current = new AtomicInteger();
 
-  Nodes(List<String> urls, Duration patience, ObjectMapper json) {
+  Nodes(List<String> urls, Duration patience, Credentials credentials, ObjectMapper json) {
     if (urls.isEmpty() || !urls.stream().allMatch(url -> url.matches("https?://[^/]+/?"))) {
       throw new IllegalArgumentException(
           "Give the URL of at least one node, such as http://127.0.0.1:7100, not " + urls + ".");
     }
     this.urls = urls.stream().map(url -> url.replaceAll("/$", "")).toList();
     this.patience = patience;
+    this.credentials = credentials;
     this.json = json;
+    boolean tls = urls.stream().anyMatch(Nodes::isTls);
+    var builder = HttpClient.newBuilder().connectTimeout(tls ? TO_SHAKE_HANDS : TO_CONNECT);
+    if (tls && credentials.authority() != null) {
+      builder.sslContext(Credentials.trusting(credentials.authority()));
+    }
+    this.http = builder.build();
+  }
+
+  private static boolean isTls(String url) {
+    return url.startsWith("https:");
   }
 
   byte[] ask(Request request) {
@@ -77,6 +91,8 @@ final class Nodes implements AutoCloseable {
         if (status == 429) {
           pauseMillis += retryAfterMillis(response);
         }
+      } catch (SSLHandshakeException e) {
+        trouble = e.getMessage() + ". Is the client given this cluster's authority.pem?";
       } catch (IOException e) {
         trouble = e.toString();
       }
@@ -108,9 +124,11 @@ final class Nodes implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(url + request.path()))
             .method(request.method(), BodyPublishers.ofByteArray(request.body()))
             .header("Content-Type", request.type())
-            .timeout(request.timeout())
-            .build();
-    return http.send(built, BodyHandlers.ofByteArray());
+            .timeout(request.timeout());
+    if (credentials.token() != null && isTls(url)) {
+      built.header("Authorization", "Bearer " + credentials.token());
+    }
+    return http.send(built.build(), BodyHandlers.ofByteArray());
   }
 
   private String detail(HttpResponse<byte[]> response) {

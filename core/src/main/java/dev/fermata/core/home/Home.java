@@ -18,12 +18,14 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Verdict;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a shard's workflows and their attempts, and the commands on it. */
 public final class Home {
@@ -105,6 +107,15 @@ public final class Home {
 
   static HomeResponse refusal(Refusal refusal) {
     return HomeResponse.newBuilder().setRefusal(refusal).build();
+  }
+
+  /** What the log would say to an answer that names no call. */
+  static HomeResponse refusalOfStranger(@Nullable Workflow workflow) {
+    if (workflow == null) {
+      return refusal(Refusal.NO_SUCH_WORKFLOW);
+    }
+    var receipt = workflow.isPurged() ? Receipt.TOO_LATE : Receipt.NO_SUCH_CALL;
+    return HomeResponse.newBuilder().setReceipt(receipt).build();
   }
 
   static HomeResponse restart(Workflow workflow, Start start) {

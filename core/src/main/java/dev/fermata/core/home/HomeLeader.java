@@ -106,7 +106,7 @@ public final class HomeLeader implements Home.Listener {
       case START -> start(request.getStart(), reply);
       case CHILD -> office.propose(command.setStart(request.getChild()).build(), reply);
       case APPEND -> append(request.getAppend(), reply);
-      case INPUT -> input(request.getInput(), reply);
+      case INPUT -> screen(request.getInput(), reply);
       case RECLAIM -> office.propose(command.setReclaim(request.getReclaim()).build(), reply);
       case CANCEL -> office.propose(command.setCancel(request.getCancel()).build(), reply);
       case AWAIT -> audience.await(request.getAwait(), reply);
@@ -216,6 +216,29 @@ public final class HomeLeader implements Home.Listener {
           }
           reply.accept(response);
         });
+  }
+
+  /** Anyone may post a reply, so one with a made-up token must cost the log nothing. */
+  private void screen(Input input, Consumer<HomeResponse> reply) {
+    if (namesACall(input)) {
+      input(input, reply);
+      return;
+    }
+    office.confirm(
+        () -> {
+          if (namesACall(input)) {
+            input(input, reply);
+          } else {
+            reply.accept(Home.refusalOfStranger(home.workflows.find(input.getWorkflow())));
+          }
+        });
+  }
+
+  private boolean namesACall(Input input) {
+    var workflow = home.workflows.find(input.getWorkflow());
+    return workflow != null
+        && input.getAnswersCount() > 0
+        && workflow.calls().has(input.getAnswers(0).getCall());
   }
 
   private void input(Input input, Consumer<HomeResponse> reply) {

@@ -81,6 +81,10 @@ public final class CallTable {
     return entry != null && entry.answer == null;
   }
 
+  public boolean has(ByteString call) {
+    return entries.containsKey(call);
+  }
+
   public boolean hasUnseen() {
     return !unseen.isEmpty();
   }

@@ -18,7 +18,8 @@ final class Keys {
   static ByteString next(ByteString secret, Branch branch, String purpose, ByteString request) {
     var first = derive(secret, branch.path, purpose, request);
     int occurrence = branch.occurrenceOf(number(first));
-    return occurrence == 0 ? first : derive(first, occurrence, "again", ByteString.EMPTY);
+    // A service is given the first key in its reply token, so that alone must not yield the next.
+    return occurrence == 0 ? first : derive(secret, occurrence, "again", first);
   }
 
   static ByteString derive(ByteString secret, long number, String purpose, ByteString request) {

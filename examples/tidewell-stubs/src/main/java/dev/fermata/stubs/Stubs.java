@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fermata.stubs.http.AnyNode;
 import dev.fermata.stubs.http.Dialect;
 import dev.fermata.stubs.http.ManyStreams;
+import dev.fermata.stubs.http.Pass;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -44,11 +45,12 @@ public final class Stubs implements AutoCloseable {
   private final String host;
   private volatile int port;
 
-  private Stubs(String host, int loops, List<URI> nodes, Dialect dialect, Witness witness) {
+  private Stubs(
+      String host, int loops, List<URI> nodes, Dialect dialect, Pass pass, Witness witness) {
     this.host = host;
     this.vertx =
         Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-    this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes, dialect), witness);
+    this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes, dialect, pass), witness);
     for (var service : Service.values()) {
       desks.put(path(service), new Desk(service, vertx, callbacks, tally, witness));
     }
@@ -60,14 +62,21 @@ public final class Stubs implements AutoCloseable {
    * @param port 0 for any free one
    * @param nodes where to post the answers that go by callback
    */
-  public static Stubs start(String host, int port, int loops, List<URI> nodes, Witness witness) {
-    return start(host, port, loops, nodes, Dialect.FERMATA, witness);
+  public static Stubs start(
+      String host, int port, int loops, List<URI> nodes, Pass pass, Witness witness) {
+    return start(host, port, loops, nodes, Dialect.FERMATA, pass, witness);
   }
 
   /** Starts stubs whose callbacks go to another system than Fermata. */
   public static Stubs start(
-      String host, int port, int loops, List<URI> nodes, Dialect dialect, Witness witness) {
-    var stubs = new Stubs(host, loops, nodes, dialect, witness);
+      String host,
+      int port,
+      int loops,
+      List<URI> nodes,
+      Dialect dialect,
+      Pass pass,
+      Witness witness) {
+    var stubs = new Stubs(host, loops, nodes, dialect, pass, witness);
     try {
       stubs.listen(port, loops);
       return stubs;

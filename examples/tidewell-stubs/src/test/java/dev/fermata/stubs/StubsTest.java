@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fermata.stubs.Behaviour.Delivery;
+import dev.fermata.stubs.http.Pass;
 import io.vertx.core.Vertx;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -59,7 +60,7 @@ class StubsTest implements Witness {
             .listen(0, "127.0.0.1")
             .await();
     var nodes = List.of(local(liveNode.actualPort()), local(frozenNode.getLocalPort()));
-    stubs = Stubs.start("127.0.0.1", 0, 2, nodes, this);
+    stubs = Stubs.start("127.0.0.1", 0, 2, nodes, Pass.NONE, this);
   }
 
   @AfterEach

@@ -19,6 +19,7 @@ public final class Caller implements Outside {
 
   private final Vertx vertx;
   private final LaneLoop loop;
+  private final ServiceHeaders headers;
   private final int mostSockets;
   private final Map<Service, Pool> pools = new HashMap<>();
   private final Map<HttpVersion, HttpClientAgent> clients = new HashMap<>();
@@ -28,9 +29,10 @@ public final class Caller implements Outside {
    *
    * @param mostSockets for all services together; calls beyond that wait for a connection
    */
-  public Caller(Vertx vertx, LaneLoop loop, int mostSockets) {
+  public Caller(Vertx vertx, LaneLoop loop, ServiceHeaders headers, int mostSockets) {
     this.vertx = vertx;
     this.loop = loop;
+    this.headers = headers;
     this.mostSockets = mostSockets;
   }
 
@@ -51,7 +53,7 @@ public final class Caller implements Outside {
     var target = Target.parse(service.baseUrl());
     var version = target.multiplexed() ? HttpVersion.HTTP_2 : HttpVersion.HTTP_1_1;
     var client = clients.computeIfAbsent(version, this::client);
-    var pool = new Pool(target, client, loop, this::spareSockets);
+    var pool = new Pool(target, headers.of(target), client, loop, this::spareSockets);
     sweepLater(service, pool);
     return pool;
   }

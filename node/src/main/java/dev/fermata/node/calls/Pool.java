@@ -30,6 +30,7 @@ final class Pool {
   private static final int MOST_CONNECTING = 32;
 
   private final Target target;
+  private final List<ServiceHeaders.Header> credentials;
   private final HttpClientAgent client;
   private final LaneLoop loop;
   private final IntSupplier spareSockets;
@@ -38,8 +39,14 @@ final class Pool {
   private final SequencedSet<Line> withRoom = new LinkedHashSet<>();
   private int connecting;
 
-  Pool(Target target, HttpClientAgent client, LaneLoop loop, IntSupplier spareSockets) {
+  Pool(
+      Target target,
+      List<ServiceHeaders.Header> credentials,
+      HttpClientAgent client,
+      LaneLoop loop,
+      IntSupplier spareSockets) {
     this.target = target;
+    this.credentials = credentials;
     this.client = client;
     this.loop = loop;
     this.spareSockets = spareSockets;
@@ -116,6 +123,9 @@ final class Pool {
         new RequestOptions()
             .setMethod(HttpMethod.POST)
             .setURI(target.pathOf(exchange.post.operation()));
+    for (var header : credentials) {
+      options.addHeader(header.name(), header.value());
+    }
     line.connection
         .request(options)
         .onComplete(

@@ -32,12 +32,21 @@ public record Target(String host, int port, boolean secure, boolean multiplexed,
       int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
       var path = url.getRawPath().replaceAll("/+$", "");
       return new Target(url.getHost(), port, secure, scheme.startsWith("h2"), path);
-    } catch (URISyntaxException e) {
+    } catch (URISyntaxException _) {
+      // What is cut out is where people put passwords and keys.
       throw new IllegalArgumentException(
-          "'%s' is not a base URL such as http://host:8080/path (or https, h2c, h2)"
-              .formatted(baseUrl),
-          e);
+          ("'%s' is not a base URL such as http://host:8080/path (or https, h2c, h2). Credentials go in each node's --service-headers.")
+              .formatted(
+                  baseUrl.replaceFirst("(?s)(?<=//).*@", "…@").replaceFirst("(?s)\\?.*", "?…")));
     }
+  }
+
+  /** Whether this is the other, or a path below it, over any version of HTTP. */
+  boolean liesUnder(Target other) {
+    return host.equalsIgnoreCase(other.host)
+        && port == other.port
+        && secure == other.secure
+        && (path + "/").startsWith(other.path + "/");
   }
 
   String pathOf(String operation) {

@@ -1,5 +1,8 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.security.Role.ADMIN;
+import static dev.fermata.node.security.Role.ANYONE;
+import static dev.fermata.node.security.Role.READ;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -33,15 +36,15 @@ final class AdminRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route(GET, "/v1/cluster", this::cluster),
-        new Route(GET, "/health/live", exchange -> exchange.answer(200, healthy())),
-        new Route(GET, "/health/ready", this::ready),
-        new Route(POST, "/v1/admin/founding", this::found),
-        new Route(POST, "/v1/admin/programs", MOST_JAR_BYTES, this::deploy),
-        new Route(POST, "/v1/admin/backups", MOST_PIECE_BYTES, this::backup),
-        new Route(PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
-        new Route(DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
-        new Route(POST, "/v1/admin/vouch", this::vouch));
+        new Route(READ, GET, "/v1/cluster", this::cluster),
+        new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
+        new Route(ANYONE, GET, "/health/ready", this::ready),
+        new Route(ADMIN, POST, "/v1/admin/founding", this::found),
+        new Route(ADMIN, POST, "/v1/admin/programs", MOST_JAR_BYTES, this::deploy),
+        new Route(ADMIN, POST, "/v1/admin/backups", MOST_PIECE_BYTES, this::backup),
+        new Route(ADMIN, PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
+        new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
+        new Route(ADMIN, POST, "/v1/admin/vouch", this::vouch));
   }
 
   private void cluster(Exchange exchange) {

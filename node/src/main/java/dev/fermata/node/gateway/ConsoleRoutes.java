@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.security.Role.ANYONE;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import dev.fermata.node.console.Asset;
@@ -16,9 +17,9 @@ final class ConsoleRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route(GET, "/", exchange -> serve(exchange, "index.html")),
-        new Route(GET, "/console/{file}", exchange -> serve(exchange, exchange.subject())),
-        new Route(GET, "/openapi.yaml", exchange -> serve(exchange, "openapi.yaml")));
+        new Route(ANYONE, GET, "/", exchange -> serve(exchange, "index.html")),
+        new Route(ANYONE, GET, "/console/{file}", exchange -> serve(exchange, exchange.subject())),
+        new Route(ANYONE, GET, "/openapi.yaml", exchange -> serve(exchange, "openapi.yaml")));
   }
 
   private void serve(Exchange exchange, String name) {

@@ -1,5 +1,8 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.security.Role.ANYONE;
+import static dev.fermata.node.security.Role.READ;
+import static dev.fermata.node.security.Role.SUBMIT;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -30,13 +33,13 @@ final class DeskRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route(POST, "/v1/replies/{token}", this::reply),
-        new Route(PUT, "/v1/workflows/{id}", this::start),
-        new Route(GET, "/v1/workflows/{id}", this::status),
-        new Route(DELETE, "/v1/workflows/{id}", this::cancel),
-        new Route(PUT, "/v1/transactions/{id}", this::transact),
-        new Route(POST, "/v1/reads", this::read),
-        new Route(GET, "/v1/placement", this::placement));
+        new Route(ANYONE, POST, "/v1/replies/{token}", this::reply),
+        new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
+        new Route(READ, GET, "/v1/workflows/{id}", this::status),
+        new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
+        new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
+        new Route(READ, POST, "/v1/reads", this::read),
+        new Route(READ, GET, "/v1/placement", this::placement));
   }
 
   private void start(Exchange exchange) {

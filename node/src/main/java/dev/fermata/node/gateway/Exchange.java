@@ -93,6 +93,9 @@ final class Exchange {
     if (problem.invitesRetry() && !over) {
       request.response().putHeader("retry-after", "1");
     }
+    if (problem.status() == 401) {
+      addHeader("www-authenticate", "Bearer");
+    }
     answer(problem.status(), PROBLEM, problem.document());
   }
 
@@ -109,7 +112,8 @@ final class Exchange {
   }
 
   void apologise(Throwable bug) {
-    LOG.error("Failed to handle {} {}", request.method(), request.path(), bug);
+    var path = request.path().replaceFirst("(?<=^/v1/replies/).*", "{token}");
+    LOG.error("Failed to handle {} {}", request.method(), path, bug);
     refuse(new Problem(500, "This node failed; its log says why. The outcome is unknown."));
   }
 }

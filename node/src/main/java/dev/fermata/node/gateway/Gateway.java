@@ -30,6 +30,7 @@ public final class Gateway {
   private static final int IDLE_SECONDS = 600;
 
   private final LaneLoop loop;
+  private final Door door;
   private final Meters meters;
   private final Intake intake = new Intake();
   private final List<Route> routes = new ArrayList<>();
@@ -42,8 +43,15 @@ public final class Gateway {
    * @param mostSockets connections beyond this are closed, so that the disk keeps its descriptors
    */
   public Gateway(
-      LaneLoop loop, Desk desk, Admin admin, Inspector inspector, Meters meters, int mostSockets) {
+      LaneLoop loop,
+      Door door,
+      Desk desk,
+      Admin admin,
+      Inspector inspector,
+      Meters meters,
+      int mostSockets) {
     this.loop = loop;
+    this.door = door;
     this.meters = meters;
     this.spareSockets = mostSockets;
     routes.addAll(new DeskRoutes(desk).routes());
@@ -69,6 +77,9 @@ public final class Gateway {
             .setHttp2ConnectionWindowSize(WINDOW_BYTES)
             // A client may give up all of its waits at once.
             .setHttp2RstFloodMaxRstFramePerWindow(MOST_STREAMS);
+    if (door instanceof Door.Locked(var security)) {
+      security.secure(options);
+    }
     return loop.context()
         .owner()
         .createHttpServer(options)
@@ -89,10 +100,6 @@ public final class Gateway {
   }
 
   private void route(HttpServerRequest request) {
-    if (isCrossSite(request)) {
-      refuse(request, new Problem(403, "Pages of other sites may not use this cluster."));
-      return;
-    }
     var path = String.valueOf(request.path());
     for (var route : routes) {
       if (route.method().equals(request.method()) && route.matches(path)) {
@@ -112,17 +119,15 @@ public final class Gateway {
               openRequests--;
               meters.answered(route, status, System.nanoTime() - since);
             });
-    if (++openRequests > MOST_OPEN_REQUESTS) {
+    openRequests++;
+    var objection = Porter.objection(door, request, route.role());
+    if (objection != null) {
+      exchange.refuse(objection);
+    } else if (openRequests > MOST_OPEN_REQUESTS) {
       exchange.refuse(new Problem(429, "This node holds too many open requests."));
     } else {
       intake.gather(request, route, exchange);
     }
-  }
-
-  /** A browser would otherwise let any page that it shows post to a cluster on loopback. */
-  private static boolean isCrossSite(HttpServerRequest request) {
-    var origin = request.getHeader(HttpHeaders.ORIGIN);
-    return origin != null && !origin.endsWith("://" + request.authority());
   }
 
   private void refuseUnrouted(HttpServerRequest request, String path) {

@@ -1,5 +1,7 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.security.Role.ADMIN;
+import static dev.fermata.node.security.Role.READ;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,10 +29,10 @@ final class InspectRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route(GET, "/v1/workflows", this::list),
-        new Route(GET, "/v1/inspections/{id}", this::inspect),
-        new Route(GET, "/v1/activity", this::activity),
-        new Route(GET, "/v1/admin/journals/{id}", this::export));
+        new Route(READ, GET, "/v1/workflows", this::list),
+        new Route(READ, GET, "/v1/inspections/{id}", this::inspect),
+        new Route(READ, GET, "/v1/activity", this::activity),
+        new Route(ADMIN, GET, "/v1/admin/journals/{id}", this::export));
   }
 
   private void list(Exchange exchange) {

@@ -1,19 +1,22 @@
 package dev.fermata.node.gateway;
 
+import dev.fermata.node.security.Role;
 import io.vertx.core.http.HttpMethod;
 import java.util.function.Consumer;
 
 /**
  * One row of the API.
  *
+ * @param role what it takes on a secured node
  * @param template a path, whose last segment may be a {@code {parameter}}
  * @param handler refuses bad input by throwing an {@link IllegalArgumentException}
  */
-record Route(HttpMethod method, String template, int mostBodyBytes, Consumer<Exchange> handler) {
+record Route(
+    Role role, HttpMethod method, String template, int mostBodyBytes, Consumer<Exchange> handler) {
   static final int MOST_JSON_BYTES = 1 << 20;
 
-  Route(HttpMethod method, String template, Consumer<Exchange> handler) {
-    this(method, template, MOST_JSON_BYTES, handler);
+  Route(Role role, HttpMethod method, String template, Consumer<Exchange> handler) {
+    this(role, method, template, MOST_JSON_BYTES, handler);
   }
 
   boolean matches(String path) {

@@ -3,6 +3,7 @@ package dev.fermata.node.local;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.node.process.NodeCommand;
+import dev.fermata.node.security.Authority;
 import dev.fermata.node.transport.Address;
 import java.io.File;
 import java.nio.file.Path;
@@ -23,6 +24,10 @@ final class Layout {
     this.plan = plan;
     this.dir = dir;
     this.firstPort = plan.port() == 0 ? Ports.findFree(2 * plan.nodes()) : plan.port();
+  }
+
+  static Authority authorityIn(Path dir) {
+    return new Authority(dir.resolve("security"));
   }
 
   Roster roster() {
@@ -47,8 +52,12 @@ final class Layout {
     if (!plan.zones().isEmpty()) {
       command.addAll(List.of("--zone", plan.zones().get(index % plan.zones().size())));
     }
+    if (plan.tls()) {
+      command.addAll(List.of("--security", authorityIn(dir).folderOf(http.host()).toString()));
+    }
     command.addAll(plan.nodeFlags());
-    return new Member(id, "http://" + http, peer(index), 0, data, log, List.copyOf(command));
+    var url = (plan.tls() ? "https://" : "http://") + http;
+    return new Member(id, url, peer(index), 0, data, log, List.copyOf(command));
   }
 
   private String host(int index) {

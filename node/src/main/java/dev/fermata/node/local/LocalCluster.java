@@ -3,6 +3,7 @@ package dev.fermata.node.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.fermata.node.security.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final int LOG_LINES_SHOWN = 5;
 
   private final Path dir;
+  private final Probe probe;
 
   /** Those that were started here, and are expected to be running. */
   private final Map<String, Process> started = new ConcurrentHashMap<>();
@@ -37,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(Path dir, Roster roster) {
     this.dir = dir;
     this.roster = roster;
+    this.probe = new Probe(authority());
   }
 
   public static boolean existsIn(Path dir) {
@@ -52,7 +55,7 @@ public final class LocalCluster implements AutoCloseable {
    * down. Returns once every shard has a leader.
    */
   public static LocalCluster up(Plan plan) {
-    return up(plan, cluster -> Probe.found(cluster.roster));
+    return up(plan, cluster -> cluster.probe.found(cluster.roster));
   }
 
   /** Like {@link #up(Plan)}, with a founder that is given the blank nodes and returns their id. */
@@ -92,6 +95,9 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot make the folder " + dir + ": " + e, e);
     }
+    if (plan.tls()) {
+      plan.hosts().forEach(host -> Layout.authorityIn(dir).certify(host, Authority.NODE_LIFETIME));
+    }
     roster.write(dir);
     return new LocalCluster(dir, roster);
   }
@@ -121,7 +127,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private synchronized void found(Function<LocalCluster, String> founder) {
-    awaitAll(Probe::whyNotLive);
+    awaitAll(probe::whyNotLive);
     roster = roster.foundedAs(founder.apply(this));
     roster.write(dir);
   }
@@ -141,13 +147,18 @@ public final class LocalCluster implements AutoCloseable {
     return members().stream().map(Member::http).toList();
   }
 
+  /** What makes this cluster's tokens, if it is secured. */
+  public Optional<Authority> authority() {
+    return Optional.of(Layout.authorityIn(dir)).filter(_ -> members().getFirst().isSecured());
+  }
+
   public boolean isRunning(String id) {
     return !processesOf(member(id)).isEmpty();
   }
 
   /** Returns once every node that is running sees a leader for every shard. */
   public void awaitLeaders() {
-    awaitAll(Probe::whyNotLed);
+    awaitAll(probe::whyNotLed);
   }
 
   private void awaitAll(Function<Member, Optional<String>> whyNot) {
@@ -196,6 +207,9 @@ public final class LocalCluster implements AutoCloseable {
   public synchronized Member add(String host) {
     var id = "n" + (members().size() + 1);
     var newcomer = members().getFirst().twin(id, host, Ports.findFree(2));
+    authority()
+        .filter(authority -> !Files.exists(authority.folderOf(host)))
+        .ifPresent(authority -> authority.certify(host, Authority.NODE_LIFETIME));
     roster = roster.plus(newcomer);
     launch(newcomer);
     return member(id);

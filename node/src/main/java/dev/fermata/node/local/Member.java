@@ -15,6 +15,10 @@ import java.util.stream.Stream;
  */
 public record Member(
     String id, String http, String peer, long pid, String data, String log, List<String> command) {
+  boolean isSecured() {
+    return http.startsWith("https:");
+  }
+
   Member withPid(long pid) {
     return new Member(id, http, peer, pid, data, log, command);
   }
@@ -31,7 +35,11 @@ public record Member(
     var own = new ArrayList<>(command);
     Map.of("--id", name, "--data", folder, "--log", file, "--host", host, "--port", "" + port)
         .forEach((option, value) -> own.set(own.indexOf(option) + 1, value));
-    var url = "http://" + new Address(host, port);
+    if (isSecured()) {
+      int security = own.indexOf("--security") + 1;
+      own.set(security, Path.of(own.get(security)).resolveSibling(host).toString());
+    }
+    var url = (isSecured() ? "https://" : "http://") + new Address(host, port);
     return new Member(name, url, new Address(host, port + 1).toString(), 0, folder, file, own);
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
  * @param port the first of two for each node, or 0 for any that are free
  * @param hosts dealt out to the nodes in turn, as are the zones
  * @param prefix goes before each node's command, such as {@code taskset -c 0-3}
+ * @param tls whether it is secured, by an authority of its own in the folder
  */
 public record Plan(
     Path dir,
@@ -20,47 +21,62 @@ public record Plan(
     List<String> zones,
     List<String> prefix,
     List<String> jvmFlags,
-    List<String> nodeFlags) {
+    List<String> nodeFlags,
+    boolean tls) {
 
   public static Plan of(Path dir) {
     List<String> none = List.of();
-    return new Plan(dir, 3, 8, 3, 7100, List.of("127.0.0.1"), none, none, none, none);
+    return new Plan(dir, 3, 8, 3, 7100, List.of("127.0.0.1"), none, none, none, none, false);
   }
 
   public Plan nodes(int nodes) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan shards(int shards) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan replicas(int replicas) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan port(int port) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan hosts(List<String> hosts) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan zones(List<String> zones) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan prefix(List<String> prefix) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan jvmFlags(List<String> jvmFlags) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   public Plan nodeFlags(List<String> nodeFlags) {
-    return new Plan(dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags);
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
+  }
+
+  public Plan tls(boolean tls) {
+    return new Plan(
+        dir, nodes, shards, replicas, port, hosts, zones, prefix, jvmFlags, nodeFlags, tls);
   }
 
   void check() {

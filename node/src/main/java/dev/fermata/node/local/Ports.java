@@ -33,7 +33,7 @@ final class Ports {
   }
 
   static void requireFree(Member member) {
-    for (var address : new String[] {member.http().replace("http://", ""), member.peer()}) {
+    for (var address : new String[] {member.http().replaceFirst("https?://", ""), member.peer()}) {
       var obstacle = obstacle(Address.parse(address));
       if (obstacle != null) {
         throw new IllegalStateException(

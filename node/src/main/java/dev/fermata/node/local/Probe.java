@@ -2,12 +2,17 @@ package dev.fermata.node.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.node.security.Authority;
+import dev.fermata.node.security.Role;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The few things that a local cluster asks of its nodes while they come up. */
@@ -18,15 +23,23 @@ final class Probe {
 
   private record Response(int status, JsonNode body) {}
 
-  private Probe() {}
+  private final Optional<Authority> authority;
 
-  static Optional<String> whyNotLive(Member member) {
+  /** Connections are kept alive only for the factory that made them. */
+  private final Optional<SSLSocketFactory> tls;
+
+  Probe(Optional<Authority> authority) {
+    this.authority = authority;
+    this.tls = authority.map(own -> own.trust().getSocketFactory());
+  }
+
+  Optional<String> whyNotLive(Member member) {
     var response = ask(member, "/health/live", null);
     return response.status() == 200 ? Optional.empty() : Optional.of(detail(member, response));
   }
 
   /** Why this member does not see a leader for every shard, unless it does. */
-  static Optional<String> whyNotLed(Member member) {
+  Optional<String> whyNotLed(Member member) {
     var response = ask(member, "/v1/cluster", null);
     var cluster = response.body();
     if (response.status() != 200) {
@@ -52,7 +65,7 @@ final class Probe {
   }
 
   /** Founds the cluster unless an interrupted try has, and returns its id. */
-  static String found(Roster roster) {
+  String found(Roster roster) {
     var first = roster.nodes().getFirst();
     var known = ask(first, "/v1/cluster", null).body();
     if (known.hasNonNull("id")) {
@@ -72,10 +85,15 @@ final class Probe {
   }
 
   /** The JDK's newer client would add a third of a second to every {@code fermata up}. */
-  private static Response ask(Member member, String path, @Nullable Object posted) {
+  private Response ask(Member member, String path, @Nullable Object posted) {
     try {
       var url = URI.create(member.http() + path).toURL();
       var http = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+      if (http instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(tls.orElseThrow());
+        var token = authority.orElseThrow().token(Role.ADMIN, "up", Duration.ofMinutes(5));
+        https.setRequestProperty("Authorization", "Bearer " + token);
+      }
       http.setConnectTimeout(GET_MILLIS);
       http.setReadTimeout(posted == null ? GET_MILLIS : FOUND_MILLIS);
       if (posted != null) {

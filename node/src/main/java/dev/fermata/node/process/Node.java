@@ -9,6 +9,8 @@ import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.Records;
 import dev.fermata.core.schema.View;
 import dev.fermata.node.calls.Caller;
+import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.gateway.Door;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.loop.Halt;
@@ -42,6 +44,8 @@ final class Node {
   private static final long PARTING_MILLIS = 200;
 
   private final Options options;
+  private final Door door;
+  private final ServiceHeaders serviceHeaders;
   private final Directory directory;
   private final Threads threads;
   private final List<Lane> lanes = new ArrayList<>();
@@ -51,6 +55,8 @@ final class Node {
     this.options = options;
     var settings = options.settings();
     var own = options.ownAddress();
+    door = options.locks.door(own, options.host);
+    serviceHeaders = options.locks.serviceHeaders();
     // These three take a few hundred milliseconds each, and need nothing of one another.
     var opening = supplyAsync(() -> Storage.open(options.data), Thread.ofPlatform()::start);
     var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
@@ -65,7 +71,8 @@ final class Node {
     if (refusal.isDone()) {
       throw new IllegalStateException(refusal.join());
     }
-    var transport = new Transport(threads, options.lanes(), directory, own);
+    var security = door instanceof Door.Locked locked ? locked.security() : null;
+    var transport = new Transport(threads, options.lanes(), directory, own, security);
     try {
       transport.listen(options.peer().port());
     } catch (IOException e) {
@@ -78,7 +85,7 @@ final class Node {
       serve(lane, own, outcomeOf(metering));
     }
     metrics.watch(commons, lanes.getFirst().admin(), threads.loops().getFirst());
-    LOG.info("{} is at http://{}, with {} lanes", options.id, options.http(), lanes.size());
+    LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }
 
   private Lane startLane(int index, Commons commons, Storage storage, Transport transport) {
@@ -88,7 +95,7 @@ final class Node {
         () -> {
           var network = transport.endpoint(index);
           var logs = new Replicas(options.id, loop, storage.diskFor(loop));
-          var outside = new Caller(threads.vertx(), loop, shareOfSockets());
+          var outside = new Caller(threads.vertx(), loop, serviceHeaders, shareOfSockets());
           var lane = new Lane(commons, index, loop, network, logs, outside);
           network.deliverTo(lane);
           started.complete(lane);
@@ -101,7 +108,8 @@ final class Node {
     var lane = lanes.get(index);
     meters.watch(index, loop);
     var gateway =
-        new Gateway(loop, lane.desk(), lane.admin(), lane.inspector(), meters, shareOfSockets());
+        new Gateway(
+            loop, door, lane.desk(), lane.admin(), lane.inspector(), meters, shareOfSockets());
     var listening = supplyAsync(() -> gateway.listen(own.getHostAddress(), options.port), loop);
     try {
       listening.join().toCompletionStage().toCompletableFuture().join();

@@ -25,7 +25,7 @@ import picocli.CommandLine.Mixin;
     },
     footer = {
       "%nExample, on each of three machines, followed once by 'fermata found':",
-      "  fermata node --id n1 --data /var/lib/fermata --host 10.0.0.1 \\",
+      "  fermata node --id n1 --data /var/lib/fermata --host 10.0.0.1 --security /etc/fermata \\",
       "      --seeds 10.0.0.1:7101,10.0.0.2:7101,10.0.0.3:7101"
     })
 public final class NodeCommand implements Callable<Integer> {

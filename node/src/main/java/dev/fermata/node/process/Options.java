@@ -16,6 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What a node is told on its command line. */
@@ -112,10 +113,7 @@ final class Options {
       description = "How many other nodes share these cores, for the default of --lanes.")
   int neighbours;
 
-  @Option(
-      names = "--insecure",
-      description = "Listen beyond loopback with no security: whoever can connect can run code.")
-  boolean insecure;
+  @Mixin Locks locks = new Locks();
 
   @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
   @Nullable Path log;
@@ -126,8 +124,8 @@ final class Options {
   @Option(names = "--verbose", description = "Log what happens when all is well, too.")
   boolean verbose;
 
-  Address http() {
-    return new Address(host, port);
+  String url() {
+    return locks.scheme() + "://" + new Address(host, port);
   }
 
   Address peer() {
@@ -160,7 +158,7 @@ final class Options {
     var self =
         NodeInfo.newBuilder()
             .setId(id)
-            .setHttp("http://" + http())
+            .setHttp(url())
             .setPeer(peer().toString())
             .setZone(zone == null ? "" : zone)
             .setWorker(!noWorkflows)

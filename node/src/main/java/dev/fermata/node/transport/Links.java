@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -131,7 +132,7 @@ final class Links implements Link.Owner {
   @Override
   public void closed(Link link, Throwable why) {
     open.remove(link);
-    if (why instanceof ProtocolException) {
+    if (why instanceof ProtocolException || why instanceof SSLHandshakeException) {
       sockets.complainOf(link.node, why);
     }
     // A copy of state notices its own losses, and says nothing about whether its node is alive.

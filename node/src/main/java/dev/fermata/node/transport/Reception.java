@@ -7,9 +7,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.List;
+import javax.net.ssl.SSLException;
 
 /** Meets a stranger at the peer port, who is told nothing and gets no further without a hello. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do about a failed close.
@@ -65,6 +67,14 @@ final class Reception extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (failure.getCause() instanceof SSLException refusal) {
+      // Netty's own message for plain text is a dump of all that was sent.
+      var why =
+          refusal instanceof NotSslRecordException
+              ? new SSLException("it does not speak TLS")
+              : refusal;
+      sockets.complainOf(context.channel().remoteAddress(), why);
+    }
     context.close();
   }
 }

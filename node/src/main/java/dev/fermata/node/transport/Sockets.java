@@ -1,6 +1,7 @@
 package dev.fermata.node.transport;
 
 import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.security.Security;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -16,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +33,13 @@ final class Sockets {
 
   private final VertxInternal vertx;
   private final InetAddress own;
+  private final @Nullable Security security;
   private final AtomicLong nextComplaintNanos = new AtomicLong(System.nanoTime());
 
-  Sockets(VertxInternal vertx, InetAddress own) {
+  Sockets(VertxInternal vertx, InetAddress own, @Nullable Security security) {
     this.vertx = vertx;
     this.own = own;
+    this.security = security;
   }
 
   void listen(LaneLoop loop, int port, Supplier<ChannelHandler> reception) throws IOException {
@@ -50,6 +54,9 @@ final class Sockets {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (security != null) {
+                      channel.pipeline().addLast(security.answering());
+                    }
                     channel.pipeline().addLast(reception.get());
                   }
                 })
@@ -69,7 +76,10 @@ final class Sockets {
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, COUNT_EVERY_BYTE)
-            .handler(new ChannelInboundHandlerAdapter())
+            .handler(
+                security == null
+                    ? new ChannelInboundHandlerAdapter()
+                    : security.calling(to.host(), to.port()))
             .connect(
                 InetSocketAddress.createUnresolved(to.host(), to.port()),
                 own.isAnyLocalAddress() ? null : new InetSocketAddress(own, 0));

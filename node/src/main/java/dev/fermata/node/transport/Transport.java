@@ -6,11 +6,13 @@ import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
+import dev.fermata.node.security.Security;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's network: an {@link Endpoint} for each lane, and the port at which peers call. */
 public final class Transport {
@@ -32,11 +34,17 @@ public final class Transport {
    * Makes the endpoints.
    *
    * @param own the address to listen on and to connect from; a wildcard leaves that to the system
+   * @param security makes every link mutual TLS; with null, none is
    */
-  public Transport(Threads threads, Lanes lanes, Directory directory, InetAddress own) {
+  public Transport(
+      Threads threads,
+      Lanes lanes,
+      Directory directory,
+      InetAddress own,
+      @Nullable Security security) {
     this.lanes = lanes;
     this.directory = directory;
-    this.sockets = new Sockets(threads.vertx(), own);
+    this.sockets = new Sockets(threads.vertx(), own, security);
     for (int lane = 0; lane < lanes.count(); lane++) {
       endpoints.add(new Endpoint(lane, threads.loops()));
     }

@@ -7,7 +7,13 @@ info:
 
     A 4xx means that the request changed nothing; 429 comes with `Retry-After`. A 5xx or a lost
     connection means that the outcome is **unknown**: send the same request again, to any node.
+
+    A secured cluster answers 401 without a valid token, and 403 if its role is too low: `admin` for
+    `/v1/admin`, `submit` for other changes, and `read` for the rest. Replies, the health probes and
+    the console's files need none. A cluster on loopback needs none at all.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
+
+security: [{}, { token: [] }]
 
 paths:
   /v1/workflows/{id}:
@@ -408,6 +414,8 @@ paths:
             application/yaml: {}
 
 components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: Made by `fermata token`. }
   parameters:
     Id:
       name: id

@@ -40,7 +40,8 @@ class CallerTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
-  private final Caller caller = new Caller(threads.vertx(), loop, MOST_SOCKETS);
+  private final Caller caller =
+      new Caller(threads.vertx(), loop, ServiceHeaders.NONE, MOST_SOCKETS);
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import dev.fermata.node.loop.Threads;
+import dev.fermata.node.security.Security;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -30,10 +31,14 @@ final class Peer implements AutoCloseable {
   private final Transport transport;
 
   Peer(String id, Address address) throws IOException {
+    this(id, address, null);
+  }
+
+  Peer(String id, Address address, Security security) throws IOException {
     this.address = address;
     directory = new Directory(id, address);
     var own = InetAddress.getByName(address.host());
-    transport = new Transport(threads, new Lanes(2, 2, 2), directory, own);
+    transport = new Transport(threads, new Lanes(2, 2, 2), directory, own, security);
     for (int lane : new int[] {0, 1}) {
       threads.loops().get(lane).execute(() -> transport.endpoint(lane).deliverTo(recorder(lane)));
     }

@@ -1,6 +1,7 @@
 package dev.fermata.proving.driver;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.client.Credentials;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.history.Event.Cancellation;
 import dev.fermata.proving.history.Event.Query;
@@ -11,6 +12,7 @@ import dev.fermata.proving.history.Json;
 import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.http.AnyNode;
 import dev.fermata.stubs.http.Dialect;
+import dev.fermata.stubs.http.Pass;
 import dev.fermata.stubs.http.Request;
 import dev.fermata.stubs.http.Response;
 import io.vertx.core.Vertx;
@@ -44,14 +46,22 @@ public final class Driver implements AutoCloseable {
   private final AtomicInteger open = new AtomicInteger();
   private final Queue<Throwable> surprises = new ConcurrentLinkedQueue<>();
 
+  /** A driver with the credentials that the environment has, if any. */
   public Driver(List<URI> urls, int loops, Clock clock, Consumer<Event> history) {
-    this(urls, Dialect.FERMATA, loops, clock, history);
+    this(urls, Dialect.FERMATA, Credentials.fromEnvironment(), loops, clock, history);
   }
 
-  public Driver(List<URI> urls, Dialect dialect, int loops, Clock clock, Consumer<Event> history) {
+  public Driver(
+      List<URI> urls,
+      Dialect dialect,
+      Credentials credentials,
+      int loops,
+      Clock clock,
+      Consumer<Event> history) {
+    var pass = new Pass(credentials.authority(), credentials.token());
     this.vertx =
         Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-    this.nodes = new AnyNode(vertx, loops, urls, dialect);
+    this.nodes = new AnyNode(vertx, loops, urls, dialect, pass);
     this.clock = clock;
     this.history = history;
   }

@@ -1,7 +1,10 @@
 package dev.fermata.proving.driver;
 
 import dev.fermata.client.Client;
+import dev.fermata.client.Credentials;
 import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.security.Authority;
+import dev.fermata.node.security.Role;
 import dev.fermata.proving.checker.Checker;
 import dev.fermata.proving.checker.Limits;
 import dev.fermata.proving.checker.Model;
@@ -11,6 +14,8 @@ import dev.fermata.proving.history.History;
 import dev.fermata.proving.history.HistoryFile;
 import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.Stubs;
+import dev.fermata.stubs.http.Dialect;
+import dev.fermata.stubs.http.Pass;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -29,6 +34,7 @@ public final class Rig implements AutoCloseable {
   private final Scratch scratch;
   private final Optional<Processes> processes;
   private final List<URI> urls;
+  private final Credentials credentials;
   private final Stubs stubs;
   private final Driver driver;
   private final String run = Integer.toString(ThreadLocalRandom.current().nextInt(1 << 30), 36);
@@ -41,13 +47,23 @@ public final class Rig implements AutoCloseable {
     if (setup.existing().isEmpty()) {
       var cluster = LocalCluster.up(setup.plan().apply(scratch.cluster()));
       this.urls = cluster.urls().stream().map(URI::create).toList();
+      this.credentials = cluster.authority().map(Rig::credentialsFrom).orElse(Credentials.NONE);
       this.processes = Optional.of(new Processes(cluster, this::record));
     } else {
       this.urls = setup.existing();
+      this.credentials = Credentials.fromEnvironment();
       this.processes = Optional.empty();
     }
-    this.stubs = Stubs.start(setup.stubsHost(), 0, setup.loops(), urls, new Scribe(this::record));
-    this.driver = new Driver(urls, setup.loops(), Clock.LOCAL, this::record);
+    var pass = new Pass(credentials.authority(), null);
+    this.stubs =
+        Stubs.start(setup.stubsHost(), 0, setup.loops(), urls, pass, new Scribe(this::record));
+    this.driver =
+        new Driver(urls, Dialect.FERMATA, credentials, setup.loops(), Clock.LOCAL, this::record);
+  }
+
+  private static Credentials credentialsFrom(Authority authority) {
+    var token = authority.token(Role.ADMIN, "driver", Duration.ofDays(30));
+    return new Credentials(authority.certificate(), token);
   }
 
   public static Rig start(Setup setup, Example program) throws IOException {
@@ -131,7 +147,7 @@ public final class Rig implements AutoCloseable {
   }
 
   private void deploy(byte[] jar, String scheme) {
-    try (var client = Client.of(urls.stream().map(URI::toString).toList())) {
+    try (var client = Client.of(urls.stream().map(URI::toString).toList(), credentials)) {
       client.deploy(jar, Stubs.services(URI.create(scheme + "://" + stubs.url().getAuthority())));
     }
   }

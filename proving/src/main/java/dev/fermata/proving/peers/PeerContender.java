@@ -1,5 +1,6 @@
 package dev.fermata.proving.peers;
 
+import dev.fermata.client.Credentials;
 import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.driver.Driver;
 import dev.fermata.proving.driver.Market;
@@ -12,6 +13,7 @@ import dev.fermata.proving.history.Event.Window;
 import dev.fermata.proving.history.HistoryFile;
 import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.Stubs;
+import dev.fermata.stubs.http.Pass;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -37,8 +39,16 @@ final class PeerContender implements Contender {
     this.servers = new Servers(scratch.cluster(), setup.plan().apply(scratch.cluster()).prefix());
     this.history = new HistoryFile(scratch.history(trial));
     var scribe = new Scribe(this::record);
-    this.stubs = Stubs.start("127.0.0.1", 0, setup.loops(), peer.urls(), peer.dialect(), scribe);
-    this.driver = new Driver(peer.urls(), peer.dialect(), setup.loops(), Clock.LOCAL, this::record);
+    this.stubs =
+        Stubs.start("127.0.0.1", 0, setup.loops(), peer.urls(), peer.dialect(), Pass.NONE, scribe);
+    this.driver =
+        new Driver(
+            peer.urls(),
+            peer.dialect(),
+            Credentials.NONE,
+            setup.loops(),
+            Clock.LOCAL,
+            this::record);
   }
 
   static Contender start(Peer peer, Setup setup, Traffic traffic) throws IOException {

@@ -8,6 +8,7 @@ import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,11 +24,13 @@ public final class AnyNode implements AutoCloseable {
   private static final long LONGEST_PAUSE_MILLIS = 1000;
 
   private final Vertx vertx;
+  private final Pass pass;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
   private final String deployment;
   private volatile boolean closed;
 
-  public AnyNode(Vertx vertx, int loops, List<URI> nodes, Dialect dialect) {
+  public AnyNode(Vertx vertx, int loops, List<URI> nodes, Dialect dialect, Pass pass) {
+    this.pass = pass;
     this.vertx = vertx;
     this.deployment =
         vertx
@@ -88,7 +91,8 @@ public final class AnyNode implements AutoCloseable {
     Lane(Context context, List<URI> nodes, Dialect dialect) {
       this.context = context;
       var client = newClient();
-      this.links = nodes.stream().map(node -> new Link(client, node, dialect)).toList();
+      this.links =
+          nodes.stream().map(node -> new Link(client, node, dialect, pass.token())).toList();
       vertx.setPeriodic(Link.TICK_MILLIS, _ -> links.forEach(Link::tick));
     }
 
@@ -120,13 +124,18 @@ public final class AnyNode implements AutoCloseable {
     }
 
     private HttpClientAgent newClient() {
-      return vertx.createHttpClient(
+      var options =
           new HttpClientOptions()
               .setProtocolVersion(HttpVersion.HTTP_2)
               .setHttp2ClearTextUpgrade(false)
               .setHttp2ConnectionWindowSize(ManyStreams.WINDOW_BYTES)
               .setInitialSettings(
-                  new Http2Settings().setInitialWindowSize(ManyStreams.WINDOW_BYTES)));
+                  new Http2Settings().setInitialWindowSize(ManyStreams.WINDOW_BYTES))
+              .setUseAlpn(true);
+      if (pass.authority() != null) {
+        options.setTrustOptions(new PemTrustOptions().addCertPath(pass.authority().toString()));
+      }
+      return vertx.createHttpClient(options);
     }
   }
 }

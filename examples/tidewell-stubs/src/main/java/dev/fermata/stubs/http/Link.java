@@ -34,6 +34,7 @@ final class Link {
   private final HttpClientAgent client;
   private final HttpConnectOptions address;
   private final Dialect dialect;
+  private final @Nullable String authorization;
   private final Set<Consumer<Response>> waiting = new LinkedHashSet<>();
   private @Nullable Future<HttpClientConnection> connection;
   private boolean suspect;
@@ -42,10 +43,13 @@ final class Link {
   /** A node that is given up again and again is only slow: its time doubles, and then fades. */
   private double graceTicks;
 
-  Link(HttpClientAgent client, URI node, Dialect dialect) {
+  Link(HttpClientAgent client, URI node, Dialect dialect, @Nullable String token) {
+    boolean tls = node.getScheme().equals("https");
+    this.authorization = tls && token != null ? "Bearer " + token : null;
     this.dialect = dialect;
     this.client = client;
-    this.address = new HttpConnectOptions().setHost(node.getHost()).setPort(node.getPort());
+    this.address =
+        new HttpConnectOptions().setHost(node.getHost()).setPort(node.getPort()).setSsl(tls);
   }
 
   /** Whether the node was lost and has not been heard from since. */
@@ -58,6 +62,9 @@ final class Link {
     waiting.add(callback);
     var said = dialect.say(request);
     var options = new RequestOptions().setMethod(said.method()).setURI(said.path());
+    if (authorization != null) {
+      options.putHeader(HttpHeaders.AUTHORIZATION, authorization);
+    }
     connection()
         .compose(open -> open.request(options))
         .compose(stream -> exchange(stream, said.body()))

@@ -1,0 +1,192 @@
+package dev.fermata.cli.contract;
+
+import static dev.fermata.cli.contract.Cli.fermata;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.fermata.client.Client;
+import dev.fermata.client.Credentials;
+import dev.fermata.client.Transaction;
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.security.Authority;
+import dev.fermata.node.security.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three real nodes with every lock on. */
+class SecurityIT {
+  private static final String SECRET = "only-the-credit-bureau-knows";
+
+  @TempDir private static Path dir;
+  private static Partners partners;
+  private static LocalCluster cluster;
+  private static Authority authority;
+  private static HttpClient https;
+
+  @BeforeAll
+  static void startSecured() throws IOException {
+    partners = new Partners();
+    var headers = dir.resolve("headers");
+    Files.writeString(headers, partners.url("credit") + " Authorization: Bearer " + SECRET);
+    var home = dir.resolve("cluster");
+    var flag = "--node-flag=--service-headers=" + headers;
+    fermata("up", "--tls", "--dir", home, "--port", 0, "--shards", 2, flag).succeeds();
+    cluster = LocalCluster.open(home);
+    authority = cluster.authority().orElseThrow();
+    https = HttpClient.newBuilder().sslContext(authority.trust()).build();
+
+    var token = fermata("token", "--dir", home.resolve("security"), "--role", "admin").succeeds();
+    var deploy = new ArrayList<Object>(List.of("deploy", Rig.TIDEWELL, "--cluster", url()));
+    deploy.addAll(List.of("--authority", authority.certificate()));
+    deploy.addAll(List.of("--token-file", Files.writeString(dir.resolve("token"), token)));
+    for (var service : List.of("supplier", "credit", "approver", "auditor")) {
+      deploy.addAll(List.of("--service", service + "=" + partners.url(service)));
+    }
+    fermata(deploy.toArray()).succeeds();
+  }
+
+  @AfterAll
+  static void stop() {
+    partners.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest(name = "{0} {1} needs {2}")
+  @CsvSource({
+    "GET,    /health/live,          ANYONE",
+    "GET,    /,                     ANYONE",
+    "POST,   /v1/replies/x,         ANYONE",
+    "GET,    /v1/cluster,           READ",
+    "GET,    /metrics,              READ",
+    "POST,   /v1/reads,             READ",
+    "GET,    /v1/workflows,         READ",
+    "GET,    /v1/workflows/x,       READ",
+    "GET,    /v1/inspections/x,     READ",
+    "GET,    /v1/activity,          READ",
+    "GET,    /v1/placement,         READ",
+    "PUT,    /v1/workflows/x,       SUBMIT",
+    "DELETE, /v1/workflows/x,       SUBMIT",
+    "PUT,    /v1/transactions/x,    SUBMIT",
+    "GET,    /v1/admin/journals/x,  ADMIN",
+    "POST,   /v1/admin/programs,    ADMIN",
+    "POST,   /v1/admin/founding,    ADMIN",
+    "POST,   /v1/admin/backups,     ADMIN",
+    "POST,   /v1/admin/vouch,       ADMIN",
+    "PUT,    /v1/admin/drains/x,    ADMIN",
+    "DELETE, /v1/admin/drains/x,    ADMIN",
+  })
+  void eachRouteNeedsItsRole(String method, String path, Role needed) throws Exception {
+    for (var role : Role.values()) {
+      var response = send(role, method, path, "");
+      assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
+      if (role.includes(needed)) {
+        assertThat(response.statusCode()).as("%s", role).isNotIn(401, 403);
+      } else {
+        assertThat(response.statusCode()).as("%s", role).isEqualTo(role == Role.ANYONE ? 401 : 403);
+      }
+    }
+  }
+
+  @Test
+  void plainHttpIsNotSpoken() {
+    var plain = URI.create(url().replace("https", "http") + "/health/live");
+    assertThatIOException()
+        .isThrownBy(
+            () -> https.send(HttpRequest.newBuilder(plain).build(), BodyHandlers.ofString()));
+  }
+
+  @Test
+  void aPurchaseGivesAwayNeitherCredentialsNorReplyTokens() throws Exception {
+    var credentials = new Credentials(authority.certificate(), token(Role.SUBMIT));
+    try (var client = Client.of(cluster.urls(), credentials)) {
+      client.transact(
+          "stock",
+          new Transaction().put("stock", "po", Map.of(), 9).put("escrow", "po", Map.of(), 999));
+      client.start("po", "purchase", Http.json(Rig.purchase("po")).path("input"));
+      var path = partners.approvalPath("po");
+      var token = path.substring(path.lastIndexOf('/') + 1);
+      // These characters stand for the call's key alone.
+      assertThat(client.inspect("po").toString()).doesNotContain(token.substring(0, 20));
+
+      var yes = "{\"ref\": \"a\", \"approved\": true}";
+      for (int bit = 0; bit < 128; bit += 5) {
+        var forged = Base64.getUrlDecoder().decode(token);
+        forged[bit / 8] ^= (byte) (1 << (bit % 8));
+        var text = Base64.getUrlEncoder().withoutPadding().encodeToString(forged);
+        assertThat(send(Role.ANYONE, "POST", "/v1/replies/" + text, yes).statusCode())
+            .isEqualTo(404);
+      }
+      assertThat(client.status("po").running()).isTrue();
+      assertThat(send(Role.ANYONE, "POST", path, yes).statusCode()).isEqualTo(200);
+      assertThat(client.await("po").committed()).isTrue();
+    }
+
+    for (var call : partners.calls("po")) {
+      assertThat(call.header("Authorization"))
+          .isEqualTo(call.path().equals("/credit/check") ? "Bearer " + SECRET : null);
+    }
+    assertThat(send(Role.ADMIN, "GET", "/v1/admin/journals/po", "").body()).doesNotContain(SECRET);
+    cluster.members().forEach(member -> cluster.pause(member.id()));
+    try (var files = Files.walk(dir.resolve("cluster"))) {
+      for (var file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(file, ISO_8859_1).contains(SECRET)).as("%s", file).isFalse();
+      }
+    } finally {
+      cluster.members().forEach(member -> cluster.resume(member.id()));
+    }
+  }
+
+  @Test
+  void aPasswordInAServicesUrlIsRefusedAndNotRepeated() throws Exception {
+    var path = "/v1/admin/programs?service=credit%3Dhttps://me:" + SECRET + "@bureau.example";
+    var response = send(Role.ADMIN, "POST", path, "");
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("--service-headers").doesNotContain(SECRET);
+  }
+
+  @Test
+  void aNodeBeyondLoopbackRefusesToStartOpen() {
+    var data = dir.resolve("never");
+    assertThat(fermata("node", "--id", "n", "--data", data, "--bind", "0.0.0.0").fails())
+        .contains("--security", "--insecure");
+    assertThat(data).doesNotExist();
+  }
+
+  private static HttpResponse<String> send(Role role, String method, String path, String body)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create(url() + path))
+            .method(method, BodyPublishers.ofString(body));
+    if (role != Role.ANYONE) {
+      request.header("Authorization", "Bearer " + token(role));
+    }
+    return https.send(request.build(), BodyHandlers.ofString());
+  }
+
+  private static String token(Role role) {
+    return authority.token(role, "test", Duration.ofHours(1));
+  }
+
+  private static String url() {
+    return cluster.urls().getFirst();
+  }
+}

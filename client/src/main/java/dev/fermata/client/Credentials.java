@@ -1,0 +1,63 @@
+package dev.fermata.client;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client needs for a secured cluster.
+ *
+ * @param authority the cluster's {@code authority.pem}; null trusts whom the JDK trusts
+ * @param token from {@code fermata token}. It is sent only over TLS
+ */
+public record Credentials(@Nullable Path authority, @Nullable String token) {
+  public static final Credentials NONE = new Credentials(null, null);
+
+  public Credentials {
+    // The JDK would repeat a header that it refuses in its message.
+    if (token != null && !token.matches("[!-~]+")) {
+      throw new IllegalArgumentException("A token is one word, as 'fermata token' prints it.");
+    }
+  }
+
+  /** Reads {@code FERMATA_AUTHORITY}, a path, and {@code FERMATA_TOKEN}. Either may be unset. */
+  public static Credentials fromEnvironment() {
+    var authority = variable("FERMATA_AUTHORITY");
+    return new Credentials(
+        authority == null ? null : Path.of(authority), variable("FERMATA_TOKEN"));
+  }
+
+  private static @Nullable String variable(String name) {
+    var value = System.getenv(name);
+    return value == null || value.isBlank() ? null : value.strip();
+  }
+
+  static SSLContext trusting(Path authority) {
+    try (var pem = Files.newInputStream(authority)) {
+      var store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        store.setCertificateEntry("authority " + store.size(), certificate);
+      }
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          "Cannot read an authority from " + authority + ": " + e, e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "Credentials[authority=%s, token=%s]".formatted(authority, token == null ? null : "…");
+  }
+}

@@ -1,0 +1,72 @@
+package dev.fermata.node.calls;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The credentials that outside services ask for. They come from a file on each node and are added
+ * as a call leaves, so the core never has them to journal, replicate or show. They belong to a URL
+ * and not to a service's name: deploying that name with another address sends none along.
+ */
+public final class ServiceHeaders {
+  public static final ServiceHeaders NONE = new ServiceHeaders(List.of());
+
+  private static final Pattern LINE =
+      Pattern.compile("(\\S+)\\s+([A-Za-z0-9_-]+):\\s*([!-~][ -~]*)");
+  private static final Pattern OURS =
+      Pattern.compile(
+          "host|connection|transfer-encoding|content-(type|length)|idempotency-key|fermata-.*",
+          Pattern.CASE_INSENSITIVE);
+
+  record Header(Target under, String name, String value) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  private final List<Header> headers;
+
+  private ServiceHeaders(List<Header> headers) {
+    this.headers = headers;
+  }
+
+  /** Reads lines of the form {@code BASE_URL NAME: VALUE}. No error repeats what a line says. */
+  public static ServiceHeaders read(Path file) throws IOException {
+    if (!Files.isReadable(file)) {
+      throw new IOException("Cannot read " + file + ". Check --service-headers.");
+    }
+    var lines = Files.readAllLines(file);
+    var headers = new ArrayList<Header>();
+    for (int i = 0; i < lines.size(); i++) {
+      var line = lines.get(i).strip();
+      if (!line.isEmpty() && !line.startsWith("#")) {
+        headers.add(parse(line, "Line %d of %s".formatted(i + 1, file)));
+      }
+    }
+    return new ServiceHeaders(headers);
+  }
+
+  private static Header parse(String line, String where) throws IOException {
+    var parts = LINE.matcher(line);
+    if (!parts.matches()) {
+      throw new IOException(where + " is not of the form 'BASE_URL NAME: VALUE'.");
+    }
+    if (OURS.matcher(parts.group(2)).matches()) {
+      throw new IOException(where + " names a header that Fermata sets itself.");
+    }
+    try {
+      return new Header(Target.parse(parts.group(1)), parts.group(2), parts.group(3));
+    } catch (IllegalArgumentException _) {
+      throw new IOException(where + " does not begin with a base URL.");
+    }
+  }
+
+  List<Header> of(Target service) {
+    return headers.stream().filter(header -> service.liesUnder(header.under())).toList();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.fermata.node.gateway;
+
+import dev.fermata.node.security.Role;
+import dev.fermata.node.security.Tokens;
+import dev.fermata.node.security.Tokens.Verdict;
+import io.netty.util.NetUtil;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request away at the door, before any of its body is kept. */
+final class Porter {
+  private static final String BEARER = "Bearer ";
+
+  private Porter() {}
+
+  /** Null if the request may go on to a route that needs this role. */
+  static @Nullable Problem objection(Door door, HttpServerRequest request, Role needed) {
+    if (isCrossSite(request)) {
+      return new Problem(403, "Pages of other sites may not use this cluster.");
+    }
+    return switch (door) {
+      case Door.Open _ -> null;
+      case Door.Loopback(var host) ->
+          isRebound(request, host)
+              ? new Problem(403, "A node on loopback answers only to its address or its --host.")
+              : null;
+      case Door.Locked(var security) ->
+          needed == Role.ANYONE ? null : tokenObjection(request, security.tokens(), needed);
+    };
+  }
+
+  /** A browser names the page's origin in every request that could change something. */
+  private static boolean isCrossSite(HttpServerRequest request) {
+    var origin = request.getHeader(HttpHeaders.ORIGIN);
+    return origin != null && !origin.endsWith("://" + request.authority());
+  }
+
+  /** A site that points its own name at loopback shares an origin with the node. */
+  private static boolean isRebound(HttpServerRequest request, String ownHost) {
+    var authority = request.authority();
+    if (authority == null) {
+      // Browsers take names, such as those with a comma, that do not parse here.
+      return request.getHeader(HttpHeaders.HOST) != null;
+    }
+    return !authority.host().equalsIgnoreCase(ownHost) && couldBeASite(authority.host());
+  }
+
+  private static boolean couldBeASite(String host) {
+    return host.contains(".")
+        && !host.toLowerCase(Locale.ROOT).endsWith(".localhost")
+        && !NetUtil.isValidIpV4Address(host)
+        && !NetUtil.isValidIpV6Address(host);
+  }
+
+  private static @Nullable Problem tokenObjection(
+      HttpServerRequest request, Tokens tokens, Role needed) {
+    var header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      return new Problem(
+          401, "This needs a token of the role " + needed + ", which 'fermata token' makes.");
+    }
+    return switch (tokens.check(header.substring(BEARER.length()).strip(), Instant.now())) {
+      case Verdict.Invalid(var why) -> new Problem(401, why);
+      case Verdict.Valid(var role) ->
+          role.includes(needed)
+              ? null
+              : new Problem(403, "This needs the role %s, not %s.".formatted(needed, role));
+    };
+  }
+}

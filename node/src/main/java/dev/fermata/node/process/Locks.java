@@ -1,0 +1,69 @@
+package dev.fermata.node.process;
+
+import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.gateway.Door;
+import dev.fermata.node.security.Security;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** What a node is told about security on its command line. */
+final class Locks {
+  private static final Duration NOTICE = Duration.ofDays(30);
+
+  @Option(
+      names = "--security",
+      paramLabel = "DIR",
+      description = "Its host's folder from 'fermata certify'. Turns on TLS and tokens.")
+  private @Nullable Path folder;
+
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback with no security: whoever can connect can run code.")
+  private boolean insecure;
+
+  @Option(
+      names = "--service-headers",
+      paramLabel = "FILE",
+      description = "Credentials for outside services, as lines of 'BASE_URL NAME: VALUE'.")
+  private @Nullable Path serviceHeaders;
+
+  String scheme() {
+    return folder == null ? "http" : "https";
+  }
+
+  /** The door of a node that listens on this address. It is never left open by oversight. */
+  Door door(InetAddress own, String host) {
+    if (folder != null) {
+      if (insecure) {
+        throw new IllegalArgumentException("Give either --security or --insecure, not both.");
+      }
+      return new Door.Locked(load(folder));
+    }
+    if (!insecure && !own.isLoopbackAddress()) {
+      throw new IllegalStateException(
+          own.getHostAddress()
+              + " is beyond loopback, and whoever can reach an open node can run code on it. Give"
+              + " --security DIR, which 'fermata certify' makes, or else --insecure.");
+    }
+    return insecure ? new Door.Open() : new Door.Loopback(host);
+  }
+
+  ServiceHeaders serviceHeaders() throws IOException {
+    return serviceHeaders == null ? ServiceHeaders.NONE : ServiceHeaders.read(serviceHeaders);
+  }
+
+  private static Security load(Path folder) {
+    var security = Security.load(folder);
+    if (security.expiry().isBefore(Instant.now().plus(NOTICE))) {
+      LoggerFactory.getLogger(Locks.class)
+          .warn("The certificate expires at {}. Run 'fermata certify' again.", security.expiry());
+    }
+    return security;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.fermata.node.security;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Set;
+
+/** The files of an authority, or of one node. */
+record Folder(Path path) {
+  static final String AUTHORITY = "authority.pem";
+  static final String AUTHORITY_KEY = "authority.key";
+  static final String CERTIFICATE = "node.pem";
+  static final String KEY = "node.key";
+  static final String TOKENS_KEY = "tokens.key";
+  static final String REVOKED = "revoked";
+
+  boolean has(String name) {
+    return Files.exists(path.resolve(name));
+  }
+
+  String read(String name) {
+    try {
+      return Files.readString(path.resolve(name));
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot read %s (%s). 'fermata certify' makes it."
+              .formatted(path.resolve(name), e.getClass().getSimpleName()),
+          e);
+    }
+  }
+
+  /** Only its owner can read the file, from its first moment on, as with any temporary file. */
+  void write(String name, String text) {
+    try {
+      var draft = Files.createTempFile(Files.createDirectories(path), name, null);
+      Files.move(Files.writeString(draft, text), path.resolve(name), ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + path.resolve(name) + ": " + e, e);
+    }
+  }
+
+  Tokens tokens() {
+    var key = read(TOKENS_KEY).strip();
+    if (!key.matches("[0-9a-f]{" + 2 * Tokens.KEY_BYTES + "}")) {
+      throw new IllegalStateException(path.resolve(TOKENS_KEY) + " is damaged. Copy it again.");
+    }
+    var revoked = has(REVOKED) ? read(REVOKED) : "";
+    return new Tokens(
+        HexFormat.of().parseHex(key), Set.copyOf(revoked.lines().map(String::strip).toList()));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.fermata.node.security;
+
+import java.util.Locale;
+
+/** What a client may do. Each role includes those before it. */
+public enum Role {
+  /** Needs no token. */
+  ANYONE,
+  /** Looks at tuples, workflows and the cluster. */
+  READ,
+  /** Starts and cancels workflows, and runs transactions. */
+  SUBMIT,
+  /** Deploys code, and so can do anything. */
+  ADMIN;
+
+  public static Role parse(String text) {
+    return switch (text) {
+      case "read" -> READ;
+      case "submit" -> SUBMIT;
+      case "admin" -> ADMIN;
+      default -> throw new IllegalArgumentException("A role is read, submit or admin.");
+    };
+  }
+
+  public boolean includes(Role other) {
+    return compareTo(other) >= 0;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

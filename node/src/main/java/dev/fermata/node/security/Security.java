@@ -1,0 +1,125 @@
+package dev.fermata.node.security;
+
+import io.netty.handler.ssl.SslHandler;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.KeyCertOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Set;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** What one node proves itself with, and what it checks others against. All lanes share it. */
+public final class Security {
+  private static final String PROTOCOL = "TLSv1.3";
+  private static final char[] NO_PASSWORD = {};
+
+  private final KeyManagerFactory identity;
+  private final SSLContext peers;
+  private final Tokens tokens;
+  private final Instant expiry;
+
+  private Security(Folder folder) throws GeneralSecurityException, IOException {
+    var chain = Pem.certificates(folder.read(Folder.CERTIFICATE));
+    expiry = chain.getFirst().getNotAfter().toInstant();
+    if (expiry.isBefore(Instant.now())) {
+      throw new GeneralSecurityException("its certificate expired at " + expiry);
+    }
+    var key = Pem.key(folder.read(Folder.KEY), chain.getFirst());
+    var store = emptyStore();
+    store.setKeyEntry("node", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
+    identity = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    identity.init(store, NO_PASSWORD);
+    peers = context(folder, identity.getKeyManagers());
+    tokens = folder.tokens();
+  }
+
+  /** Reads a host's folder, as {@link Authority#certify} has made it. */
+  public static Security load(Path folder) {
+    try {
+      return new Security(new Folder(folder));
+    } catch (GeneralSecurityException | IOException e) {
+      throw unusable(folder, e);
+    }
+  }
+
+  static SSLContext clientOf(Folder folder) {
+    try {
+      return context(folder, null);
+    } catch (GeneralSecurityException | IOException e) {
+      throw unusable(folder.path(), e);
+    }
+  }
+
+  public Tokens tokens() {
+    return tokens;
+  }
+
+  /** When its certificate runs out. */
+  public Instant expiry() {
+    return expiry;
+  }
+
+  /** TLS for a peer that has called, and that must show a node's certificate. */
+  public SslHandler answering() {
+    var engine = peers.createSSLEngine();
+    engine.setUseClientMode(false);
+    engine.setNeedClientAuth(true);
+    engine.setEnabledProtocols(new String[] {PROTOCOL});
+    return new SslHandler(engine);
+  }
+
+  /** TLS for a call to a peer, whose certificate must name the host that was dialled. */
+  public SslHandler calling(String host, int port) {
+    var engine = peers.createSSLEngine(host, port);
+    engine.setUseClientMode(true);
+    var parameters = engine.getSSLParameters();
+    parameters.setProtocols(new String[] {PROTOCOL});
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return new SslHandler(engine);
+  }
+
+  /** Turns an HTTP server into one of HTTPS alone, which offers HTTP/2. */
+  public void secure(HttpServerOptions server) {
+    server
+        .setSsl(true)
+        .setUseAlpn(true)
+        .setEnabledSecureTransportProtocols(Set.of(PROTOCOL))
+        .setKeyCertOptions(KeyCertOptions.wrap(identity));
+  }
+
+  private static SSLContext context(Folder folder, KeyManager @Nullable [] identity)
+      throws GeneralSecurityException, IOException {
+    var store = emptyStore();
+    for (var authority : Pem.certificates(folder.read(Folder.AUTHORITY))) {
+      store.setCertificateEntry("authority " + store.size(), authority);
+    }
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    var context = SSLContext.getInstance(PROTOCOL);
+    context.init(identity, trust.getTrustManagers(), null);
+    return context;
+  }
+
+  /** It never leaves memory, and PKCS #12 would spend a while encrypting the key for nothing. */
+  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
+    var store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+
+  private static IllegalStateException unusable(Path folder, Exception why) {
+    return new IllegalStateException(
+        "Cannot use %s: %s. Make it again with 'fermata certify'."
+            .formatted(folder, why.getMessage()),
+        why);
+  }
+}

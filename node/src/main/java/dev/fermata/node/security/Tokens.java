@@ -1,0 +1,84 @@
+package dev.fermata.node.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Set;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Makes and checks tokens of the form {@code ROLE.HOLDER.EXPIRY.SEAL}. The seal is an HMAC of the
+ * rest, so a new token needs no change on any node. It is safe for many threads.
+ */
+public final class Tokens {
+  /** What a token turns out to be. */
+  public sealed interface Verdict {
+    record Valid(Role role) implements Verdict {}
+
+    /** The reason never repeats the token. */
+    record Invalid(String why) implements Verdict {}
+  }
+
+  static final int KEY_BYTES = 32;
+
+  private static final String HMAC = "HmacSHA256";
+  private static final Base64.Encoder TEXT = Base64.getUrlEncoder().withoutPadding();
+
+  private final ThreadLocal<Mac> macs;
+  private final Set<String> revoked;
+
+  /** Tokens under this key, but for those of the revoked holders. */
+  public Tokens(byte[] key, Set<String> revoked) {
+    if (key.length != KEY_BYTES) {
+      throw new IllegalArgumentException("The key of tokens must have " + KEY_BYTES + " bytes.");
+    }
+    var secret = new SecretKeySpec(key, HMAC);
+    this.macs = ThreadLocal.withInitial(() -> macOf(secret));
+    this.revoked = Set.copyOf(revoked);
+  }
+
+  public String issue(Role role, String holder, Instant expiry) {
+    if (role == Role.ANYONE || !holder.matches("[A-Za-z0-9_-]{1,64}")) {
+      throw new IllegalArgumentException(
+          "A token needs a role, and a holder's name of 1 to 64 letters, digits, _ and -.");
+    }
+    var claims = role + "." + holder + "." + expiry.getEpochSecond();
+    return claims + "." + TEXT.encodeToString(seal(claims));
+  }
+
+  public Verdict check(String token, Instant now) {
+    int dot = token.lastIndexOf('.');
+    var claims = token.substring(0, Math.max(0, dot));
+    var seal = token.substring(dot + 1).getBytes(UTF_8);
+    // Nothing is parsed before the seal is known to be ours.
+    if (!MessageDigest.isEqual(TEXT.encode(seal(claims)), seal)) {
+      return new Verdict.Invalid("That is not a token of this cluster.");
+    }
+    var parts = claims.split("\\.", -1);
+    if (revoked.contains(parts[1])) {
+      return new Verdict.Invalid("The token has been revoked.");
+    }
+    if (now.getEpochSecond() >= Long.parseLong(parts[2])) {
+      return new Verdict.Invalid("The token has expired. Make another with 'fermata token'.");
+    }
+    return new Verdict.Valid(Role.parse(parts[0]));
+  }
+
+  private byte[] seal(String claims) {
+    return macs.get().doFinal(claims.getBytes(UTF_8));
+  }
+
+  private static Mac macOf(SecretKeySpec key) {
+    try {
+      var mac = Mac.getInstance(HMAC);
+      mac.init(key);
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has " + HMAC, e);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fermata.node.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.node.security.Tokens.Verdict;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TokensTest {
+  private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
+
+  private final Tokens tokens = new Tokens(new byte[Tokens.KEY_BYTES], Set.of());
+  private final String token = tokens.issue(Role.READ, "ann", NOW.plusSeconds(60));
+
+  @Test
+  void aTokenHasItsRoleUntilItExpires() {
+    assertThat(tokens.check(token, NOW)).isEqualTo(new Verdict.Valid(Role.READ));
+    assertThat(tokens.check(token, NOW.plusSeconds(60))).isInstanceOf(Verdict.Invalid.class);
+  }
+
+  @Test
+  void noChangeToATokenGoesUnnoticed() {
+    assertThat(tokens.check(token.replace("read", "admin"), NOW))
+        .isInstanceOf(Verdict.Invalid.class);
+    for (int at = 0; at < token.length(); at++) {
+      var changed = new StringBuilder(token);
+      changed.setCharAt(at, (char) (token.charAt(at) ^ 1));
+      assertThat(tokens.check(changed.toString(), NOW)).isInstanceOf(Verdict.Invalid.class);
+      assertThat(tokens.check(token.substring(0, at), NOW)).isInstanceOf(Verdict.Invalid.class);
+    }
+  }
+
+  @Test
+  void aNodeHonoursItsOwnAuthoritysTokensUnlessTheyAreRevoked(@TempDir Path dir) throws Exception {
+    var authority = new Authority(dir);
+    var folder = authority.certify("db1.example", Authority.NODE_LIFETIME);
+    Files.writeString(folder.resolve("revoked"), "bob\n");
+    var node = Security.load(folder).tokens();
+    var day = Duration.ofDays(1);
+
+    assertThat(node.check(authority.token(Role.SUBMIT, "ann", day), Instant.now()))
+        .isEqualTo(new Verdict.Valid(Role.SUBMIT));
+    assertThat(node.check(authority.token(Role.SUBMIT, "bob", day), Instant.now()))
+        .isEqualTo(new Verdict.Invalid("The token has been revoked."));
+    assertThat(node.check(token, NOW)).isInstanceOf(Verdict.Invalid.class);
+    assertThat(folder.resolve("authority.key")).doesNotExist();
+    assertThat(Files.getPosixFilePermissions(folder.resolve("tokens.key")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+}
