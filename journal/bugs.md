@@ -24,3 +24,4 @@
 | To admit a newcomer, a leader dropped any leaving voter that had been silent for 1.2 s, even while a dead one still barred the way. The even group that was left then lost its majority for good. | Simulation, seeds 2140, 2985, 3875 and 5132; seed 14394 showed that the first fix was half of one | It waits 8 s, and only if all who stay are answering. |
 | A late report of a broken connection took a keyed call away from its new owner, which had already sent it. | Simulation, seed 1398 (`FETCHED_ONCE`) | Only the owner's report counts. |
 | A node that had been silent long ago, and not pinged since, counted as gone the moment that it owned a call again. | Reading `Liveness` for seed 1398 | Old silence makes it suspect, not gone. |
+| A node that was cut off held its clients' requests for 10 s, and long polls for up to 70 s, while other nodes had the answer. | `chaos`: waits as long as the partition, though the leaders had moved | It answers 503 once the home has been out of reach for longer than an election takes. |

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,8 +32,9 @@ public final class Sandbox {
   /** Runs this process's own command again in a sandbox, and returns its exit code. */
   public static int rerunInside() throws IOException {
     // The JDK's own account of a command line is cut short if that is long.
-    var own = Files.readString(Path.of("/proc/self/cmdline")).split("\0");
-    var builder = new ProcessBuilder(within(own)).inheritIO();
+    var own = new ArrayList<>(List.of(Files.readString(Path.of("/proc/self/cmdline")).split("\0")));
+    own.add(1, "-XX:-UsePerfData"); // Its file is named by the pid, which is 1 in every sandbox.
+    var builder = new ProcessBuilder(within(own.toArray(String[]::new))).inheritIO();
     builder.environment().put(INSIDE, "1");
     var sandbox = builder.start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> end(sandbox)));

@@ -1,0 +1,91 @@
+# Fault tests of real processes
+
+**Problem.** The simulation runs the real protocols, but not RocksDB, the sockets, the gateway or the start of a process,
+and it shares its authors' idea of what a disk and a network do. `./fermata chaos` knows only the public contract.
+
+## Choices
+
+| Question | Chosen | What lost, and why |
+| --- | --- | --- |
+| Where do firewall rules go? | In network, mount and process namespaces of the run's own. The kernel removes rules, mounts and nodes however the run ends. | Rules on the host outlive a `kill -9`. A proxy between nodes would test the proxy's sockets, and not silence. |
+| Which faults, when? | All 19 once a round, in a seeded order, with recovery awaited between them. The overlaps that matter are scripted: the traps, a successor's death, a death during a move. | Random overlaps may destroy two copies of three, so a loss would prove nothing; and a short run would miss most kinds. The simulation and the real machines do overlap at random. |
+| Did a fault hit? | It did if a reader went unanswered or a leader changed. More than half must, and at least half of all purchases must commit. | That the signal was sent shows nothing. |
+| When was there surely no majority? | From after the last blow until before the first repair, and only if no group changed its members meanwhile. | |
+| Is an ack still there? | At the end, every outcome is asked for again and every account is read. | |
+
+Wrong guesses:
+
+- **One small market for both shortages.** Whichever of stock and funds is shorter hides the other, which then piles up.
+  The first real run had 4,900 `sold-out` and 154 `no-funds`; with less funds, the second had none and 15,235. Now there
+  is a market for each.
+- **Filling a disk stops its node.** RocksDB had set 18 MB aside for its log, and the node ran on. The fault now takes that
+  room away too.
+- **Two cores can run five nodes as they are.** Restarted JVMs spent them on the optimising compiler: with five replicas
+  and 20 purchases a second, the cluster took up to 45 s to be calm after a fault. With the quick compiler alone, 10 a
+  second and 4 shards, which is what the tests use there, it took at most 9.4 s.
+
+## Can it fail?
+
+Three bugs were planted, one at a time, in runs of 40 purchases a second.
+
+| Bug | Faults | Caught by |
+| --- | --- | --- |
+| An empty disk is trusted | `empty-trap`, twice | 28 answers that the contract rules out; the first, a 404 for a workflow that had been accepted |
+| A lost once call is sent again | `kill` and `pause`, twice each | 102 violations, beginning with `SENT_ONCE` |
+| A read does not wait for holds | the same | 1,113 violations, beginning with `SERIAL_ORDER` |
+
+## On real machines
+
+Five virtual machines of 4 cores, with 16 shards of 3 replicas, and a sixth for the load, the stubs and the history
+(`fermata chaos --cluster … --faults-from …`). Their traffic went through tunnels that use the same cores, and
+their processors may differ by a factor of two, so the times are no benchmark.
+
+A power loss killed the processes without closing their connections, and dropped what they had not synced. It did not
+reboot the machine, so in 12 of the 25 the marks were deleted too, as a reboot would.
+
+| | [Run 1](experiments/real-machines/run-1.md), faults at random | [Run 2](experiments/real-machines/run-2.md), by plan |
+| --- | --- | --- |
+| Purchases a second, and for how long | 300, 430 s | 500, 402 s |
+| Power loss of one machine, or two | 10 | 5 |
+| Power loss of all | 7 | 3 |
+| Partitions: full, partial, one-way | 17 | |
+| Pauses | 8 | 1, of all |
+| Clock jumps, of hours or days | 2 | 3 |
+| Lost and reordered packets | | 1 |
+| Machines replaced by empty ones | | 2 |
+| Commits | 115,206 | 170,581 |
+| Reads | 17,278 | 17,780 |
+| Calls, and repeats among them | 809,318; 3,670 | 1,284,745; 6,686 |
+| **Violations** | **0** | **0** |
+
+Run 2 cut the power with slowed disks, during the recovery from another power cut, and while a wiped node was being
+refilled.
+
+![Answer to ack in run 1](experiments/real-machines/run-1.svg)
+
+- After one machine lost power, the slowest purchase waited 0.8 to 1.2 s for its ack; once 2.6 s, just after a power loss
+  of all. After a pause of one, 0.8 to 1.7 s.
+- When all were off for 2 s at 300 a second, the slowest waited 5.3 to 7.3 s.
+- A machine that was gone for 43 s had its replicas rebuilt elsewhere, and its successor had its share 7 s after it
+  started. One that was replaced sooner was refilled within 7 s.
+- A backlog drains slowest where purchases fight for the last cent. After two machines were down together, at 500 a second,
+  the market of plenty waited at most 13.6 s and the poor one 28 s.
+
+## What it found
+
+No broken promise. Three things that cost time:
+
+- **A node that was cut off kept its clients**: their requests for 10 s, and a long poll for up to 70 s, while the other
+  nodes had the answer. In run 1, a one-way cut of 4 s held purchases up for 4.9 and 5.4 s, though the leaders had moved.
+  Now it says 503 once a request has found no leader for a second, if a replica of that group is silent. In three full
+  and one-way cuts of nearly 4 s, on one very busy machine, the longest waits went from 4.7–4.8 s to 3.5–3.8 s. The gain is small
+  with cuts this short, since a client that takes the nodes in turn comes back to the same one.
+- **A partial partition is not routed around.** Two leaders that can't reach each other both keep their majorities, and the
+  commits that need both wait for the repair. This is not fixed, and [docs/promises.md](../docs/promises.md) says so.
+- A connection that arrives in the instant when the gateway begins to listen is closed by Vert.x, with a warning in the
+  log. It happened four times, and clients ask again. This is not fixed either.
+
+## Not tested
+
+- Real machines with five replicas, a real reboot, or a disk that tears a block.
+- The real machines ran the code as it was before the 503 above.
