@@ -85,7 +85,7 @@ final class ReplayCommand implements Callable<Integer> {
           StandardCopyOption.REPLACE_EXISTING);
     }
     if (debugPort != null) {
-      return debug(bytes);
+      return debug(bytes, debugPort);
     }
     var replay =
         jar == null
@@ -108,20 +108,19 @@ final class ReplayCommand implements Callable<Integer> {
   }
 
   /** A debugger's agent can be loaded only as a JVM starts. */
-  private int debug(byte[] journal) throws IOException, InterruptedException {
+  private int debug(byte[] journal, int port) throws IOException, InterruptedException {
     var copy = privateCopy(journal, Path.of(System.getProperty("java.io.tmpdir")));
     copy.toFile().deleteOnExit();
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(
-        "-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,address=127.0.0.1:" + debugPort);
+    command.add("-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,address=127.0.0.1:" + port);
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Fermata.class.getName()));
     command.addAll(List.of("replay", "--from", copy.toString(), "--events=" + events));
     if (jar != null) {
       command.add("--jar=" + jar);
     }
-    Output.tell("Set breakpoints in the program's sources, and attach to 127.0.0.1:%s.", debugPort);
+    Output.tell("Set breakpoints in the program's sources, and attach to 127.0.0.1:%d.", port);
     return new ProcessBuilder(command).inheritIO().start().waitFor();
   }
 

@@ -17,12 +17,6 @@ final class ApproverSite implements AutoCloseable {
   private static final int MOST_BODY_BYTES = 4_096;
   private static final String POLICY =
       "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
-  private static final String BUTTONS =
-      """
-      <form method="post" action="/?%s">
-        <button name="approved" value="false">Reject</button>
-        <button name="approved" value="true">Approve</button>
-      </form>""";
 
   private final Approvals approvals;
   private final String console;
@@ -94,9 +88,16 @@ final class ApproverSite implements AutoCloseable {
             order,
             plain(request.buyer()),
             request.listValue() / 100.0,
-            item.outcome() == null
-                ? BUTTONS.formatted(order)
-                : "<b>" + plain(item.outcome()) + "</b>");
+            item.outcome() == null ? buttons(order) : "<b>" + plain(item.outcome()) + "</b>");
+  }
+
+  private static String buttons(String order) {
+    return """
+      <form method="post" action="/?%s">
+        <button name="approved" value="false">Reject</button>
+        <button name="approved" value="true">Approve</button>
+      </form>"""
+        .formatted(order);
   }
 
   /** The demo's own words need no more than these characters, none of which HTML minds. */
