@@ -4,7 +4,8 @@ import java.util.ArrayDeque;
 
 /**
  * Calls that wait to hear that their leader still leads. Any answer from a proven voter will do, if
- * it is to a message sent after the call. The calls of one turn share a ping.
+ * it is to a message sent after the call. The calls of one turn share a ping, and so do all that
+ * come while two pings are out: the pings then follow the round trip, and not the load.
  */
 final class Confirmations {
   /** Waits for answers to anything later than {@code round}. */
@@ -14,6 +15,7 @@ final class Confirmations {
   private final Leadership leadership;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long pingedAfterRound = -1;
+  private long earlierPingAfterRound = -1;
   private long pingedAt;
 
   Confirmations(Guard guard, Leadership leadership) {
@@ -36,13 +38,20 @@ final class Confirmations {
     }
   }
 
-  /** Pings the voters, unless a recent ping already speaks for every waiter. */
+  /** Whether there is a waiter that no ping speaks for, and room for one more ping. */
+  boolean isPingDue() {
+    return !waiters.isEmpty()
+        && waiters.getLast().round > pingedAfterRound
+        && confirmedRound() > earlierPingAfterRound;
+  }
+
+  /** Pings the voters if that is due, or if the last ping may have been lost. */
   void ask() {
     long now = guard.host.now();
-    if (waiters.isEmpty()
-        || (waiters.getLast().round <= pingedAfterRound && now - pingedAt <= Host.TICK_MILLIS)) {
+    if (waiters.isEmpty() || (now - pingedAt <= Host.TICK_MILLIS && !isPingDue())) {
       return;
     }
+    earlierPingAfterRound = pingedAfterRound;
     pingedAfterRound = guard.post.round();
     pingedAt = now;
     for (String voter : guard.engine.voters()) {

@@ -54,7 +54,8 @@ final class Office<C extends MessageLite, R> {
   /** Called once all that is known to be committed has been applied. */
   void carryOn() {
     leadership.confirmations.release();
-    if ((proposals.hasWaiting() || leadership.reshaper.isHandingOver()) && isAllCommitted()) {
+    if (((proposals.hasWaiting() || leadership.reshaper.isHandingOver()) && isAllCommitted())
+        || leadership.confirmations.isPingDue()) {
       pumpSoon();
     }
   }

@@ -49,7 +49,7 @@ final class Leaders {
     if (guess == null && group < view.getGroupsCount()) {
       guess = view.getGroups(group).getPreferredLeader();
     }
-    return guess == null || guess.isEmpty() || liveness.isSuspect(guess) ? null : guess;
+    return guess == null || guess.isEmpty() || liveness.wasSuspect(guess) ? null : guess;
   }
 
   void learn(int group, String leader) {

@@ -10,8 +10,9 @@ import java.util.Map;
 
 /**
  * Which nodes answer this lane. Only nodes that somebody keeps asking about are pinged, so the cost
- * does not grow with the cluster. Silence is counted in this lane's own ticks: a lane that was
- * frozen does not wake up to find everyone else dead. Safety never depends on any of it.
+ * does not grow with the cluster, and one that merely owes an answer only once it has fallen
+ * silent. Silence is counted in this lane's own ticks: a lane that was frozen does not wake up to
+ * find everyone else dead. Safety never depends on any of it.
  */
 public final class Liveness {
   static final long TICK_MILLIS = 50;
@@ -22,10 +23,15 @@ public final class Liveness {
   private static final int TICKS_FOR_A_LOST_LINK = 24;
   private static final int TICKS_OF_INTEREST = 10;
 
+  /** With the ticks until suspicion, about as long as the election that would have to follow. */
+  private static final int TICKS_OF_REST = 6;
+
   private static final class Peer {
     int silentTicks;
     int lostLinks;
-    long askedAboutAt;
+    int restTicks;
+    long askedAboutAt = -TICKS_OF_INTEREST - 1;
+    long awaitedAt = -TICKS_OF_INTEREST - 1;
     long start;
     long startAsOfMillis = Long.MIN_VALUE;
   }
@@ -71,13 +77,40 @@ public final class Liveness {
     return node.equals(self.getNode()) ? 0 : interestIn(node).silentTicks;
   }
 
+  /** Like {@link #isSuspect}, from what is known already: it causes no pings. */
+  boolean wasSuspect(String node) {
+    var peer = peers.get(node);
+    return peer != null && peer.silentTicks >= TICKS_UNTIL_SUSPECT;
+  }
+
+  /**
+   * Like {@link #isSuspect}, for a node that owes answers, and asked at every tick while it does.
+   * Every gateway has long polls at every leader, so a node with nothing but those is let rest.
+   */
+  boolean keepsSilent(String node, boolean mayTakeItsTime) {
+    if (node.equals(self.getNode())) {
+      return false;
+    }
+    var peer = peer(node);
+    peer.awaitedAt = ticks;
+    if (!mayTakeItsTime) {
+      peer.restTicks = 0;
+    }
+    return peer.silentTicks >= TICKS_UNTIL_SUSPECT;
+  }
+
   private Peer interestIn(String node) {
+    var peer = peer(node);
+    peer.askedAboutAt = ticks;
+    return peer;
+  }
+
+  private Peer peer(String node) {
     var peer = peers.computeIfAbsent(node, _ -> new Peer());
-    if (ticks - peer.askedAboutAt > TICKS_OF_INTEREST) {
+    if (ticks - Math.max(peer.askedAboutAt, peer.awaitedAt) > TICKS_OF_INTEREST) {
       // Nobody has pinged it since, so its old silence is reason to suspect it but not to give up.
       peer.silentTicks = Math.min(peer.silentTicks, TICKS_FOR_A_LOST_LINK);
     }
-    peer.askedAboutAt = ticks;
     return peer;
   }
 
@@ -85,6 +118,7 @@ public final class Liveness {
     var peer = peers.get(node);
     if (peer != null) {
       peer.silentTicks = 0;
+      peer.restTicks = TICKS_OF_REST;
     }
   }
 
@@ -114,11 +148,13 @@ public final class Liveness {
     ticks++;
     peers.forEach(
         (node, peer) -> {
-          if (ticks - peer.askedAboutAt > TICKS_OF_INTEREST) {
+          boolean watched = ticks - peer.askedAboutAt <= TICKS_OF_INTEREST;
+          if (!watched && (ticks - peer.awaitedAt > 1 || peer.restTicks-- > 0)) {
             return;
           }
           peer.silentTicks++;
-          if (ticks % TICKS_BETWEEN_PINGS == 0) {
+          // A watched node is pinged even while it talks, since only a pong shows a restart.
+          if ((watched ? ticks : peer.silentTicks) % TICKS_BETWEEN_PINGS == 0) {
             var ping = Ping.newBuilder().setMillis(loop.millis()).setAsker(self.getStart());
             network.send(
                 node, Packet.newBuilder().setLane(lane).setReplyLane(lane).setPing(ping).build());

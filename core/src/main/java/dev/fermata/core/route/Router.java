@@ -44,8 +44,7 @@ public final class Router {
   private final Map<Integer, Hosted> hosted = new HashMap<>();
   private final Map<Long, Asking> asking = new LinkedHashMap<>();
 
-  /** How many requests are out at each node. */
-  private final Map<String, int[]> outAt = new LinkedHashMap<>();
+  private final Map<String, Debts> outAt = new LinkedHashMap<>();
 
   /** For each group without a known leader, the requests that wait for one. */
   private final Map<Integer, Set<Asking>> stranded = new LinkedHashMap<>();
@@ -216,7 +215,7 @@ public final class Router {
 
   private void transmit(Asking ask, String node) {
     ask.node = node;
-    outAt.computeIfAbsent(node, _ -> new int[1])[0]++;
+    outAt.computeIfAbsent(node, _ -> new Debts()).count(ask, 1);
     long timeout = FIRST_TIMEOUT_MILLIS << Math.min(ask.timeouts, MOST_DOUBLINGS);
     ask.resendAt = loop.millis() + ask.holdMillis + timeout;
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
@@ -226,7 +225,7 @@ public final class Router {
   private void recall(Asking ask) {
     var out = outAt.get(ask.node);
     if (out != null) {
-      out[0]--;
+      out.count(ask, -1);
     }
     ask.node = null;
   }
@@ -238,7 +237,7 @@ public final class Router {
 
   private void strandAllAt(String node) {
     var out = outAt.get(node);
-    if (out == null || out[0] == 0) {
+    if (out == null || out.all == 0) {
       return;
     }
     for (var ask : asking.values()) {
@@ -292,7 +291,7 @@ public final class Router {
     liveness.tick();
     outAt.forEach(
         (node, out) -> {
-          if (out[0] > 0 && liveness.isSuspect(node)) {
+          if (out.all > 0 && liveness.keepsSilent(node, out.prompt == 0)) {
             strandAllAt(node);
           }
         });
