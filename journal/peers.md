@@ -67,4 +67,6 @@ An overloaded peer takes far longer to clear a backlog than to build it. With th
 offered, DBOS's median wait reached 17 s. So a trial stops as soon as the system is 4 s behind, and the search begins at
 the rate we expect and first strides by only a quarter. Both peers' books were right after those overloads.
 
+Filling Restate's 20,000 accounts by invocation took 41 s on three busy cores, so each now has plenty from its first use.
+
 A window of 12 s with a limit of 1 s can pass a peer that falls behind by a few percent. That errs in its favour.

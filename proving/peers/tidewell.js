@@ -64,7 +64,7 @@ export function callsOf(order, { buyer, lines, suppliers }, token) {
   ];
 }
 
-export const aborted = (id, reason) => ({ id, state: "aborted", reason });
+const aborted = (id, reason) => ({ id, state: "aborted", reason });
 export const committed = (id, result) => ({ id, state: "committed", result });
 
 /** The status that a purchase ends with if stock and escrow suffice, given its calls' answers. */

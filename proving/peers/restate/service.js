@@ -3,20 +3,21 @@
 import cluster from "node:cluster";
 import http2 from "node:http2";
 import * as restate from "@restatedev/restate-sdk";
-import { callsOf, committed, decide, page } from "../tidewell.js";
+import { callsOf, decide, page } from "../tidewell.js";
 
 const { all } = restate.RestatePromise;
+const balanceOf = async (ctx) => (await ctx.get("balance")) ?? Number(process.env.OPENING_BALANCE);
 
 const account = (name) =>
   restate.object({
     name,
     handlers: {
       add: async (ctx, amount) => {
-        const balance = ((await ctx.get("balance")) ?? 0) + amount;
+        const balance = (await balanceOf(ctx)) + amount;
         if (balance < 0) throw new restate.TerminalError(`${name} ${ctx.key} is short`, { errorCode: 422 });
         ctx.set("balance", balance);
       },
-      balance: restate.handlers.object.shared((ctx) => ctx.get("balance")),
+      balance: restate.handlers.object.shared(balanceOf),
     },
   });
 const accounts = { stock: account("stock"), escrow: account("escrow") };
@@ -43,16 +44,6 @@ const purchase = restate.workflow({
   options: { inactivityTimeout: { seconds: 5 } },
 });
 
-const transaction = restate.workflow({
-  name: "transactions",
-  handlers: {
-    run: async (ctx, { put }) => {
-      await all(put.map(({ channel, key, count }) => at(ctx, channel, key).add(count)));
-      return committed(ctx.key);
-    },
-  },
-});
-
 const reads = restate.service({
   name: "reads",
   handlers: {
@@ -66,7 +57,7 @@ if (cluster.isPrimary) {
 } else {
   // With few streams on each, Restate opens more connections, which spreads the load over the workers.
   const options = { maxSessionMemory: 1000, settings: { maxConcurrentStreams: 32 } };
-  const services = [purchase, transaction, reads, ...Object.values(accounts)];
+  const services = [purchase, reads, ...Object.values(accounts)];
   http2
     .createServer(options, restate.createEndpointHandler({ services }))
     .listen(Number(process.env.PORT), "127.0.0.1");

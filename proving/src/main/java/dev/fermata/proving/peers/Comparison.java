@@ -64,7 +64,8 @@ public final class Comparison {
       var standing = compete(entrant);
       standings.add(standing);
       if (entrant == Entrant.FERMATA) {
-        floor = standing.peak().or(standing::calm).flatMap(point -> findFloor(point.rate()));
+        floor =
+            standing.peak().or(standing::calm).flatMap(point -> findFloor((double) point.rate()));
       }
     }
     var summary = new Summary(terms.seed(), standings, floor);
@@ -106,7 +107,7 @@ public final class Comparison {
     };
   }
 
-  private Optional<Floor> findFloor(long rate) {
+  private Optional<Floor> findFloor(double rate) {
     out.println("HTTP alone");
     try (var relay = PeerContender.start(new BareHttp(port()), setup, terms.traffic())) {
       var trials =

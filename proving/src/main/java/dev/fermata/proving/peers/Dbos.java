@@ -1,6 +1,6 @@
 package dev.fermata.proving.peers;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.toMap;
 
 import dev.fermata.proving.driver.Cores;
@@ -59,6 +59,11 @@ final class Dbos implements Peer {
   }
 
   @Override
+  public boolean needsStocking() {
+    return true;
+  }
+
+  @Override
   public Optional<Map<String, Long>> balances() throws IOException {
     if (!isStandbySynchronous()) {
       throw new IllegalStateException("PostgreSQL has lost its standby.");
@@ -114,7 +119,7 @@ final class Dbos implements Peer {
     try (var versions = Files.list(VERSIONS)) {
       return versions
           .filter(version -> Files.exists(version.resolve("bin/postgres")))
-          .max(comparing(version -> Double.parseDouble(version.toFile().getName())))
+          .max(comparingDouble(version -> Double.parseDouble(version.toFile().getName())))
           .orElseThrow()
           .resolve("bin/" + name)
           .toString();

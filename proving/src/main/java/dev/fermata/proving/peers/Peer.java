@@ -19,6 +19,11 @@ interface Peer {
   /** Returns once it serves purchases that call these stubs. */
   void start(Servers servers, URI stubs) throws IOException;
 
+  /** Whether its accounts must be filled first, or each has plenty from its first use. */
+  default boolean needsStocking() {
+    return false;
+  }
+
   /** Each balance by its item or buyer, from its own store; empty if it has no store. */
   Optional<Map<String, Long>> balances() throws IOException;
 }

@@ -56,7 +56,9 @@ final class PeerContender implements Contender {
     try {
       var stubs = URI.create(setup.callScheme() + "://" + started.stubs.url().getAuthority());
       peer.start(started.servers, stubs);
-      var _ = Market.open(started.driver, MARKET, traffic, 0);
+      if (peer.needsStocking()) {
+        var _ = Market.open(started.driver, MARKET, traffic, 0);
+      }
       return started;
     } catch (IOException | RuntimeException e) {
       started.close();

@@ -92,7 +92,7 @@ final class Relay {
       begin(id, new JsonObject(body).getJsonObject("input"));
       response.setStatusCode(202).end(status(id, "running"));
     } else if (pending == null) {
-      response.end(status(id, "committed")); // A transaction, a read or a repeat.
+      response.end(status(id, "committed")); // A read, or a repeat.
     } else if (path.startsWith("/v1/replies/")) {
       pending.approval().complete(true);
       response.end();

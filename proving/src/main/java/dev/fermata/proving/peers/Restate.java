@@ -3,6 +3,7 @@ package dev.fermata.proving.peers;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.proving.driver.Market;
 import dev.fermata.proving.history.Json;
 import dev.fermata.stubs.http.Dialect;
 import java.io.IOException;
@@ -69,6 +70,7 @@ final class Restate implements Peer {
         Kit.node(
             "restate/service.js",
             "RESTATE_LOGGING=WARN",
+            "OPENING_BALANCE=" + Market.PLENTY,
             "WORKERS=" + WORKERS,
             "PORT=" + service.getPort(),
             "STUBS=" + stubs));

@@ -66,7 +66,7 @@ final class Trials {
     long start = Clock.LOCAL.now();
     long opens = start + traffic.approvalMillis() * 1000 + Patience.micros(ramp);
     var whole = new Window(start, opens + Patience.micros(time));
-    var trading = market.trade(rate, whole);
+    var trading = market.trade((double) rate, whole);
     Clock.LOCAL.sleepUntil(opens);
     var before = reading();
     double hopeless = rate * (traffic.approvalMillis() / 1e3 + HOPELESS_SECONDS);
