@@ -112,7 +112,7 @@ final class Servers implements AutoCloseable {
 
   @Override
   public void close() {
-    var family = family();
+    var family = family().stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList();
     for (var server : started) {
       try {
         Cores.run("sh", "-c", "kill -s " + server.stopSignal() + " " + server.process().pid());
@@ -133,17 +133,27 @@ final class Servers implements AutoCloseable {
     }
   }
 
-  private List<ProcessHandle> family() {
-    return started.stream()
-        .map(server -> server.process().toHandle())
-        .flatMap(parent -> Stream.concat(Stream.of(parent), parent.descendants()))
-        .toList();
+  private List<Long> family() {
+    return started.stream().flatMap(server -> family(server.process().pid())).toList();
+  }
+
+  /**
+   * {@link ProcessHandle#descendants} scans every process of the machine, which can take seconds.
+   */
+  private static Stream<Long> family(long pid) {
+    try {
+      var children = Files.readString(Path.of("/proc/%s/task/%s/children".formatted(pid, pid)));
+      var pids = Stream.of(children.strip().split(" ")).filter(child -> !child.isEmpty());
+      return Stream.concat(Stream.of(pid), pids.flatMap(child -> family(Long.parseLong(child))));
+    } catch (IOException _) {
+      return Stream.of(pid);
+    }
   }
 
   /** Counts children that have ended too, as PostgreSQL's do whenever a connection closes. */
-  private static long ticks(ProcessHandle process) {
+  private static long ticks(long pid) {
     try {
-      var stat = Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"));
+      var stat = Files.readString(Path.of("/proc", Long.toString(pid), "stat"));
       var afterName = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
       return Arrays.stream(afterName, 11, 15).mapToLong(Long::parseLong).sum();
     } catch (IOException _) {

@@ -15,7 +15,7 @@ import java.util.Optional;
 record Standing(Entrant entrant, List<Point> points, List<String> problems) {
 
   Optional<Point> calm() {
-    return points.stream().findFirst();
+    return points.stream().findFirst().filter(point -> point.figures().answerToAck().count() > 0);
   }
 
   /** The trial at the highest rate that was sustained. */
