@@ -1,5 +1,7 @@
 package dev.fermata.node.local;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,6 +10,17 @@ import java.util.List;
  * JVM sizes itself as if it had the machine to itself. See journal/threads-and-lanes.md.
  */
 public final class JvmFlags {
+  /** Any node's pause is in the tail of every commit, but this needs spare cores and memory. */
+  private static final List<String> WITHOUT_PAUSES =
+      List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=1280m", "-XX:ZUncommitDelay=30");
+
+  private static final List<String> WITH_SHORT_PAUSES =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:GCTimeRatio=4",
+          "-XX:+UseTransparentHugePages");
+
   private JvmFlags() {}
 
   /** For the launcher: prints those of a node that has this machine alone, and then the given. */
@@ -18,15 +31,15 @@ public final class JvmFlags {
   /** Ours for one of so many nodes on this machine, followed by the operator's own, which win. */
   static List<String> forOneOf(int nodes, List<String> own) {
     int cores = Runtime.getRuntime().availableProcessors();
+    int percentOfMemory = Math.clamp(60 / nodes, 2, 40);
     var flags =
         new ArrayList<>(
             List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-XX:MaxRAMPercentage=" + Math.clamp(60 / nodes, 2, 40),
+                "-XX:MaxRAMPercentage=" + percentOfMemory,
                 // Memory is dearest when first touched, so the heap should not shrink and grow.
                 "-Xms" + Math.clamp(192L * cores / nodes, 64, 768) + "m",
-                "-XX:+UseTransparentHugePages",
                 "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 "-XX:+UseCompactObjectHeaders",
@@ -40,9 +53,17 @@ public final class JvmFlags {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+ExitOnOutOfMemoryError"));
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:GCTimeRatio=4"));
+      boolean roomy =
+          cores / nodes >= 3
+              && memoryBytes() / 100 * percentOfMemory >= 2L << 30
+              && own.stream().noneMatch(flag -> flag.matches("-Xmx.*|-XX:Max(RAM|Heap).*"));
+      flags.addAll(roomy ? WITHOUT_PAUSES : WITH_SHORT_PAUSES);
     }
     flags.addAll(own);
     return flags;
+  }
+
+  private static long memoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 }
