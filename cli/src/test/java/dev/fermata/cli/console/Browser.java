@@ -36,6 +36,7 @@ final class Browser implements AutoCloseable {
                 "--disable-dev-shm-usage",
                 "--hide-scrollbars",
                 "--window-size=1360,1180");
+    options.setAcceptInsecureCerts(true); // A test's cluster has an authority of its own.
     options.setCapability("goog:loggingPrefs", Map.of("browser", "ALL"));
     driver =
         new ChromeDriver(

@@ -60,6 +60,7 @@ class OpenApiIT {
     var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
     ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");
     checked(200, "POST /v1/admin/programs", rig.http.upload("/v1/admin/programs", Rig.TIDEWELL));
+    checked(400, "POST /v1/admin/backups", rig.http.post("/v1/admin/backups", "no protobuf"));
 
     assertThat(tried).isEqualTo(api.operations());
   }

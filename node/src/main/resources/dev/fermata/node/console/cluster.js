@@ -58,9 +58,10 @@ function replica(node, { leader, waiting }) {
   return badge(Object.hasOwn(waiting, node) ? 'down' : 'follower', node);
 }
 
-function health({ leader, waiting }) {
+function health({ leader, replicas, waiting }) {
   const reasons = Object.entries(waiting).map(([node, why]) => div('note', `${node}: ${why}`));
-  return [leader ? badge('up', 'serving') : badge('down', 'no leader'), reasons];
+  if (!leader) return [badge('down', 'no leader'), reasons];
+  return [2 * reasons.length < replicas.length ? badge('up', 'serving') : badge('down', 'no majority'), reasons];
 }
 
 function nodesCard({ nodes, shards, sequencer }) {
