@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Spreads the preferred leaders evenly, and changes as few as it can. A node that is down keeps its
- * leads until its replicas are rebuilt, so that a restart does not reshuffle the others.
+ * Spreads the preferred leaders evenly over nodes, and then over zones, and changes as few as it
+ * can. A node that is down keeps its leads until its replicas are rebuilt, so that a restart does
+ * not reshuffle the others.
  */
 final class Leads {
   private final Draft draft;
@@ -40,7 +41,10 @@ final class Leads {
     }
     for (int group : orphans) {
       var voters = draft.group(group).getWantedList();
-      var best = comparingInt((String node) -> canLead(node) ? 0 : 1).thenComparingInt(this::count);
+      var best =
+          comparingInt((String node) -> canLead(node) ? 0 : 1)
+              .thenComparingInt(this::count)
+              .thenComparingInt(this::countInZoneOf);
       give(group, voters.stream().min(best).orElseThrow());
     }
   }
@@ -89,6 +93,14 @@ final class Leads {
 
   private int count(String node) {
     return ledBy(node).size();
+  }
+
+  private int countInZoneOf(String node) {
+    var zone = draft.node(node).getZone();
+    return groupsLedBy.keySet().stream()
+        .filter(leader -> draft.node(leader).getZone().equals(zone))
+        .mapToInt(this::count)
+        .sum();
   }
 
   private List<Integer> ledBy(String node) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.control;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Deploy;
@@ -47,6 +49,18 @@ class PlacementTest implements Planner.Reach {
     var charter = view;
     settle();
     assertThat(view).isEqualTo(charter);
+  }
+
+  @Test
+  void withNodesToSpareEachZoneLeadsItsShare() {
+    found(300, 3, 64, 3);
+
+    var leaders = view.getGroupsList().stream().map(GroupInfo::getPreferredLeader).toList();
+    var leadsByZone =
+        view.getNodesList().stream()
+            .filter(node -> leaders.contains(node.getId()))
+            .collect(groupingBy(NodeInfo::getZone, counting()));
+    assertThat(leadsByZone.values()).containsExactlyInAnyOrder(21L, 22L, 22L);
   }
 
   @Test
