@@ -1,5 +1,6 @@
 package dev.fermata.core.calls;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
@@ -41,6 +42,7 @@ public final class Caller {
   private final Router router;
   private final Loop loop;
   private final Outside outside;
+  private int debts;
 
   public Caller(Router router, Loop loop, Outside outside) {
     this.router = router;
@@ -69,6 +71,19 @@ public final class Caller {
     }
   }
 
+  /** Wraps a callback that a call depends on: if this process ends before it, that may be lost. */
+  public <T> Consumer<T> owing(Consumer<T> callback) {
+    debts++;
+    return value -> {
+      callback.accept(value);
+      debts--;
+    };
+  }
+
+  public boolean owesNothing() {
+    return debts == 0;
+  }
+
   private void post(String workflow, String trace, Intent intent, int failures) {
     var baseUrl = router.view().getServicesMap().get(intent.getService());
     if (baseUrl == null) {
@@ -90,12 +105,12 @@ public final class Caller {
             timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_PATIENCE_MILLIS));
     outside.send(
         post,
-        result -> {
+        owing(result -> {
           switch (result) {
             case Outside.Responded response -> deliver(workflow, answerOf(intent, response));
             case Outside.Broken(var why) -> onBroken(workflow, intent, failures, why);
           }
-        });
+        }));
   }
 
   private void onBroken(String workflow, Intent intent, int failures, String why) {
@@ -137,7 +152,7 @@ public final class Caller {
   }
 
   private void deliver(Input.Builder input) {
-    router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), _ -> {});
+    router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), owing(_ -> {}));
   }
 
   private static Answer answerOf(Intent intent, Outside.Responded response) {

@@ -78,6 +78,11 @@ public final class Lane implements Network.Receiver {
     return worker.size();
   }
 
+  /** For a node that is about to stop, and has passed on its leads. See {@link Worker#leave}. */
+  public void finishCalls(Runnable then) {
+    worker.leave(then);
+  }
+
   public Desk desk() {
     return desk;
   }

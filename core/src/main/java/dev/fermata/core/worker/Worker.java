@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 /** One lane's runs: which are ready, which are due to be parked, and which can be forgotten. */
 public final class Worker {
   private static final long TICK_MILLIS = 250;
+  private static final long LEAVING_TICK_MILLIS = 10;
 
   /** Answers that follow each other within this time cost no append of their own. */
   private static final long PARK_AFTER_MILLIS = 2_000;
@@ -44,6 +45,8 @@ public final class Worker {
   /** Runs that have nothing that their home lacks. */
   private final SequencedMap<Run, Long> resting = new LinkedHashMap<>();
 
+  private boolean leaving;
+
   public Worker(
       Router router,
       Loop loop,
@@ -59,7 +62,7 @@ public final class Worker {
   }
 
   public void wake(Wake wake) {
-    if (router.view().getGroupsCount() == 0) {
+    if (leaving || router.view().getGroupsCount() == 0) {
       return;
     }
     var id = wake.getWorkflow();
@@ -74,6 +77,17 @@ public final class Worker {
       var run = runs.computeIfAbsent(id, _ -> new Run(id, this));
       run.inbox.add(wake);
       schedule(run);
+    }
+  }
+
+  /** Runs nothing more, and calls back once all calls that it has taken on are seen through. */
+  public void leave(Runnable then) {
+    leaving = true;
+    runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
+    if (caller.owesNothing()) {
+      then.run();
+    } else {
+      loop.after(LEAVING_TICK_MILLIS, () -> leave(then));
     }
   }
 

@@ -3,6 +3,10 @@ package dev.fermata.node.process;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.concurrent.locks.LockSupport;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Lane;
@@ -39,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long MOST_HAND_OVER_MILLIS = 4_000;
+  private static final long MOST_CALL_MILLIS = 4_000;
 
   /** For the answers that are on their way when the last lead has gone. */
   private static final long PARTING_MILLIS = 200;
@@ -189,16 +194,27 @@ final class Node {
     return refusal.join();
   }
 
-  /** Spares the cluster its elections, if that can be done soon. */
+  /** Spares the cluster its elections, and then its workflows a lost call, if that is soon done. */
   void takeLeave() {
     if (refusal.isDone()) {
       return;
     }
-    var loop = threads.loops().getFirst();
-    var handedOver = new CompletableFuture<Boolean>();
-    Runnable part = () -> loop.after(PARTING_MILLIS, () -> handedOver.complete(true));
-    loop.execute(() -> lanes.getFirst().admin().handOverLeads(part));
-    handedOver.completeOnTimeout(false, MOST_HAND_OVER_MILLIS, MILLISECONDS).join();
+    await(MOST_HAND_OVER_MILLIS, Stream.of(on(0, lanes.getFirst().admin()::handOverLeads)));
+    await(MOST_CALL_MILLIS, IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::finishCalls)));
+    LockSupport.parkNanos(MILLISECONDS.toNanos(PARTING_MILLIS));
     LOG.info("{} stops", options.id);
+  }
+
+  private CompletableFuture<Boolean> on(int lane, Consumer<Runnable> task) {
+    var done = new CompletableFuture<Boolean>();
+    threads.loops().get(lane).execute(() -> task.accept(() -> done.complete(true)));
+    return done;
+  }
+
+  private static void await(long mostMillis, Stream<CompletableFuture<Boolean>> tasks) {
+    tasks
+        .map(task -> task.completeOnTimeout(false, mostMillis, MILLISECONDS))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 }

@@ -1,0 +1,50 @@
+package dev.fermata.cli.keeping;
+
+import dev.fermata.proving.driver.Example;
+import dev.fermata.proving.driver.Market;
+import dev.fermata.proving.driver.Patience;
+import dev.fermata.proving.driver.Rig;
+import dev.fermata.proving.driver.Setup;
+import dev.fermata.proving.driver.Traffic;
+import dev.fermata.proving.history.Event.Window;
+import dev.fermata.proving.history.History;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/** Three nodes on which purchases go on until they are told to end. */
+final class Shop implements AutoCloseable {
+  private static final int RATE = Integer.getInteger("rate", 60);
+  private static final int RETRIES = 100;
+
+  final Rig rig;
+  private final Market market;
+  private final AtomicLong commits = new AtomicLong();
+  private final CompletableFuture<Void> trading;
+
+  Shop(Path scratch, Traffic traffic) throws IOException {
+    rig = Rig.start(Setup.local(scratch).with(plan -> plan.shards(4)), Example.TIDEWELL);
+    traffic.tune(rig.stubs());
+    market = Market.open(rig.driver(), rig.chapter(), traffic, 1);
+    market.onCommit((_, _) -> commits.incrementAndGet());
+    var always = new Window(rig.now(), Long.MAX_VALUE);
+    trading = market.trade(RATE, always, RETRIES, UnaryOperator.identity());
+  }
+
+  void tradeSome() {
+    Patience.follow("purchases to commit", commits::get, commits.get() + 2L * RATE);
+  }
+
+  History end() throws IOException {
+    trading.complete(null);
+    return rig.endChapter(market.books());
+  }
+
+  @Override
+  public void close() {
+    trading.complete(null);
+    rig.close();
+  }
+}
