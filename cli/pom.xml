@@ -57,6 +57,12 @@
 
   <build>
     <finalName>fermata</finalName>
+    <resources>
+      <resource>
+        <directory>../examples/template</directory>
+        <targetPath>dev/fermata/cli/template</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -26,6 +26,7 @@ import picocli.CommandLine.TypeConversionException;
     footer = {"%nAlso: ./fermata build, ./fermata dist, ./fermata test, ./fermata format"},
     subcommands = {
       DemoCommand.class,
+      NewCommand.class,
       UpCommand.class,
       DownCommand.class,
       DeployCommand.class,

@@ -42,7 +42,12 @@ public final class Caller {
   private final Router router;
   private final Loop loop;
   private final Outside outside;
+
+  /** Requests to homes, and to services, that have no answer yet. */
   private int debts;
+
+  private int inFlight;
+  private long lastFirstSendAt;
 
   public Caller(Router router, Loop loop, Outside outside) {
     this.router = router;
@@ -53,6 +58,7 @@ public final class Caller {
   /** Sends a call whose intent has just been recorded. */
   public void send(String workflow, String trace, Intent intent) {
     if (router.view().containsServices(intent.getService())) {
+      lastFirstSendAt = loop.millis();
       post(workflow, trace, intent, 0);
       return;
     }
@@ -71,7 +77,7 @@ public final class Caller {
     }
   }
 
-  /** Wraps a callback that a call depends on: if this process ends before it, that may be lost. */
+  /** Wraps the callback of a request to a home, without which a call may be lost. */
   public <T> Consumer<T> owing(Consumer<T> callback) {
     debts++;
     return value -> {
@@ -80,8 +86,9 @@ public final class Caller {
     };
   }
 
-  public boolean owesNothing() {
-    return debts == 0;
+  /** Whether this process could end without losing a call, other than one that is this slow. */
+  public boolean owesNothing(long slowMillis) {
+    return debts == 0 && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
   }
 
   private void post(String workflow, String trace, Intent intent, int failures) {
@@ -103,14 +110,16 @@ public final class Caller {
             trace,
             intent.getRequest(),
             timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_PATIENCE_MILLIS));
+    inFlight++;
     outside.send(
         post,
-        owing(result -> {
+        result -> {
+ inFlight--;
           switch (result) {
             case Outside.Responded response -> deliver(workflow, answerOf(intent, response));
             case Outside.Broken(var why) -> onBroken(workflow, intent, failures, why);
           }
-        }));
+        });
   }
 
   private void onBroken(String workflow, Intent intent, int failures, String why) {

@@ -22,6 +22,9 @@ public final class Worker {
   private static final long TICK_MILLIS = 250;
   private static final long LEAVING_TICK_MILLIS = 10;
 
+  /** A worker that leaves does not wait for a service for longer than this after the last send. */
+  private static final long SLOW_CALL_MILLIS = 4_000;
+
   /** Answers that follow each other within this time cost no append of their own. */
   private static final long PARK_AFTER_MILLIS = 2_000;
 
@@ -84,7 +87,7 @@ public final class Worker {
   public void leave(Runnable then) {
     leaving = true;
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
-    if (caller.owesNothing()) {
+    if (caller.owesNothing(SLOW_CALL_MILLIS)) {
       then.run();
     } else {
       loop.after(LEAVING_TICK_MILLIS, () -> leave(then));

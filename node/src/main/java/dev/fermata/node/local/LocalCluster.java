@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 public final class LocalCluster implements AutoCloseable {
   private static final Duration TO_START = Duration.ofMinutes(2);
   private static final Duration TO_STOP = Duration.ofSeconds(10);
+  private static final Duration TO_TAKE_LEAVE = Duration.ofSeconds(30);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(25);
   private static final int LOG_LINES_SHOWN = 5;
 
@@ -222,7 +223,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** SIGTERM, on which the node hands over its leads. Returns once the process has ended. */
   public void stop(String id) {
-    terminate(dismiss(Stream.of(member(id))));
+    terminate(dismiss(Stream.of(member(id))), TO_TAKE_LEAVE);
   }
 
   /** SIGSTOP. */
@@ -238,7 +239,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops every node, keeps their data, and says how many were running. */
   public int down() {
     var processes = dismiss(members().stream());
-    terminate(processes);
+    terminate(processes, TO_STOP);
     return processes.size();
   }
 
@@ -265,25 +266,25 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
-  private static void terminate(List<ProcessHandle> processes) {
+  private static void terminate(List<ProcessHandle> processes, Duration patience) {
     processes.forEach(ProcessHandle::destroy);
     // One that is paused would not act on the signal.
     processes.forEach(process -> Processes.signal(process, "CONT"));
-    if (awaitEnd(processes).isPresent()) {
+    if (awaitEnd(processes, patience).isPresent()) {
       destroy(processes);
     }
   }
 
   private static void destroy(List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroyForcibly);
-    var survivor = awaitEnd(processes);
+    var survivor = awaitEnd(processes, TO_STOP);
     if (survivor.isPresent()) {
       throw new IllegalStateException("Process " + survivor.get() + " does not end on SIGKILL.");
     }
   }
 
-  private static Optional<ProcessHandle> awaitEnd(List<ProcessHandle> processes) {
-    return await(TO_STOP, () -> processes.stream().filter(p -> !Processes.hasEnded(p)).findAny());
+  private static Optional<ProcessHandle> awaitEnd(List<ProcessHandle> processes, Duration patience) {
+    return await(patience, () -> processes.stream().filter(p -> !Processes.hasEnded(p)).findAny());
   }
 
   /** Waits for an obstacle to go, and returns it if it has not. */

@@ -43,7 +43,9 @@ import org.slf4j.LoggerFactory;
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long MOST_HAND_OVER_MILLIS = 4_000;
-  private static final long MOST_CALL_MILLIS = 4_000;
+
+  /** Most of it is for a cluster that is slow to record what the calls have brought. */
+  private static final long MOST_CALL_MILLIS = 20_000;
 
   /** For the answers that are on their way when the last lead has gone. */
   private static final long PARTING_MILLIS = 200;

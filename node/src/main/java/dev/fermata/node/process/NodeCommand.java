@@ -15,7 +15,7 @@ import picocli.CommandLine.Mixin;
     name = "node",
     description = {
       "Runs one node in the foreground.",
-      "On SIGTERM or Ctrl-C it hands its leads to other nodes, gives its calls 4 s, and stops."
+      "On SIGTERM or Ctrl-C it hands its leads to other nodes, finishes its calls, and stops."
     },
     mixinStandardHelpOptions = true,
     exitCodeList = {

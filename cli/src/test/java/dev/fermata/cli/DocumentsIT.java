@@ -1,0 +1,161 @@
+package dev.fermata.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.fermata.node.local.LocalCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The documents are run: their commands on real nodes, and their code through the compiler. */
+class DocumentsIT {
+  private static final String CLASS_PATH = System.getProperty("java.class.path");
+  private static final List<String> OF_THE_LAUNCHER = List.of("build", "dist", "format", "jdk", "test");
+  private static final Pattern COMMAND = Pattern.compile("(?:^|[ (/])fermata ([a-z][^#|)>&;\n]*)", Pattern.MULTILINE);
+  private static final Pattern WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|\\S+");
+  private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]+)");
+
+  /** Stands in for the launcher. It builds nothing, and keeps off the default port. */
+  private static final String LAUNCHER =
+      """
+      #!/usr/bin/env bash
+      case $1 in
+        jdk) echo "$JAVA_HOME"; exit ;;
+        new | down) ;;
+        up | restore) set -- "$@" --port 0 ;;
+        *) set -- "$@" --cluster "$(grep -om1 'http://[0-9.:]*' "$(ls -t ../*/cluster.json | head -1)")" ;;
+      esac
+      exec "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 --sun-misc-unsafe-memory-access=allow dev.fermata.cli.Fermata "$@"
+      """;
+
+  /** Declares what the guide's fragments take for granted, and has room for its blocks. */
+  private static final String SCAFFOLD =
+      """
+      import static org.junit.jupiter.api.Assertions.*;
+      import dev.fermata.api.*;
+      import dev.fermata.testkit.*;
+      import java.time.*;
+      import java.util.*;
+      import org.junit.jupiter.api.Test;
+      %s
+      """;
+
+  private static final String FRAGMENTS =
+      """
+      abstract class Fragments {
+        record Job() {}
+        Flow flow; String queue; Job buyer; List<Job> suppliers;
+        Channel<Job> left, right; Channels<Job> JOBS, CLOSED; Operation<Job, Job> CHECK, QUOTE;
+        abstract void work(Job job);
+        void all() { %s }
+      }
+      """;
+
+  @TempDir private Path scratch;
+
+  @AfterEach
+  void killClusters() throws IOException {
+    try (var folders = Files.list(scratch)) {
+      folders.filter(LocalCluster::existsIn).forEach(dir -> LocalCluster.open(dir).close());
+    }
+  }
+
+  @Test
+  void theReadmeLeadsToAWorkflowOfOnesOwn() throws IOException {
+    var output = follow("Your own workflow, in ten minutes");
+    assertThat(output).contains("BoxOffice.java:", "committed").containsPattern("tosca.*\"ann\".*p1");
+  }
+
+  @Test
+  void theGuideLeadsThroughABackupAndARestore() throws IOException {
+    assertThat(follow("Backup")).containsSubsequence("is restored", "i7").contains("100");
+  }
+
+  @Test
+  void everyOtherCommandHasTheOptionsThatItIsShownWith() throws IOException {
+    for (var block : Block.in("sh")) {
+      for (var found : COMMAND.matcher(block.text().replace("\\\n", "")).results().toList()) {
+        var words = WORD.matcher(found.group(1)).results().map(it -> it.group().replace("'", "")).toArray(String[]::new);
+        if (!OF_THE_LAUNCHER.contains(words[0])) {
+          assertThatCode(() -> Fermata.commandLine().parseArgs(words))
+              .as("%s in %s", found.group(), block.document())
+              .doesNotThrowAnyException();
+        }
+      }
+    }
+  }
+
+  @Test
+  void theReadmeShowsTheTemplatesOwnCode() throws IOException {
+    var source = Block.read(Block.ROOT.resolve("examples/template/src/main/java/tickets/BoxOffice.java"));
+    assertThat(javaOf("README.md")).isNotEmpty().allSatisfy(code -> assertThat(source).containsIgnoringWhitespaces(code));
+  }
+
+  @Test
+  void theGuidesCodeCompilesAndItsTestPasses() throws Exception {
+    var blocks = javaOf("writing-workflows.md").toList();
+    var statements = blocks.subList(1, blocks.size() - 1).stream().map(it -> "{" + it + "}");
+    compile(
+        write("Tickets", blocks.getFirst()),
+        write("Fragments", FRAGMENTS.formatted(statements.collect(joining()))),
+        write("TicketsTest", "import static guide.Tickets.*; class TicketsTest {" + blocks.getLast() + "}"));
+    try (var loader = new URLClassLoader(new URL[] {scratch.toUri().toURL()}, getClass().getClassLoader())) {
+      var constructor = loader.loadClass("guide.TicketsTest").getDeclaredConstructor();
+      var test = constructor.getDeclaringClass().getDeclaredMethods()[0];
+      constructor.setAccessible(true);
+      test.setAccessible(true);
+      test.invoke(constructor.newInstance());
+    }
+  }
+
+  @Test
+  void everyLinkLeadsSomewhere() throws IOException {
+    for (var document : Block.documents()) {
+      assertThat(LINK.matcher(Block.read(document)).results())
+          .allSatisfy(link -> assertThat(document.resolveSibling(link.group(1))).exists());
+    }
+  }
+
+  /** Runs the commands under a heading, in a folder that stands for the clone. */
+  private String follow(String heading) throws IOException {
+    var clone = Files.createDirectory(scratch.resolve("clone"));
+    assertThat(Files.writeString(clone.resolve("fermata"), LAUNCHER).toFile().setExecutable(true)).isTrue();
+    var commands = Block.in("sh").stream().filter(it -> it.heading().equals(heading)).map(Block::text);
+    var shell = new ProcessBuilder("bash", "-exc", commands.collect(joining()));
+    shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    shell.environment().put("CLASSPATH", CLASS_PATH);
+    var process = shell.directory(clone.toFile()).redirectErrorStream(true).start();
+    var output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.onExit().join().exitValue()).as(output).isZero();
+    return output;
+  }
+
+  private static Stream<String> javaOf(String document) throws IOException {
+    return Block.in("java").stream().filter(it -> it.document().equals(document)).map(Block::text);
+  }
+
+  private String write(String name, String code) throws IOException {
+    var source = "package guide;" + SCAFFOLD.formatted(code);
+    return Files.writeString(scratch.resolve(name + ".java"), source).toString();
+  }
+
+  private void compile(String... sources) {
+    var complaints = new ByteArrayOutputStream();
+    var arguments = Stream.concat(Stream.of("-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString()), Stream.of(sources));
+    int status = ToolProvider.getSystemJavaCompiler().run(null, complaints, complaints, arguments.toArray(String[]::new));
+    assertThat(status).as(complaints.toString(UTF_8)).isZero();
+  }
+}
