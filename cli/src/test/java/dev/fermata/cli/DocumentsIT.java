@@ -35,10 +35,11 @@ class DocumentsIT {
       case $1 in
         jdk) echo "$JAVA_HOME"; exit ;;
         new | down) ;;
-        up | restore) set -- "$@" --port 0 ;;
+        up) set -- "$@" --port 0 --jvm-flag=-XX:TieredStopAtLevel=1 ;;
+        restore) set -- "$@" --port 0 ;;
         *) set -- "$@" --cluster "$(grep -om1 'http://[0-9.:]*' "$(ls -t ../*/cluster.json | head -1)")" ;;
       esac
-      exec "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 --sun-misc-unsafe-memory-access=allow dev.fermata.cli.Fermata "$@"
+      exec "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC dev.fermata.cli.Fermata "$@"
       """;
 
   /** Declares what the guide's fragments take for granted, and has room for its blocks. */
@@ -136,6 +137,7 @@ class DocumentsIT {
     var commands = Block.in("sh").stream().filter(it -> it.heading().equals(heading)).map(Block::text);
     var shell = new ProcessBuilder("bash", "-exc", commands.collect(joining()));
     shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    shell.environment().put("MAVEN_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
     shell.environment().put("CLASSPATH", CLASS_PATH);
     var process = shell.directory(clone.toFile()).redirectErrorStream(true).start();
     var output = new String(process.getInputStream().readAllBytes(), UTF_8);
