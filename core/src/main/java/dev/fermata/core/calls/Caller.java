@@ -88,7 +88,7 @@ public final class Caller {
 
   /** Whether this process could end without losing a call, other than one that is this slow. */
   public boolean owesNothing(long slowMillis) {
-    return debts == 0 && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
+    return debts == 0 && arrived.isEmpty() && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
   }
 
   private void post(String workflow, String trace, Intent intent, int failures) {
