@@ -25,3 +25,4 @@
 | A late report of a broken connection took a keyed call away from its new owner, which had already sent it. | Simulation, seed 1398 (`FETCHED_ONCE`) | Only the owner's report counts. |
 | A node that had been silent long ago, and not pinged since, counted as gone the moment that it owned a call again. | Reading `Liveness` for seed 1398 | Old silence makes it suspect, not gone. |
 | A node that was cut off held its clients' requests for 10 s, and long polls for up to 70 s, while other nodes had the answer. | `chaos`: waits as long as the partition, though the leaders had moved | It answers 503 once the home has been out of reach for longer than an election takes. |
+| A stopping node had one deadline for its calls. On a busy cluster, calls whose intents were slow to be recorded left just before it, and were lost. | `RollingRestartIT` | A service's time counts from the last send, and the cluster gets 20 s (`backup.md`). |

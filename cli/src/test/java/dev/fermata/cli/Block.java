@@ -23,7 +23,10 @@ record Block(String document, String heading, String language, String text) {
   }
 
   static List<Block> in(String language) throws IOException {
-    return documents().stream().flatMap(Block::of).filter(it -> it.language.equals(language)).toList();
+    return documents().stream()
+        .flatMap(Block::of)
+        .filter(it -> it.language.equals(language))
+        .toList();
   }
 
   static String read(Path file) {

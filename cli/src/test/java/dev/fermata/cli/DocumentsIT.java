@@ -23,8 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** The documents are run: their commands on real nodes, and their code through the compiler. */
 class DocumentsIT {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
-  private static final List<String> OF_THE_LAUNCHER = List.of("build", "dist", "format", "jdk", "test");
-  private static final Pattern COMMAND = Pattern.compile("(?:^|[ (/])fermata ([a-z][^#|)>&;\n]*)", Pattern.MULTILINE);
+  private static final List<String> OF_THE_LAUNCHER =
+      List.of("build", "dist", "format", "jdk", "test");
+  private static final Pattern COMMAND =
+      Pattern.compile("(?:^|[ (/])fermata ([a-z][^#|)>&;\n]*)", Pattern.MULTILINE);
   private static final Pattern WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|\\S+");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]+)");
 
@@ -77,7 +79,9 @@ class DocumentsIT {
   @Test
   void theReadmeLeadsToAWorkflowOfOnesOwn() throws IOException {
     var output = follow("Your own workflow, in ten minutes");
-    assertThat(output).contains("BoxOffice.java:", "committed").containsPattern("tosca.*\"ann\".*p1");
+    assertThat(output)
+        .contains("BoxOffice.java:", "committed")
+        .containsPattern("tosca.*\"ann\".*p1");
   }
 
   @Test
@@ -89,7 +93,11 @@ class DocumentsIT {
   void everyOtherCommandHasTheOptionsThatItIsShownWith() throws IOException {
     for (var block : Block.in("sh")) {
       for (var found : COMMAND.matcher(block.text().replace("\\\n", "")).results().toList()) {
-        var words = WORD.matcher(found.group(1)).results().map(it -> it.group().replace("'", "")).toArray(String[]::new);
+        var words =
+            WORD.matcher(found.group(1))
+                .results()
+                .map(it -> it.group().replace("'", ""))
+                .toArray(String[]::new);
         if (!OF_THE_LAUNCHER.contains(words[0])) {
           assertThatCode(() -> Fermata.commandLine().parseArgs(words))
               .as("%s in %s", found.group(), block.document())
@@ -101,8 +109,11 @@ class DocumentsIT {
 
   @Test
   void theReadmeShowsTheTemplatesOwnCode() throws IOException {
-    var source = Block.read(Block.ROOT.resolve("examples/template/src/main/java/tickets/BoxOffice.java"));
-    assertThat(javaOf("README.md")).isNotEmpty().allSatisfy(code -> assertThat(source).containsIgnoringWhitespaces(code));
+    var source =
+        Block.read(Block.ROOT.resolve("examples/template/src/main/java/tickets/BoxOffice.java"));
+    assertThat(javaOf("README.md"))
+        .isNotEmpty()
+        .allSatisfy(code -> assertThat(source).containsIgnoringWhitespaces(code));
   }
 
   @Test
@@ -112,8 +123,11 @@ class DocumentsIT {
     compile(
         write("Tickets", blocks.getFirst()),
         write("Fragments", FRAGMENTS.formatted(statements.collect(joining()))),
-        write("TicketsTest", "import static guide.Tickets.*; class TicketsTest {" + blocks.getLast() + "}"));
-    try (var loader = new URLClassLoader(new URL[] {scratch.toUri().toURL()}, getClass().getClassLoader())) {
+        write(
+            "TicketsTest",
+            "import static guide.Tickets.*; class TicketsTest {" + blocks.getLast() + "}"));
+    try (var loader =
+        new URLClassLoader(new URL[] {scratch.toUri().toURL()}, getClass().getClassLoader())) {
       var constructor = loader.loadClass("guide.TicketsTest").getDeclaredConstructor();
       var test = constructor.getDeclaringClass().getDeclaredMethods()[0];
       constructor.setAccessible(true);
@@ -133,8 +147,10 @@ class DocumentsIT {
   /** Runs the commands under a heading, in a folder that stands for the clone. */
   private String follow(String heading) throws IOException {
     var clone = Files.createDirectory(scratch.resolve("clone"));
-    assertThat(Files.writeString(clone.resolve("fermata"), LAUNCHER).toFile().setExecutable(true)).isTrue();
-    var commands = Block.in("sh").stream().filter(it -> it.heading().equals(heading)).map(Block::text);
+    assertThat(Files.writeString(clone.resolve("fermata"), LAUNCHER).toFile().setExecutable(true))
+        .isTrue();
+    var commands =
+        Block.in("sh").stream().filter(it -> it.heading().equals(heading)).map(Block::text);
     var shell = new ProcessBuilder("bash", "-exc", commands.collect(joining()));
     shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
     shell.environment().put("MAVEN_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
@@ -156,8 +172,13 @@ class DocumentsIT {
 
   private void compile(String... sources) {
     var complaints = new ByteArrayOutputStream();
-    var arguments = Stream.concat(Stream.of("-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString()), Stream.of(sources));
-    int status = ToolProvider.getSystemJavaCompiler().run(null, complaints, complaints, arguments.toArray(String[]::new));
+    var arguments =
+        Stream.concat(
+            Stream.of("-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString()),
+            Stream.of(sources));
+    int status =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, complaints, complaints, arguments.toArray(String[]::new));
     assertThat(status).as(complaints.toString(UTF_8)).isZero();
   }
 }

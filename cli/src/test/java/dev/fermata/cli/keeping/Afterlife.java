@@ -17,6 +17,7 @@ import dev.fermata.proving.history.History;
 import dev.fermata.proving.history.Story;
 import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.Stubs;
+import dev.fermata.stubs.http.Pass;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class Afterlife implements AutoCloseable {
 
   Map<String, String> openServices(List<String> urls) {
     var nodes = urls.stream().map(URI::create).toList();
-    stubs = Stubs.start("127.0.0.1", 0, 1, nodes, new Scribe(events::add));
+    stubs = Stubs.start("127.0.0.1", 0, 1, nodes, Pass.NONE, new Scribe(events::add));
     driver = new Driver(nodes, 1, Clock.LOCAL, events::add);
     return Stubs.services(stubs.url());
   }

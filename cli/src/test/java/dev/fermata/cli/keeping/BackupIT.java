@@ -38,6 +38,9 @@ class BackupIT {
   private static final int RELAYS = 4;
   private static final int LEGS = 400;
 
+  /** The reader waits this long after its first piece, so that much changes beneath the images. */
+  private static final Duration DAWDLE = Duration.ofSeconds(Long.getLong("dawdle", 2));
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private static Path scratch;
 
@@ -69,18 +72,17 @@ class BackupIT {
 
   @AfterAll
   static void stop() {
-    for (var open : new AutoCloseable[] {restored, client, afterlife}) {
-      try (open) {
-      } catch (Exception e) {
-        throw new AssertionError(e);
-      }
+    try (var _ = restored;
+        var _ = afterlife;
+        var _ = client) {
+      System.out.println(afterlife);
     }
   }
 
   @Test
   void theOldHistoryBelowThePositionAndTheNewOneAreOneSerialHistory() {
     var verdict = Checker.check(merged, Limits.atLeast(100));
-    System.out.println(afterlife + " " + verdict);
+    System.out.println(verdict);
     assertThat(verdict.violations()).isEmpty();
     assertThat(verdict.aborts()).isEmpty();
     assertThat(afterlife.revived()).isPositive();
@@ -89,7 +91,8 @@ class BackupIT {
   @Test
   void eachWorkflowThatACommitHadPromisedRunsOnce() {
     var legs = Query.of("legs");
-    Patience.require("the relays", () -> client.read(legs).results().getFirst().size() >= RELAYS * LEGS);
+    Patience.require(
+        "the relays", () -> client.read(legs).results().getFirst().size() >= RELAYS * LEGS);
     assertThat(client.read(legs).results().getFirst())
         .hasSize(RELAYS * LEGS)
         .allMatch(leg -> leg.count() == 1);
@@ -129,13 +132,11 @@ class BackupIT {
       }
       long beganAt = shop.rig.now();
       var first = new AtomicBoolean(true);
-      // The reader dawdles, so that much changes beneath the images.
       var manifest =
           Backup.take(
-              old,
-              file,
-              _ -> Patience.sleep(Duration.ofSeconds(first.getAndSet(false) ? Long.getLong("dawdle", 2) : 0)));
-      return new Afterlife(shop.end(), SerialOrder.text(manifest.getOrigin().getPosition()), beganAt);
+              old, file, _ -> Patience.sleep(first.getAndSet(false) ? DAWDLE : Duration.ZERO));
+      return new Afterlife(
+          shop.end(), SerialOrder.text(manifest.getOrigin().getPosition()), beganAt);
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 
 /** Three nodes on which purchases go on until they are told to end. */
 final class Shop implements AutoCloseable {
-  private static final int RATE = Integer.getInteger("rate", 60);
+  private static final int RATE = 60;
   private static final int RETRIES = 100;
 
   final Rig rig;

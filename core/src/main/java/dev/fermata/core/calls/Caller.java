@@ -1,6 +1,5 @@
 package dev.fermata.core.calls;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
@@ -13,6 +12,7 @@ import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Reclaim;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,7 +88,9 @@ public final class Caller {
 
   /** Whether this process could end without losing a call, other than one that is this slow. */
   public boolean owesNothing(long slowMillis) {
-    return debts == 0 && arrived.isEmpty() && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
+    return debts == 0
+        && arrived.isEmpty()
+        && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
   }
 
   private void post(String workflow, String trace, Intent intent, int failures) {
@@ -114,7 +116,7 @@ public final class Caller {
     outside.send(
         post,
         result -> {
- inFlight--;
+          inFlight--;
           switch (result) {
             case Outside.Responded response -> deliver(workflow, answerOf(intent, response));
             case Outside.Broken(var why) -> onBroken(workflow, intent, failures, why);

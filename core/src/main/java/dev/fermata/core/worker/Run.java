@@ -249,11 +249,12 @@ final class Run {
     worker.router.askHome(
         id,
         HomeRequest.newBuilder().setAppend(append),
-        worker.caller.owing(response -> {
-          // Whatever has become of this run, nobody else will send these.
-          sendCalls(append, response.getAppended());
-          appended.accept(response.getAppended());
-        }));
+        worker.caller.owing(
+            response -> {
+              // Whatever has become of this run, nobody else will send these.
+              sendCalls(append, response.getAppended());
+              appended.accept(response.getAppended());
+            }));
   }
 
   private void sendCalls(Append append, Appended appended) {

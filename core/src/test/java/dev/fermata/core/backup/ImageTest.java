@@ -80,7 +80,9 @@ class ImageTest {
 
     @Override
     public void scan(byte[] from, byte[] to, Visitor visitor) {
-      var _ = map.subMap(from, to).entrySet().stream().allMatch(it -> visitor.visit(it.getKey(), it.getValue()));
+      var _ =
+          map.subMap(from, to).entrySet().stream()
+              .allMatch(it -> visitor.visit(it.getKey(), it.getValue()));
     }
   }
 }

@@ -13,8 +13,10 @@ import org.junit.jupiter.api.Test;
 class TailTest {
   private static final String START = "home { start { workflow: 'a' } }";
   private static final String CANCEL = "home { cancel: 'a' }";
-  private static final String COMMIT_AT_4 = "home { decide { decision { position { counter: 4 } } } }";
-  private static final String COMMIT_AT_6 = "home { decide { decision { position { counter: 6 } } } }";
+  private static final String COMMIT_AT_4 =
+      "home { decide { decision { position { counter: 4 } } } }";
+  private static final String COMMIT_AT_6 =
+      "home { decide { decision { position { counter: 6 } } } }";
 
   private final Tail tail = new Tail();
 
@@ -26,14 +28,18 @@ class TailTest {
 
   @Test
   void aBatchOfDecisionsIsSplit() throws Exception {
-    apply("space { settle { decisions { position { counter: 6 } } decisions { position { counter: 4 } } } }");
+    apply(
+        "space { settle { decisions { position { counter: 6 } } decisions { position { counter: 4 } } } }");
     assertKept("space { settle { decisions { position { counter: 4 } } } }");
   }
 
   @Test
   void aChildGoesWithTheCommitThatPromisedIt() throws Exception {
     var ofALowerCommit = "home { start { promised_at { counter: 4 } } }";
-    apply("home { children_started: 'a' }", "home { start { promised_at { counter: 6 } } }", ofALowerCommit);
+    apply(
+        "home { children_started: 'a' }",
+        "home { start { promised_at { counter: 6 } } }",
+        ofALowerCommit);
     assertKept(ofALowerCommit);
   }
 
@@ -46,7 +52,8 @@ class TailTest {
   @Test
   void aCancelThatLostToAHigherPositionDoesNotWinWithoutIt() throws Exception {
     apply(COMMIT_AT_6);
-    var tooLate = TextFormat.parse("status { ending { position { counter: 6 } } }", HomeResponse.class);
+    var tooLate =
+        TextFormat.parse("status { ending { position { counter: 6 } } }", HomeResponse.class);
     tail.note(TextFormat.parse(CANCEL, Command.class), tooLate);
     assertKept();
   }

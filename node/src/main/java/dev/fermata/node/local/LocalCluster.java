@@ -283,7 +283,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static Optional<ProcessHandle> awaitEnd(List<ProcessHandle> processes, Duration patience) {
+  private static Optional<ProcessHandle> awaitEnd(
+      List<ProcessHandle> processes, Duration patience) {
     return await(patience, () -> processes.stream().filter(p -> !Processes.hasEnded(p)).findAny());
   }
 

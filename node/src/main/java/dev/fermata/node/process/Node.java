@@ -3,10 +3,6 @@ package dev.fermata.node.process;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.concurrent.locks.LockSupport;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Lane;
@@ -32,6 +28,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -202,7 +202,9 @@ final class Node {
       return;
     }
     await(MOST_HAND_OVER_MILLIS, Stream.of(on(0, lanes.getFirst().admin()::handOverLeads)));
-    await(MOST_CALL_MILLIS, IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::finishCalls)));
+    await(
+        MOST_CALL_MILLIS,
+        IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::finishCalls)));
     LockSupport.parkNanos(MILLISECONDS.toNanos(PARTING_MILLIS));
     LOG.info("{} stops", options.id);
   }

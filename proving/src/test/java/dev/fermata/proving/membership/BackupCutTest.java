@@ -69,7 +69,8 @@ class BackupCutTest {
     restore(seed);
 
     var paid = endings.keySet().stream().filter(id -> judge(id, known.contains(id))).toList();
-    assertThat(rows("receipts").stream().map(Row::getKey)).containsExactlyInAnyOrderElementsOf(paid);
+    assertThat(rows("receipts").stream().map(Row::getKey))
+        .containsExactlyInAnyOrderElementsOf(paid);
     assertThat(rows("receipts")).allMatch(receipt -> receipt.getCount() == 1);
     assertThat(rows("coins").stream().mapToLong(Row::getCount).sum()).isEqualTo(ACCOUNTS * COINS);
     assertThat(rows("legs")).hasSize(RELAYS * LEGS).allMatch(leg -> leg.getCount() == 1);
@@ -99,7 +100,8 @@ class BackupCutTest {
     this.<Admin.Deployed>done(old, then -> old.admin("n1").deploy(JAR, Map.of(), then));
     for (int account = 0; account < ACCOUNTS; account++) {
       var id = "mint" + account;
-      var mint = json("{'put':[{'channel':'coins','key':'a%d','tuple':{},'count':%d}]}", account, COINS);
+      var mint =
+          json("{'put':[{'channel':'coins','key':'a%d','tuple':{},'count':%d}]}", account, COINS);
       this.<Status>done(old, then -> desk(old).transact(id, mint, then));
     }
     IntStream.range(0, PAYERS).forEach(_ -> pay());
@@ -130,7 +132,16 @@ class BackupCutTest {
     if (outcome instanceof Outcome.Done<Status>(var status)) {
       endings.put(id, status.getEnding());
     } else {
-      desk(old).status(id, 5_000, later -> endings.put(id, later instanceof Outcome.Done<Status>(var status) ? status.getEnding() : Ending.getDefaultInstance()));
+      desk(old)
+          .status(
+              id,
+              5_000,
+              later ->
+                  endings.put(
+                      id,
+                      later instanceof Outcome.Done<Status>(var status)
+                          ? status.getEnding()
+                          : Ending.getDefaultInstance()));
     }
     if (trading) {
       old.scheduler.after(outcome instanceof Outcome.Done ? 0 : 100, this::pay);
@@ -138,7 +149,8 @@ class BackupCutTest {
   }
 
   private void backUp() {
-    var images = IntStream.range(0, SHARDS).mapToObj(s -> step(old, on(s).setOpen(1)).getImage()).toList();
+    var images =
+        IntStream.range(0, SHARDS).mapToObj(s -> step(old, on(s).setOpen(1)).getImage()).toList();
     manifest = step(old, on(0).setDescribe(true)).getManifest();
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition());
     for (int shard = 0; shard < SHARDS; shard++) {
@@ -157,7 +169,8 @@ class BackupCutTest {
   private void restore(int seed) {
     restored = new Fleet(~seed, 3);
     var peers = Fleet.peers("n1", "n2", "n3");
-    this.<String>done(restored, then -> restored.admin("n1").found(peers, SHARDS, 3, manifest.getOrigin(), then));
+    this.<String>done(
+        restored, then -> restored.admin("n1").found(peers, SHARDS, 3, manifest.getOrigin(), then));
     restored.awaitRest();
     var interrupted = pieces.get(restored.random.nextInt(pieces.size()));
     for (var piece : pieces) {
@@ -175,7 +188,8 @@ class BackupCutTest {
   private List<Row> rows(String channel) {
     var pattern = Patterns.any(ChannelId.newBuilder().setName(channel).build());
     var query = List.of(Query.newBuilder().setPattern(pattern).setEveryKey(true).build());
-    Snapshots.Reading reading = done(restored, then -> desk(restored).read(query, Snapshots.MOST_ROWS, null, then));
+    Snapshots.Reading reading =
+        done(restored, then -> desk(restored).read(query, Snapshots.MOST_ROWS, null, then));
     return reading.results().getFirst();
   }
 
