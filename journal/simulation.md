@@ -1,0 +1,104 @@
+# The simulation
+
+`./fermata simulate` runs whole clusters on one thread each, in virtual time: the real lanes, replicas
+with MicroRaft, workers and programs, over the test kit's loop and network and a disk in memory. The
+gateway, the transport and RocksDB are not in it; they are the black-box test's.
+
+```
+./fermata simulate --seeds 2000          # on all cores
+./fermata simulate --seed 660 --trace    # every fault, request, command and event of one seed
+./fermata simulate --idle 300 64         # what an idle cluster of that size sends
+proving/planted/run                      # see planted-bugs.md
+```
+
+## What a seed decides
+
+- **The cluster:** 1, 3 or 5 replicas, 1 to 4 shards, spare and worker-only nodes, 1 to 3 lanes (drawn
+  anew at each start), where workflows run, logs so small that they are trimmed and copied all the
+  time, journals purged after a second, and whether workflows are restored from a checkpoint at every wait.
+- **The load:** about 100 workflows on 2 to 5 keys. Purchases always; of fourteen other kinds about
+  half. Clients retry at any node, cancel at awkward times, and read straight after acks.
+- **The storm:** 3 to 10 s of overlapping faults, from 2 to 16 of the 28 kinds. Four in ten lie in wait
+  for a step of a protocol, such as a decision being applied, and hit that node within 3 ms.
+
+Then everything heals. All that was asked must finish, ten new workflows must commit, every start is
+sent again, everything is read, and no hold, attempt, open request or move may be left.
+
+## Choices
+
+**The shared checker, and checks from inside as well.** The history alone shows a forgotten commit only
+if some client trips over it. So a ledger holds every replica to the commands *and results* of the
+first replica that applied them, and the stores are compared at the end. The first bug was found that
+way: replicas that disagreed about a receipt.
+
+**Some kinds of fault in each storm, not all** (swarm testing). With all at once, a blackout every
+few seconds would hide whatever needs a calm cluster and one stale leader.
+
+**Each process has its own origin of monotonic time.** The test kit's loops all began at 0. The bug
+with the pongs exists only if they differ.
+
+**Programs are rewritten once for all runs.** Nodes still upload and fetch the JARs, but `Settings`
+takes the loader as a function, so a restart costs no class loading.
+
+**The operator is simulated too.** By design a replica whose machine has restarted waits for *every*
+other. If one is gone for good and the rest are too few to replace it, that is for ever. Only then, and
+30 s after the storm, does the simulated operator vouch, and only for disks that were never damaged.
+It took that in 30 of the first 407 seeds, so this is a line that the runbook really needs.
+
+## What it found
+
+The bugs are in [bugs.md](bugs.md). Each batch ran on the fixes of the one before.
+
+| Seeds | Failed | Why |
+| --- | --- | --- |
+| 407 | 41 | The unsaved answer, the size of the control group, and two mistakes of the simulation's own |
+| 1,200 | 2 | The pongs |
+| 4,000 | 4 | A voter dropped too soon |
+| 6,000, before that fix | 1 | Not examined: its report was overwritten |
+| 8,000 | 1 | The late report of a broken connection |
+| 12,000 | 1 | A voter dropped too soon, by the path that the first fix had left |
+| 8,000 (1 to 8,000, at 548b019) | 0 | |
+| 8,000 (8,001 to 16,000, at a4e4e2a) | 0 | |
+
+None of them was in the commit protocol or the space, which had been modelled first. Most were where
+failure detection meets ownership or membership, which had not.
+
+A seed costs about 0.15 s of CPU (8,000 in 1,189 s, warm-up included) and covers 16 virtual seconds
+with 67 commits. The profile is flat: no method of ours has more than 4% of it.
+
+## An idle cluster
+
+Packets a second, sent and received, at the busiest node of each kind.
+
+| | 30 nodes, 6 shards | 300 nodes, 64 shards |
+| --- | --- | --- |
+| From the founding until every lead is in place | 0.45 s | 0.50 s |
+| Packets and bytes that this took | 1,578; 176 KB | 18,886; 12.5 MB |
+| Elections | 7 | 65 |
+| At rest, a node without a replica (it talks to one peer) | 17 | 17 |
+| At rest, a node with a shard's replica | 57 | 57 |
+| At rest, the control group's leader | 581 | 5,252 |
+
+One election for each group, and an idle node's cost does not grow. The control leader's does, by 17
+packets a second for each node. The founding's bytes grow with the square of the size, since every
+node is sent a view that lists every node.
+
+## Wrong guesses
+
+- *Replicas that have applied the same commands store the same bytes.* Nearly: each cuts its recent
+  deltas into segments when it saves, and keeps its own hint of a channel's oldest tuple. The comparison
+  leaves those out, and paged reads cover them.
+- *Partitions and pauses will make stale leaders.* A shard that answered reads without confirming its
+  lead passed 600 seeds. A leader that is cut off steps down before its successor has done anything,
+  and one that wakes from a pause finds the news in its mail. It takes both at once, which is now a
+  fault of its own, `ZOMBIE`; seed 30 then caught it.
+- *A seed that found a bug is a test of it.* Only until the next change to the code or the load.
+  `FoundBugsTest` keeps the seeds, but the direct tests beside them are what pins the bugs.
+
+## What it does not cover
+
+- Code takes no time, so overload is only reported by a loop, never caused. Monotonic clocks don't drift.
+- No fault strikes during the founding itself, outcomes are never purged, and there are no zones.
+- A group that has dropped a silent voter is one short until the newcomer is promoted, a few round
+  trips later. Losing another for good in that window needs a repair that no command offers. Raft's
+  changes of one member at a time leave no way round it.
