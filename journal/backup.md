@@ -37,6 +37,9 @@ Nothing is un-ended, since nothing above P is ever applied. Three things did not
 - **A cancel that lost** to a commit above P would win when replayed without it. It is left out.
 - **A cancel that won** against a decision below P must stay, however late. Otherwise the home commits what the shards dropped.
 
+Writing this down showed a fourth: a program deployed between the position and the last seal could be missing for a workflow
+that is there. The backup looks, and fails.
+
 One case is not exact. A workflow that changes no tuple takes its position from a check, with no hold, and tells its home
 later. Nobody can wait for what nobody knows of, so it may come back as running. It changes nothing the second time either,
 unless the space has changed by then.

@@ -62,6 +62,10 @@ public final class Backup {
     var manifest = describe();
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition()).build();
     onEveryShard(shard -> steps.take(on(shard).setSeal(seal.toBuilder().setImage(imageOf(shard)))));
+    // One shard's tail could start a workflow whose program came too late for another's.
+    if (describe().getDeployedIn() != manifest.getDeployedIn()) {
+      throw new IllegalStateException("A program was deployed just then. Take the backup again.");
+    }
     return manifest;
   }
 

@@ -94,6 +94,7 @@ public final class Backups {
         .setOrigin(Origin.newBuilder().setCluster(view.getCluster()))
         .setShards(Groups.shardCount(view))
         .setReplicas(view.getReplicasPerShard())
+        .setDeployedIn(view.getDeployedIn())
         .putAllTypes(view.getTypesMap())
         .putAllServices(view.getServicesMap());
   }
