@@ -22,7 +22,8 @@ Wrong guesses:
   room away too.
 - **Two cores can run five nodes as they are.** Restarted JVMs spent them on the optimising compiler: with five replicas
   and 20 purchases a second, the cluster took up to 45 s to be calm after a fault. With the quick compiler alone, 10 a
-  second and 4 shards, which is what the tests use there, it took at most 9.4 s.
+  second and 4 shards, which is what the tests use there, it took at most 9.4 s. (That trial also had the serial
+  collector, and no partitions.)
 
 ## Can it fail?
 
@@ -88,4 +89,5 @@ No broken promise. Three things that cost time:
 ## Not tested
 
 - Real machines with five replicas, a real reboot, or a disk that tears a block.
+- A cluster with TLS and tokens.
 - The real machines ran the code as it was before the 503 above.
