@@ -25,12 +25,14 @@ public final class JvmFlags {
 
   /** For the launcher: prints those of a node that has this machine alone, and then the given. */
   public static void main(String[] own) {
-    forOneOf(1, List.of(own)).forEach(System.out::println);
+    forOneOf(1, Runtime.getRuntime().availableProcessors(), List.of(own))
+        .forEach(System.out::println);
   }
 
-  /** Ours for one of so many nodes on this machine, followed by the operator's own, which win. */
-  static List<String> forOneOf(int nodes, List<String> own) {
-    int cores = Runtime.getRuntime().availableProcessors();
+  /**
+   * Ours for one of so many nodes that share the cores, followed by the operator's own, which win.
+   */
+  static List<String> forOneOf(int nodes, int cores, List<String> own) {
     int percentOfMemory = Math.clamp(60 / nodes, 2, 40);
     var flags =
         new ArrayList<>(

@@ -6,6 +6,7 @@ import dev.fermata.node.process.NodeCommand;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.transport.Address;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ final class Layout {
     var command = new ArrayList<>(plan.prefix());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-XX:ErrorFile=" + dir.resolve(id + ".crash.log"));
-    command.addAll(JvmFlags.forOneOf(plan.nodes(), plan.jvmFlags()));
+    command.addAll(JvmFlags.forOneOf(plan.nodes(), cores(), plan.jvmFlags()));
     command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
     command.addAll(List.of("--id", id, "--data", data, "--log", log));
     command.addAll(List.of("--host", http.host(), "--port", Integer.toString(http.port())));
@@ -66,6 +67,19 @@ final class Layout {
 
   private String peer(int index) {
     return new Address(host(index), firstPort + 2 * index + 1).toString();
+  }
+
+  /** The nodes' cores, which a prefix can make other than this process's. */
+  private int cores() {
+    if (plan.prefix().isEmpty()) {
+      return Runtime.getRuntime().availableProcessors();
+    }
+    var nproc = Stream.concat(plan.prefix().stream(), Stream.of("nproc")).toList();
+    try (var output = new ProcessBuilder(nproc).start().inputReader()) {
+      return Integer.parseInt(output.readAllAsString().strip());
+    } catch (IOException | NumberFormatException e) {
+      throw new IllegalStateException("Cannot run " + String.join(" ", nproc) + ".", e);
+    }
   }
 
   private String seeds() {
