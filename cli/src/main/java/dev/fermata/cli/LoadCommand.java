@@ -88,7 +88,7 @@ final class LoadCommand implements Runnable {
     long seed = ThreadLocalRandom.current().nextLong(1L << 48);
     var timekeeper = Timekeeper.follow(clock);
     try (var file = new HistoryFile(history);
-        var pulse = new Pulse(System.out);
+        var pulse = new Pulse();
         var driver = new Driver(cluster, loops, Clock.LOCAL, file.andThen(pulse))) {
       var load = new Share(driver, market, traffic.traffic(), part, seed);
       if (crowd != null) {

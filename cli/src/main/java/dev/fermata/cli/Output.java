@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -24,7 +25,7 @@ final class Output {
     System.out.print(json ? tree.toPrettyString() + "\n" : text.apply(tree));
   }
 
-  static void tell(String format, Object... values) {
+  static void tell(String format, @Nullable Object... values) {
     System.err.println(format.formatted(values));
   }
 

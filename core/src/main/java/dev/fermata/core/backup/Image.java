@@ -64,7 +64,7 @@ final class Image {
   }
 
   private static long weight(byte[] key, Optional<byte[]> value) {
-    return BYTES_OF_AN_ENTRY + key.length + value.map(it -> it.length).orElse(0);
+    return (long) BYTES_OF_AN_ENTRY + key.length + value.map(it -> it.length).orElse(0);
   }
 
   /** Each method says whether there is room for more. */

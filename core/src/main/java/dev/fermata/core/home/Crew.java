@@ -33,7 +33,7 @@ final class Crew {
   /** The same for one workflow as long as nodes stay up, so that it finds its continuation warm. */
   String workerFor(String workflow) {
     refresh();
-    int hash = workflow.hashCode() * 0x9e3779b9 >>> 8;
+    int hash = (workflow.hashCode() * 0x9e3779b9) >>> 8;
     if (!hands.isEmpty() && hash % (leaders + others) >= leaders) {
       var hand = hands.get(hash / (leaders + others) % hands.size());
       if (!router.liveness().isSuspect(hand)) {

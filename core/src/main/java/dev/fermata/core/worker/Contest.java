@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Turn;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +107,7 @@ final class Contest {
             });
   }
 
-  private Part.Builder partOf(String key, TreeMap<Integer, Part.Builder> parts) {
+  private Part.Builder partOf(String key, Map<Integer, Part.Builder> parts) {
     return parts.computeIfAbsent(router.shardOf(key), shard -> Part.newBuilder().setShard(shard));
   }
 }

@@ -35,7 +35,8 @@ public record Target(String host, int port, boolean secure, boolean multiplexed,
     } catch (URISyntaxException _) {
       // What is cut out is where people put passwords and keys.
       throw new IllegalArgumentException(
-          ("'%s' is not a base URL such as http://host:8080/path (or https, h2c, h2). Credentials go in each node's --service-headers.")
+          ("'%s' is not a base URL such as http://host:8080/path (or https, h2c, h2)."
+                  + " Credentials go in each node's --service-headers.")
               .formatted(
                   baseUrl.replaceFirst("(?s)(?<=//).*@", "…@").replaceFirst("(?s)\\?.*", "?…")));
     }

@@ -6,7 +6,6 @@ import dev.fermata.proving.history.Event.Refusal;
 import dev.fermata.proving.history.Event.Submission;
 import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.Due;
-import java.io.PrintStream;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +19,6 @@ public final class Pulse implements Consumer<Event>, AutoCloseable {
   private static final long SWAMPED_MEDIAN_MICROS = 1_000_000;
   private static final double SWAMPED_REFUSALS = 0.05;
 
-  private final PrintStream out;
   private final Recorder waits = new Recorder(2);
   private final AtomicLong submitted = new AtomicLong();
   private final AtomicLong refused = new AtomicLong();
@@ -31,8 +29,7 @@ public final class Pulse implements Consumer<Event>, AutoCloseable {
   private volatile boolean swamped;
 
   @SuppressWarnings("FutureReturnValueIgnored") // It beats until it is closed.
-  public Pulse(PrintStream out) {
-    this.out = out;
+  public Pulse() {
     timer.scheduleAtFixedRate(this::beat, BEAT_SECONDS, BEAT_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -69,7 +66,7 @@ public final class Pulse implements Consumer<Event>, AutoCloseable {
     long refusals = refused.getAndSet(0);
     long median = lately.getValueAtPercentile(50);
     swamped = median > SWAMPED_MEDIAN_MICROS || refusals > offered * SWAMPED_REFUSALS;
-    out.printf(
+    System.out.printf(
         "%tT  %d/s offered, %d refused, %d open; p50 %.1f  p99 %.1f  max %.0f ms%n",
         Clock.LOCAL.now() / 1000,
         offered / BEAT_SECONDS,
