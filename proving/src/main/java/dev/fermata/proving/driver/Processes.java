@@ -82,12 +82,13 @@ public final class Processes {
     return cluster.members().stream().mapToLong(node -> size(new File(node.data()))).sum();
   }
 
-  /** Has each node collect its garbage, so that resident memory is near what it really needs. */
-  public void collectGarbage() throws IOException {
-    var jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+  /** Has each living node collect its garbage, and adds up what they hold then. */
+  public Memory memory() throws IOException {
+    var sum = Memory.NONE;
     for (var node : living().toList()) {
-      Cores.run(jcmd, Long.toString(node.pid()), "GC.run");
+      sum = sum.plus(Memory.of(node.pid()));
     }
+    return sum;
   }
 
   private Stream<ProcessHandle> living() {

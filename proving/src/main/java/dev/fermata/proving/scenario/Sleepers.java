@@ -4,6 +4,7 @@ import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.driver.Example;
 import dev.fermata.proving.driver.Layout;
 import dev.fermata.proving.driver.Market;
+import dev.fermata.proving.driver.Memory;
 import dev.fermata.proving.driver.Patience;
 import dev.fermata.proving.driver.Purchase;
 import dev.fermata.proving.driver.Rig;
@@ -25,9 +26,6 @@ final class Sleepers implements Scenario {
   private static final double IDLE_CORES = 0.1;
   private static final double RESTART_SECONDS = 10;
 
-  /** Time for a JVM to hand collected memory back. */
-  private static final Duration UNCOMMIT = Duration.ofSeconds(3);
-
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
     try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
@@ -36,17 +34,14 @@ final class Sleepers implements Scenario {
       load.traffic().tune(rig.stubs());
       market.trade(load.rate(), new Window(rig.now(), load.window(rig.now()).beganAt())).join();
       rig.driver().drain(Patience.AMPLE);
-      long emptyBytes = neededBytes(rig);
+      var empty = rig.processes().memory();
 
       int size = terms.scaled(CROWD);
       card.say("Parking %,d workflows of %d branches.".formatted(size, BRANCHES));
       var crowd = park(rig, market, size);
       sleep(rig, terms.duration().orElse(SLEEP), card);
       int replicas = Layout.of(rig.driver()).shards().getFirst().replicas().size();
-      double copies = (double) size * BRANCHES * replicas;
-      card.note(
-          "bytesPerBranchUncollected", (rig.processes().residentBytes() - emptyBytes) / copies);
-      card.atMost("bytesPerBranch", (neededBytes(rig) - emptyBytes) / copies, BYTES_A_BRANCH);
+      weigh(empty, rig.processes().memory(), (double) size * BRANCHES * replicas, card);
 
       restart(rig, market, card);
       long releasedAt = crowd.watched().release();
@@ -78,6 +73,18 @@ final class Sleepers implements Scenario {
     card.atMost("idleCoresPerNode", cores / rig.processes().ids().size(), IDLE_CORES);
   }
 
+  private static void weigh(Memory empty, Memory full, double copies, Scorecard card) {
+    card.note("liveHeapPerBranch", (full.liveBytes() - empty.liveBytes()) / copies);
+    card.note("nativePerBranch", (full.nativeBytes() - empty.nativeBytes()) / copies);
+    card.note("residentMiB", full.residentBytes() >> 20);
+    card.atMost(
+        "bytesPerBranch", (full.neededBytes() - empty.neededBytes()) / copies, BYTES_A_BRANCH);
+    card.atMost(
+        "residentPerBranch",
+        (full.residentBytes() - empty.residentBytes()) / copies,
+        BYTES_A_BRANCH);
+  }
+
   private static void restart(Rig rig, Market market, Scorecard card) {
     var nodes = rig.processes();
     for (var node : nodes.ids()) {
@@ -94,11 +101,5 @@ final class Sleepers implements Scenario {
 
   private static void answer(Rig rig, Delivery how, Service... services) {
     List.of(services).forEach(service -> rig.stubs().behave(service, Behaviour.PROMPT.by(how)));
-  }
-
-  private static long neededBytes(Rig rig) throws IOException {
-    rig.processes().collectGarbage();
-    Patience.sleep(UNCOMMIT);
-    return rig.processes().residentBytes();
   }
 }
