@@ -62,7 +62,7 @@ final class BackupCommand implements Callable<Integer> {
           if (e.status() != CONFLICT || tries == TRIES) {
             throw e;
           }
-          Output.tell("%s Starting again.", e.getMessage());
+          Output.tell("%s Starting again.", String.valueOf(e.getMessage()));
         }
       }
     }

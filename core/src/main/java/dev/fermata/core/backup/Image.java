@@ -19,7 +19,7 @@ final class Image {
   private static final byte[] FIRST = {0x10};
 
   private static final byte[] END = {(byte) 0xff};
-  private static final int BYTES_OF_AN_ENTRY = 96;
+  private static final long BYTES_OF_AN_ENTRY = 96;
 
   private final Store store;
 
