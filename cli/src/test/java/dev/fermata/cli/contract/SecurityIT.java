@@ -132,7 +132,9 @@ class SecurityIT {
         var forged = Base64.getUrlDecoder().decode(token);
         forged[bit / 8] ^= (byte) (1 << (bit % 8));
         var text = Base64.getUrlEncoder().withoutPadding().encodeToString(forged);
-        assertThat(send(Role.ANYONE, "POST", "/v1/replies/" + text, yes).statusCode())
+        // The search of the nodes' files below shows that this reached no log.
+        assertThat(
+                send(Role.ANYONE, "POST", "/v1/replies/" + text, '"' + SECRET + '"').statusCode())
             .isEqualTo(404);
       }
       assertThat(client.status("po").running()).isTrue();

@@ -160,6 +160,9 @@ public final class Workflow {
     if (!isOpen() || append.getRevision() != revision()) {
       return false;
     }
+    if (append.getProgress().getSegment().getFrom() > journal.length()) {
+      return false;
+    }
     for (var seen : append.getSeenList()) {
       if (!calls.stands(seen)) {
         return false;

@@ -3,6 +3,7 @@ package dev.fermata.core.lane;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Refresher;
 import dev.fermata.core.control.Steward;
+import dev.fermata.core.customs.Customs;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.port.Logs;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lane implements Network.Receiver {
   private final Commons commons;
+  private final Customs customs;
   private final Logs logs;
   private final Router router;
   private final Library library;
@@ -39,6 +41,7 @@ public final class Lane implements Network.Receiver {
 
   public Lane(Commons commons, int index, Loop loop, Network network, Logs logs, Outside outside) {
     this.commons = commons;
+    this.customs = new Customs(loop);
     this.logs = logs;
     this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, network);
     this.library = new Library(router, loop, commons.programs());
@@ -97,6 +100,9 @@ public final class Lane implements Network.Receiver {
 
   @Override
   public void receive(String node, Packet packet) {
+    if (!passes(node, packet)) {
+      return;
+    }
     // Gossip may come from another cluster's node of the same id, which is no sign of life in ours.
     if (packet.hasGossip()) {
       dispatch(node, packet);
@@ -111,6 +117,11 @@ public final class Lane implements Network.Receiver {
   @Override
   public void linkLost(String node) {
     router.linkLost(node);
+  }
+
+  private boolean passes(String node, Packet packet) {
+    boolean own = !packet.hasGossip() && node.equals(commons.self().getNode());
+    return own || customs.clears(node, packet, commons.view());
   }
 
   private void dispatch(String node, Packet packet) {

@@ -88,6 +88,9 @@ public final class Directory {
 
   /** Whether the sender of this hello may say more than which cluster it is in. */
   boolean isFellow(Hello hello) {
-    return !cluster.isEmpty() && cluster.equals(hello.getCluster());
+    // A node dials itself only to gossip with a seed, and checks no other packet in its own name.
+    return !cluster.isEmpty()
+        && cluster.equals(hello.getCluster())
+        && !self.equals(hello.getFrom());
   }
 }

@@ -1,0 +1,57 @@
+package dev.fermata.core.customs;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.View;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drops the packets that no node of this version would send. A leader logs a request much as it
+ * came, and an entry that cannot be applied would halt every replica, at every restart.
+ */
+public final class Customs {
+  private static final Logger LOG = LoggerFactory.getLogger(Customs.class);
+  private static final long MILLIS_BETWEEN_COMPLAINTS = 10_000;
+
+  private final Loop loop;
+  private long nextComplaintAt = Long.MIN_VALUE;
+
+  public Customs(Loop loop) {
+    this.loop = loop;
+  }
+
+  public boolean clears(String node, Packet packet, View view) {
+    try {
+      switch (packet.getBodyCase()) {
+        case REQUEST -> check(packet.getRequest(), Groups.shardCount(view));
+        case WAKE -> HomeRules.check(packet.getWake());
+        case GOSSIP -> ControlRules.check(packet.getGossip().getView(), view);
+        default -> {}
+      }
+      return true;
+    } catch (IllegalArgumentException malformed) {
+      if (loop.millis() >= nextComplaintAt) {
+        nextComplaintAt = loop.millis() + MILLIS_BETWEEN_COMPLAINTS;
+        LOG.warn("Dropped a malformed packet from {}: {}", node, malformed.getMessage());
+      }
+      return false;
+    }
+  }
+
+  private static void check(Request request, int shards) {
+    // A node that has not joined leads nothing, and only redirects.
+    if (shards < 1) {
+      return;
+    }
+    switch (request.getKindCase()) {
+      case SPACE -> SpaceRules.check(request.getSpace(), shards);
+      case HOME -> HomeRules.check(request.getHome(), shards);
+      case INSPECT -> HomeRules.check(request.getInspect().getExtract());
+      case CONTROL -> ControlRules.check(request.getControl(), shards);
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.fermata.core.customs;
+
+import static dev.fermata.core.customs.Rules.checkWait;
+import static dev.fermata.core.customs.Rules.require;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.Wake;
+import dev.fermata.core.schema.journal.Events;
+import java.util.List;
+
+/** The shape of what passes between a home, its workers and the desks. */
+final class HomeRules {
+  private HomeRules() {}
+
+  static void check(HomeRequest request, int shards) {
+    switch (request.getKindCase()) {
+      case APPEND -> check(request.getAppend(), shards);
+      case INPUT -> checkAnswers(request.getInput().getAnswersList());
+      case AWAIT -> checkWait(request.getAwait().getWaitMillis());
+      case LOAD -> require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
+      case START, CHILD, RECLAIM, CANCEL, KIND_NOT_SET -> {}
+    }
+  }
+
+  static void check(Extract extract) {
+    require(
+        extract.getFromEvent() >= 0 && extract.getMostEvents() >= 0,
+        "it extracts less than nothing");
+  }
+
+  static void check(Wake wake) {
+    checkAnswers(wake.getAnswersList());
+  }
+
+  private static void check(Append append, int shards) {
+    require(!append.hasAttempt(), "only a home's leader names an attempt");
+    check(append.getProgress());
+    checkIntents(append.getEnding().getSequel().getCallsList());
+    SpaceRules.checkClaims(append.getBlocked().getUntilList());
+    SpaceRules.checkClaims(append.getBlocked().getClaimsList());
+    append.getPartsList().forEach(part -> SpaceRules.check(part, shards));
+    require(
+        append.getPartsList().stream().map(Part::getShard).distinct().count()
+            == append.getPartsCount(),
+        "two parts are for one shard");
+  }
+
+  private static void check(Progress progress) {
+    var segment = progress.getSegment();
+    require(segment.getFrom() >= 0, "a segment begins before its journal");
+    require(segment.getCount() == eventsIn(segment), "a segment miscounts its events");
+    require(
+        !progress.hasCheckpoint()
+            || progress.getCheckpoint().getAt() == segment.getFrom() + segment.getCount(),
+        "a checkpoint is not at the end of its segment");
+    checkIntents(progress.getIntentsList());
+  }
+
+  private static int eventsIn(Segment segment) {
+    try {
+      return Events.parseFrom(segment.getEvents()).getEventsCount();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("a segment cannot be read", e);
+    }
+  }
+
+  private static void checkIntents(List<Intent> intents) {
+    for (var intent : intents) {
+      require(intent.getKind() != Intent.Kind.UNRECOGNIZED, "an intent is of an unknown kind");
+    }
+  }
+
+  private static void checkAnswers(List<Answer> answers) {
+    for (var answer : answers) {
+      require(answer.getKind() != Answer.Kind.UNRECOGNIZED, "an answer is of an unknown kind");
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.fermata.proving.fuzz;
+
+import dev.fermata.node.transport.FramesTarget;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Jazzer's way in, which it finds by the methods' names. */
+public final class Fuzz {
+  static final Map<String, Supplier<Target>> TARGETS =
+      Map.of(
+          "http", HttpTarget::new,
+          "frames", FramesTarget::new,
+          "packets", PacketsTarget::new,
+          "json", JsonTarget::new,
+          "cursors", CursorsTarget::new,
+          "tokens", TokensTarget::new,
+          "checkpoints", CheckpointsTarget::new,
+          "disk", DiskTarget::new);
+
+  private static Target target;
+
+  private Fuzz() {}
+
+  /** Is given the target's name and the folder of its corpus. */
+  public static void fuzzerInitialize(String[] arguments) throws IOException {
+    target = TARGETS.get(arguments[0]).get();
+    int number = 0;
+    for (var seed : target.seeds()) {
+      Files.write(Path.of(arguments[1], "seed-" + number++), seed);
+    }
+  }
+
+  public static void fuzzerTestOneInput(byte[] input) throws Exception {
+    target.take(input);
+  }
+}
