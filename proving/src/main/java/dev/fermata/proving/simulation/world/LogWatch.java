@@ -8,6 +8,7 @@ import ch.qos.logback.core.spi.FilterReply;
 import dev.fermata.core.port.Invariants;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
@@ -46,17 +47,22 @@ public final class LogWatch extends TurboFilter {
       return FilterReply.NEUTRAL;
     }
     if (format != null && level == Level.ERROR) {
-      WORLD.get().fail(Check.NO_ERRORS, line(format, arguments, thrown));
+      WORLD.get().fail(Check.NO_ERRORS, line(format, arguments, thrown, LogWatch::traceOf));
     } else if (format != null) {
-      WORLD.get().tell(() -> "log: " + line(format, arguments, thrown));
+      // A stack trace would show who started the simulation, and so differ between runs of a seed.
+      WORLD.get().tell(() -> "log: " + line(format, arguments, thrown, Throwable::toString));
     }
     return FilterReply.DENY;
   }
 
-  private static String line(String format, Object[] arguments, @Nullable Throwable thrown) {
+  private static String line(
+      String format,
+      Object[] arguments,
+      @Nullable Throwable thrown,
+      Function<Throwable, String> describe) {
     var line = MessageFormatter.arrayFormat(format, arguments);
     var cause = thrown == null ? line.getThrowable() : thrown;
-    return cause == null ? line.getMessage() : line.getMessage() + ": " + traceOf(cause);
+    return cause == null ? line.getMessage() : line.getMessage() + ": " + describe.apply(cause);
   }
 
   private static String traceOf(Throwable thrown) {
