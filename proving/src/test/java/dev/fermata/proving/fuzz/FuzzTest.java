@@ -7,10 +7,18 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class FuzzTest {
+  private final Runnable restoreLogs = Fuzz.silenceLogs();
+
+  @AfterEach
+  void restoreLogs() {
+    restoreLogs.run();
+  }
+
   static Stream<String> targets() {
     return Fuzz.TARGETS.keySet().stream().sorted();
   }
