@@ -71,7 +71,11 @@ We expected the seeds to find all six. The last two rest on reasoning, and `Tail
 
 `BackupIT` does it on real processes under 60 purchases a second, splices the two clusters' histories at P, and gives them to
 the shared checker. In its first run 448 workflows were finished, 56 ran again and 172 were absent; 159 keyed calls were
-repeated, and every rule held.
+repeated, and every rule held. It also passed with `-Ddawdle=40`, where the reader stops for longer than a snapshot lives.
+
+By hand, once, on a busy machine: an idle cluster with 153 MB was backed up in 7.0 s to a file of 88 MB, and loaded in 8.4 s.
+A node that was killed during a second backup made it start again, and that file restored all 75,000 tuples and a waiting
+workflow. What a backup does to answer-to-ack at full load has not been measured.
 
 ## Limits
 
