@@ -26,3 +26,7 @@
 | A node that had been silent long ago, and not pinged since, counted as gone the moment that it owned a call again. | Reading `Liveness` for seed 1398 | Old silence makes it suspect, not gone. |
 | A node that was cut off held its clients' requests for 10 s, and long polls for up to 70 s, while other nodes had the answer. | `chaos`: waits as long as the partition, though the leaders had moved | It answers 503 once the home has been out of reach for longer than an election takes. |
 | A stopping node had one deadline for its calls. On a busy cluster, calls whose intents were slow to be recorded left just before it, and were lost. | `RollingRestartIT` | A service's time counts from the last send, and the cluster gets 20 s (`backup.md`). |
+| Six kinds of well-framed packet halted a node, and one of them reached the log and would have halted every replica. | Jazzer, target `packets` (`locking-the-doors.md`) | `customs` checks a packet's shape where it enters a lane. |
+| A reply with a made-up token, which needs no credentials, was written to the log with its body before it was refused. | Reading the way of a reply for a secured cluster | The home's leader refuses it itself. `SecurityIT` searches the nodes' files. |
+| The reply token of a call gave away those of later, equal calls from the same branch. | Reading `Keys` | Later keys derive from the secret too. |
+| A seed's story differed between two runs when a warning in it had a stack trace, which named the line that began the run. | `SimulationTest`, seed 7 | A story has the exception without its stack. |
