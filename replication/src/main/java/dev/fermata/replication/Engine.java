@@ -116,6 +116,12 @@ final class Engine {
     }
   }
 
+  /** Acts as if the leader had been silent for too long. Its next message undoes that. */
+  void timeOutLeader() {
+    tasks.skip(Host.TIMEOUT_MILLIS);
+    tick();
+  }
+
   void retryElection() {
     tasks.runElectionTimer();
   }

@@ -27,6 +27,7 @@ final class EngineTasks implements RaftNodeExecutor {
   private @Nullable Runnable flush;
   private int attempts;
   private int termOfLastLeader;
+  private long skippedMillis;
 
   EngineTasks(Host host, DurableLog log) {
     this.host = host;
@@ -58,10 +59,10 @@ final class EngineTasks implements RaftNodeExecutor {
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     if (unit == TimeUnit.MILLISECONDS && delay >= ELECTION_MILLIS) {
       timers.remove(election);
-      election = new Timer(host.now() + electionMillis(), task);
+      election = new Timer(now() + electionMillis(), task);
       timers.add(election);
     } else {
-      timers.add(new Timer(host.now() + unit.toMillis(delay) / TIME_SCALE, task));
+      timers.add(new Timer(now() + unit.toMillis(delay) / TIME_SCALE, task));
     }
   }
 
@@ -77,6 +78,15 @@ final class EngineTasks implements RaftNodeExecutor {
             ? 1L << Math.min(log.term() - termOfLastLeader, 4)
             : 1 + Math.min(attempts++ / 4, 4);
     return factor * host.loop.random().nextLong(base, 2 * base);
+  }
+
+  /** Puts this engine's clock forward. Nothing but timeouts depends on it. */
+  void skip(long millis) {
+    skippedMillis += millis;
+  }
+
+  private long now() {
+    return host.now() + skippedMillis;
   }
 
   void runElectionTimer() {
@@ -97,7 +107,7 @@ final class EngineTasks implements RaftNodeExecutor {
 
   private @Nullable Timer takeDue() {
     for (int i = 0; i < timers.size(); i++) {
-      if (timers.get(i).due <= host.now()) {
+      if (timers.get(i).due <= now()) {
         return timers.remove(i);
       }
     }
@@ -108,7 +118,7 @@ final class EngineTasks implements RaftNodeExecutor {
     return new Clock() {
       @Override
       public long millis() {
-        return host.now() * TIME_SCALE;
+        return now() * TIME_SCALE;
       }
 
       @Override

@@ -92,6 +92,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
+  void suspect(String node) {
+    if (node.equals(leader())) {
+      guard.engine.timeOutLeader();
+      settle();
+    }
+  }
+
   private void onDurable() {
     Leadership leadership = leadership();
     if (leadership != null) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,6 +92,12 @@ public final class Replicas implements Logs {
     }
   }
 
+  @Override
+  public void linkLost(String node) {
+    // A link can break in the middle of a send, and so from inside the library.
+    host.loop.soon(() -> forEachRunning(replica -> replica.suspect(node)));
+  }
+
   private void erase(int group) {
     groups.remove(group);
     retired.add(group);
@@ -100,15 +107,19 @@ public final class Replicas implements Logs {
 
   private void tick() {
     host.tick();
-    // A machine may open or retire groups from inside a tick.
+    forEachRunning(Replica::tick);
+    if (!flushing && host.now() >= flushAt) {
+      flush();
+    }
+  }
+
+  /** A machine may open or retire groups meanwhile. */
+  private void forEachRunning(Consumer<Replica<?, ?>> action) {
     for (Handle<?, ?> handle : List.copyOf(groups.values())) {
       Replica<?, ?> replica = handle.running();
       if (replica != null) {
-        replica.tick();
+        action.accept(replica);
       }
-    }
-    if (!flushing && host.now() >= flushAt) {
-      flush();
     }
   }
 

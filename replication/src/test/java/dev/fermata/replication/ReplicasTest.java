@@ -85,6 +85,30 @@ class ReplicasTest {
   }
 
   @Test
+  void followersThatSeeTheirLinksBreakWaitForNoTimeout() {
+    s = new Script(3, Settings.DEFAULT);
+    s.runFor(2000); // Until the first founder's head start is over.
+    s.a.stop(MemoryDisk::crash);
+    s.runFor(2);
+    s.b.loseLinkTo(s.a);
+    s.c.loseLinkTo(s.a);
+    assertThat(s.runUntil(() -> !s.leaders().isEmpty(), 20)).isTrue();
+  }
+
+  @Test
+  void oneFollowersBrokenLinksDeposeNoLeader() {
+    s = new Script(3, Settings.DEFAULT);
+    s.keepWriting(50);
+    s.runFor(2000);
+    for (int breaks = 0; breaks < 100; breaks++) {
+      s.b.loseLinkTo(s.a);
+      s.runFor(37);
+    }
+    assertThat(s.figure("elections")).isEqualTo(1);
+    assertThat(s.write(s.a)).isTrue();
+  }
+
+  @Test
   void aLeaderWhoseLoopIsVeryBusyStaysInOffice() {
     s = new Script(3, Settings.DEFAULT);
     s.a.slowness = 12;

@@ -101,6 +101,10 @@ final class Server {
     }
   }
 
+  void loseLinkTo(Server other) {
+    replicas.linkLost(other.name);
+  }
+
   boolean isUp() {
     return loop != null;
   }

@@ -34,4 +34,10 @@ public interface Logs {
 
   /** Hands over what a {@link Wire} carried. It is dropped if the group is not open. */
   void receive(String node, int group, ByteString message);
+
+  /**
+   * A hint that the node's process may have ended, so that its followers need not wait out its
+   * silence. A wrong one deposes nobody whom a majority still hears.
+   */
+  void linkLost(String node);
 }

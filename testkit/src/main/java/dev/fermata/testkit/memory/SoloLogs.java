@@ -45,5 +45,8 @@ public final class SoloLogs implements Logs {
   }
 
   @Override
+  public void linkLost(String node) {}
+
+  @Override
   public void receive(String from, int group, ByteString message) {}
 }

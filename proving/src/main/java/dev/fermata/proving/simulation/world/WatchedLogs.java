@@ -46,4 +46,9 @@ record WatchedLogs(String node, Logs real, Ledger ledger, Map<Integer, Resident<
   public void receive(String from, int group, ByteString message) {
     real.receive(from, group, message);
   }
+
+  @Override
+  public void linkLost(String peer) {
+    real.linkLost(peer);
+  }
 }
