@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.calls.Caller;
 import dev.fermata.core.calls.ReplyToken;
+import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
@@ -40,6 +41,7 @@ public final class Desk {
 
   private final Router router;
   private final Loop loop;
+  private final Admission admission;
   private final BiConsumer<ByteString, Consumer<Program>> library;
   private final Snapshots snapshots;
   private final Consumer<Runnable> refreshView;
@@ -47,11 +49,13 @@ public final class Desk {
   public Desk(
       Router router,
       Loop loop,
+      Admission admission,
       BiConsumer<ByteString, Consumer<Program>> library,
       Snapshots snapshots,
       Consumer<Runnable> refreshView) {
     this.router = router;
     this.loop = loop;
+    this.admission = admission;
     this.library = library;
     this.snapshots = snapshots;
     this.refreshView = refreshView;
@@ -184,7 +188,7 @@ public final class Desk {
 
   private void submit(
       Errand<Status> errand, Program program, Start.Builder start, Consumer<Status> started) {
-    if (loop.isOverloaded()) {
+    if (!admission.admits(false)) {
       errand.refuseForOverload();
       return;
     }

@@ -24,6 +24,6 @@ public interface Office {
   /** Shard time, which is what deadlines are in. */
   long now();
 
-  /** New work should be refused. */
-  boolean isOverloaded();
+  /** Whether there is room for one more workflow. Asking uses some up. */
+  boolean admitsStart();
 }

@@ -6,6 +6,7 @@ import dev.fermata.core.control.Steward;
 import dev.fermata.core.customs.Customs;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
@@ -47,9 +48,10 @@ public final class Lane implements Network.Receiver {
     this.library = new Library(router, loop, commons.programs());
     var positions = new Positions(router, loop);
     var snapshots = new Snapshots(router, loop, positions::next);
-    this.residents = new Residents(commons, index, loop, router, logs, positions);
+    var admission = new Admission(loop);
+    this.residents = new Residents(commons, index, loop, admission, router, logs, positions);
     this.worker = new Worker(router, loop, outside, library::load, snapshots);
-    this.desk = new Desk(router, loop, library::load, snapshots, new Refresher(router)::refresh);
+    this.desk = new Desk(router, loop, admission, library::load, snapshots, new Refresher(router)::refresh);
     this.errands = new Errands(commons, index, router, loop);
     this.admin = new Admin(errands);
     this.inspector = new Inspector(router, loop, library);
@@ -117,6 +119,7 @@ public final class Lane implements Network.Receiver {
   @Override
   public void linkLost(String node) {
     router.linkLost(node);
+    logs.linkLost(node);
   }
 
   private boolean passes(String node, Packet packet) {

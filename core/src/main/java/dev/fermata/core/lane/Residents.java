@@ -8,6 +8,7 @@ import dev.fermata.core.control.Control;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Steward;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
@@ -37,16 +38,18 @@ final class Residents {
   private final Commons commons;
   private final int lane;
   private final Loop loop;
+  private final Admission admission;
   private final Router router;
   private final Logs logs;
   private final Positions positions;
   private final Map<Integer, Resident> residents = new TreeMap<>();
   private boolean hasSeenAView;
 
-  Residents(Commons commons, int lane, Loop loop, Router router, Logs logs, Positions positions) {
+  Residents(Commons commons, int lane, Loop loop, Admission admission, Router router, Logs logs, Positions positions) {
     this.commons = commons;
     this.lane = lane;
     this.loop = loop;
+    this.admission = admission;
     this.router = router;
     this.logs = logs;
     this.positions = positions;
@@ -107,7 +110,7 @@ final class Residents {
   }
 
   private Shard shard(int shard, Log<Command, Object> log, Store store) {
-    return new Shard(shard, log, store, router, loop, positions::next, commons.settings().shard());
+    return new Shard(shard, log, store, router, loop, admission, positions::next, commons.settings().shard());
   }
 
   private <C extends MessageLite, R> void open(

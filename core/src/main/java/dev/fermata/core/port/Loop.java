@@ -32,11 +32,6 @@ public interface Loop {
   /** How long tasks have lately had to wait for their turn: the sign of overload. */
   long lagMillis();
 
-  /** New work should be refused, so that the work that was accepted stays quick. */
-  default boolean isOverloaded() {
-    return lagMillis() > 40;
-  }
-
   /** Runs a task again and again, until the timer is cancelled. */
   default Timer every(long millis, Runnable task) {
     return new Repeating(this, millis, task);

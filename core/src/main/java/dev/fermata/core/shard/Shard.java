@@ -5,6 +5,7 @@ import dev.fermata.core.backup.Loader;
 import dev.fermata.core.backup.Restoration;
 import dev.fermata.core.home.Home;
 import dev.fermata.core.home.Policy;
+import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
@@ -42,6 +43,7 @@ public final class Shard implements Machine<Command, Object> {
   final Log<Command, Object> log;
   final Router router;
   final Loop loop;
+  final Admission admission;
   final Consumer<Consumer<Position>> positions;
   final Settings settings;
   final ShardClock clock;
@@ -63,12 +65,14 @@ public final class Shard implements Machine<Command, Object> {
       Store store,
       Router router,
       Loop loop,
+      Admission admission,
       Consumer<Consumer<Position>> positions,
       Settings settings) {
     this.number = number;
     this.log = log;
     this.router = router;
     this.loop = loop;
+    this.admission = admission;
     this.positions = positions;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);

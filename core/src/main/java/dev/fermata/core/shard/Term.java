@@ -1,6 +1,7 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.home.Office;
+import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ShelfLeader;
@@ -29,6 +30,7 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
 
   private final Log<Command, Object> log;
   private final Loop loop;
+  private final Admission admission;
   private final LongSupplier clock;
   private final List<Proposal> unhurried = new ArrayList<>();
   private boolean leisureEndsSoon;
@@ -39,9 +41,10 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   private long lastStamp;
   private boolean over;
 
-  Term(Log<Command, Object> log, Loop loop, LongSupplier clock) {
+  Term(Log<Command, Object> log, Loop loop, Admission admission, LongSupplier clock) {
     this.log = log;
     this.loop = loop;
+    this.admission = admission;
     this.clock = clock;
     this.lastStamp = clock.getAsLong();
   }
@@ -113,9 +116,9 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   }
 
   @Override
-  public boolean isOverloaded() {
+  public boolean admitsStart() {
     boolean slow = timedSince >= 0 && now() - timedSince > MOST_WRITE_MILLIS;
-    return slow || log.backlogBytes() > MOST_BACKLOG_BYTES || loop.isOverloaded();
+    return log.backlogBytes() <= MOST_BACKLOG_BYTES && admission.admits(slow);
   }
 
   /** Calls back once all that has been proposed so far is applied. */

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /** Faults of processes and machines. Each returns whether it could strike. */
 final class Processes {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
-  private static final long OVERLOADED_LAG_MILLIS = 500;
+  private static final long OVERLOADED_LAG_MILLIS = 5_000;
 
   private static final long ZOMBIE_MILLIS = 600;
 
