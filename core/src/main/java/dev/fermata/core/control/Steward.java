@@ -23,6 +23,12 @@ public final class Steward {
   /** How long the preferred node must look well before it gets the lead back. */
   static final int TICKS_OF_CALM = 50;
 
+  /**
+   * A node that has just restarted has compiled none of a leader's code, and all of its shards at
+   * once would stall it. It gets one back, then two more, then four, with this much time between.
+   */
+  private static final int TICKS_BETWEEN_WAVES = 30;
+
   private static final int TICKS_BETWEEN_OFFERS = 5;
 
   /** Nobody is disturbed if the first elections of a new cluster are corrected at once. */
@@ -136,10 +142,20 @@ public final class Steward {
   private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
     if (!isWell(preferred)) {
       now.calmTicks = 0;
-    } else if (++now.calmTicks > (now.eager ? 0 : TICKS_OF_CALM)) {
+    } else if (++now.calmTicks > (now.eager ? 0 : TICKS_OF_CALM + wave(preferred) * TICKS_BETWEEN_WAVES)) {
       now.calmTicks -= TICKS_BETWEEN_OFFERS;
       log.handOver(preferred);
     }
+  }
+
+  /** Every commit waits for the control group, so that comes last. */
+  private int wave(String preferred) {
+    var groups = router.view().getGroupsList();
+    long place =
+        groups.subList(group + 1, groups.size()).stream()
+            .filter(later -> later.getPreferredLeader().equals(preferred))
+            .count();
+    return Long.SIZE - 1 - Long.numberOfLeadingZeros(place + 1);
   }
 
   /** Takes the voters in turn, since only the log knows which of them have caught up. */
