@@ -2,6 +2,7 @@ package dev.fermata.core.space;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.TurnOutcome;
 import java.util.Comparator;
 import java.util.List;
@@ -60,7 +61,11 @@ final class Ticket {
     };
   }
 
-  void answer(boolean granted) {
-    reply.accept(TurnOutcome.newBuilder().setGranted(granted).build());
+  void grant(List<Pattern> stale) {
+    reply.accept(TurnOutcome.newBuilder().setGranted(true).addAllStale(stale).build());
+  }
+
+  void refuse() {
+    reply.accept(TurnOutcome.getDefaultInstance());
   }
 }

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.schema.Verdict;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -141,14 +142,22 @@ final class Turns {
     if (verdict == Verdict.OVERFLOW || (verdict == Verdict.STALE && !exclusive)) {
       leave(ticket);
       tickets.remove(ticket.contender.getWorkflow());
-      ticket.answer(true);
+      ticket.grant(stalePatterns(ticket));
     } else if (verdict == Verdict.BUSY || (exclusive && isChanging(ticket))) {
       waitForHolds(ticket);
     } else if (ticket.contested.stream().noneMatch(stake -> mustWait(ticket, stake, exclusive))) {
       ticket.wasExclusive = exclusive;
       move(ticket, exclusive ? Ticket.State.EXCLUSIVE : Ticket.State.SHARED, TURN_MILLIS);
-      ticket.answer(true);
+      ticket.grant(stalePatterns(ticket));
     }
+  }
+
+  private List<Pattern> stalePatterns(Ticket ticket) {
+    return ticket.contested.stream()
+        .flatMap(stake -> stake.claims().entrySet().stream())
+        .filter(claim -> claim.getValue().includesNone(space.holds.possible(claim.getKey())))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** A waiter keeps younger ones back, which it must not do for as long as a home is down. */
@@ -245,7 +254,7 @@ final class Turns {
     leave(ticket);
     tickets.remove(ticket.contender.getWorkflow());
     if (ticket.isUnanswered()) {
-      ticket.answer(false);
+      ticket.refuse();
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Turn;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One workflow's standing among those that want the same tuples: its age, and its turn. */
@@ -70,8 +71,11 @@ final class Contest {
     return met;
   }
 
-  /** Calls back when it is this workflow's turn on the part's shard. */
-  void queue(Part part, Runnable granted) {
+  /**
+   * Calls back when it is this workflow's turn on the part's shard, with any of the part's claims
+   * that the shard knows to be false.
+   */
+  void queue(Part part, Consumer<List<Claim>> granted) {
     contender = contender.toBuilder().setConflicts(contender.getConflicts() + 1).build();
     keepQueueing(part, granted);
   }
@@ -89,7 +93,7 @@ final class Contest {
     }
   }
 
-  private void keepQueueing(Part part, Runnable granted) {
+  private void keepQueueing(Part part, Consumer<List<Claim>> granted) {
     turn = part; // A place in the line must be given up too, or it would become an unused turn.
     var ask = Turn.newBuilder().setContender(contender).setPart(part);
     queueing =
@@ -100,7 +104,8 @@ final class Contest {
             response -> {
               queueing = null;
               if (response.getTurn().getGranted()) {
-                granted.run();
+                var stale = response.getTurn().getStaleList();
+                granted.accept(part.getClaimsList().stream().filter(claim -> stale.contains(claim.getPattern())).toList());
               } else {
                 keepQueueing(part, granted);
               }

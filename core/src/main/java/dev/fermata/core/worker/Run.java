@@ -172,11 +172,19 @@ final class Run {
     if (verdict == Verdict.OVERFLOW) {
       end(execution, failure("overflow", "A tuple would be counted more than 2^53 times."));
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
-      Consumer<Boolean> granted = then(_ -> check(execution, _ -> {}));
-      contest.queue(contested.get(), () -> granted.accept(true));
+      contest.queue(contested.get(), then(stale -> takeTurn(execution, stale)));
     } else {
       next.setContender(contest.attempt(parts, worker.loop.wallMillis())).addAllParts(parts);
       end(execution, returned.ending());
+    }
+  }
+
+  /** What the shard has already found false needs no check, which would keep its line waiting. */
+  private void takeTurn(Execution execution, List<Claim> stale) {
+    if (stale.isEmpty()) {
+      check(execution, _ -> {});
+    } else {
+      rewind(execution, execution.firstEventBehind(stale));
     }
   }
 
