@@ -142,7 +142,8 @@ public final class Steward {
   private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
     if (!isWell(preferred)) {
       now.calmTicks = 0;
-    } else if (++now.calmTicks > (now.eager ? 0 : TICKS_OF_CALM + wave(preferred) * TICKS_BETWEEN_WAVES)) {
+    } else if (++now.calmTicks
+        > (now.eager ? 0 : TICKS_OF_CALM + wave(preferred) * TICKS_BETWEEN_WAVES)) {
       now.calmTicks -= TICKS_BETWEEN_OFFERS;
       log.handOver(preferred);
     }

@@ -51,7 +51,8 @@ public final class Lane implements Network.Receiver {
     var admission = new Admission(loop);
     this.residents = new Residents(commons, index, loop, admission, router, logs, positions);
     this.worker = new Worker(router, loop, outside, library::load, snapshots);
-    this.desk = new Desk(router, loop, admission, library::load, snapshots, new Refresher(router)::refresh);
+    this.desk =
+        new Desk(router, loop, admission, library::load, snapshots, new Refresher(router)::refresh);
     this.errands = new Errands(commons, index, router, loop);
     this.admin = new Admin(errands);
     this.inspector = new Inspector(router, loop, library);

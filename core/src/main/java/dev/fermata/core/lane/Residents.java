@@ -45,7 +45,14 @@ final class Residents {
   private final Map<Integer, Resident> residents = new TreeMap<>();
   private boolean hasSeenAView;
 
-  Residents(Commons commons, int lane, Loop loop, Admission admission, Router router, Logs logs, Positions positions) {
+  Residents(
+      Commons commons,
+      int lane,
+      Loop loop,
+      Admission admission,
+      Router router,
+      Logs logs,
+      Positions positions) {
     this.commons = commons;
     this.lane = lane;
     this.loop = loop;
@@ -110,7 +117,8 @@ final class Residents {
   }
 
   private Shard shard(int shard, Log<Command, Object> log, Store store) {
-    return new Shard(shard, log, store, router, loop, admission, positions::next, commons.settings().shard());
+    return new Shard(
+        shard, log, store, router, loop, admission, positions::next, commons.settings().shard());
   }
 
   private <C extends MessageLite, R> void open(

@@ -105,7 +105,10 @@ final class Contest {
               queueing = null;
               if (response.getTurn().getGranted()) {
                 var stale = response.getTurn().getStaleList();
-                granted.accept(part.getClaimsList().stream().filter(claim -> stale.contains(claim.getPattern())).toList());
+                granted.accept(
+                    part.getClaimsList().stream()
+                        .filter(claim -> stale.contains(claim.getPattern()))
+                        .toList());
               } else {
                 keepQueueing(part, granted);
               }

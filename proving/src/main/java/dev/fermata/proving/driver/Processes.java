@@ -60,6 +60,11 @@ public final class Processes {
     history.accept(new Fault(Fault.Kind.FREEZE, "freeze " + node, since, Clock.LOCAL.now()));
   }
 
+  /** Adds this delay to each of the node's syncs, until the result is closed. */
+  public SlowDisk slowDisk(String node, Duration delay) throws IOException {
+    return new SlowDisk(cluster.member(node).pid(), delay);
+  }
+
   public void restart(String node) {
     cluster.restart(node);
   }

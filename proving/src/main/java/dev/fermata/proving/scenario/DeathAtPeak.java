@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Under full load, a busy leader dies silently, again and again. A purchase counts as affected if
- * its approval fell due between a death and the end of the elections that followed, whichever
- * shards it used; all other purchases of that phase are reported beside them.
+ * Under full load, a busy leader dies, again and again. A purchase counts as affected if its
+ * approval fell due between a death and the end of the elections that followed, whichever shards it
+ * used; all other purchases of that phase are reported beside them.
  */
 final class DeathAtPeak implements Scenario {
   private static final int DEATHS = 10;
@@ -31,8 +31,20 @@ final class DeathAtPeak implements Scenario {
   private static final Duration RECOVERY = Duration.ofSeconds(12);
   private static final Duration LOOK = Duration.ofMillis(250);
 
+  private enum Variant {
+    SILENT,
+    /** The process is killed outright, so its connections are reset. */
+    RESET
+  }
+
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
+    for (var variant : terms.chosen(Variant.values())) {
+      run(variant, terms, card.section(Terms.label(variant)));
+    }
+  }
+
+  private void run(Variant variant, Terms terms, Scorecard card) throws IOException {
     try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
       var load = terms.load();
       load.traffic().tune(rig.stubs());
@@ -45,7 +57,7 @@ final class DeathAtPeak implements Scenario {
       for (int death = 0; death < terms.scaled(DEATHS); death++) {
         var layout = Layout.of(rig.driver());
         var group = death % 3 == 0 ? layout.sequencer() : busiestShard(rig, layout, market);
-        outages.add(die(rig, group.leader().orElse(group.replicas().getFirst()), card));
+        outages.add(die(rig, variant, group.leader().orElse(group.replicas().getFirst()), card));
       }
       var stormy = new Window(calm.endedAt(), rig.now());
       trading.complete(null);
@@ -69,14 +81,17 @@ final class DeathAtPeak implements Scenario {
   }
 
   /** Returns the time in which some group lacked a living leader. */
-  private static Window die(Rig rig, String node, Scorecard card) {
-    long diedAt = rig.processes().freeze(node);
+  private static Window die(Rig rig, Variant variant, String node, Scorecard card) {
+    long diedAt =
+        variant == Variant.SILENT ? rig.processes().freeze(node) : rig.processes().kill(node);
     Patience.require("elections", () -> Layout.of(rig.driver()).isLedWithout(List.of(node)));
     var outage = new Window(diedAt, rig.now());
     card.say(
         "  %s died; all groups were seen led again after %.2f s".formatted(node, outage.seconds()));
     rig.driver().clock().sleepUntil(diedAt + Patience.micros(SILENCE));
-    rig.processes().kill(node);
+    if (variant == Variant.SILENT) {
+      rig.processes().kill(node);
+    }
     rig.processes().restart(node);
     Patience.sleep(RECOVERY);
     return outage;

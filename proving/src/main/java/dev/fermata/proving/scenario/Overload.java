@@ -5,10 +5,12 @@ import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.bench.Load;
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.driver.Example;
+import dev.fermata.proving.driver.Layout;
 import dev.fermata.proving.driver.Market;
 import dev.fermata.proving.driver.Patience;
 import dev.fermata.proving.driver.Purchase;
 import dev.fermata.proving.driver.Rig;
+import dev.fermata.proving.driver.SlowDisk;
 import dev.fermata.proving.history.Event.Fault;
 import dev.fermata.proving.history.Event.Window;
 import dev.fermata.proving.history.History;
@@ -25,6 +27,7 @@ final class Overload implements Scenario {
   private static final int RETRIES = 3;
   private static final Duration NORMAL = Duration.ofSeconds(20);
   private static final Duration QUOTE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SLOW_SYNC = Duration.ofMillis(300);
   private static final double THROUGHPUT_SHARE = 0.8;
   private static final double RECOVERY_SECONDS = 10;
 
@@ -37,7 +40,9 @@ final class Overload implements Scenario {
   private enum Variant {
     FLOOD,
     /** At the normal rate, but one supplier of each purchase never answers. */
-    SILENT_SUPPLIER
+    SILENT_SUPPLIER,
+    /** At the normal rate, but one node's disk takes long over each sync. */
+    SLOW_DISK
   }
 
   @Override
@@ -70,19 +75,26 @@ final class Overload implements Scenario {
     var market = Market.open(rig.driver(), rig.chapter(), best.traffic(), best.seed());
     double normalRate = best.rate() * NORMAL_SHARE;
     boolean flood = variant == Variant.FLOOD;
+    boolean silent = variant == Variant.SILENT_SUPPLIER;
     // Also in the normal phases, whose last purchases may meet the silent supplier.
-    UnaryOperator<Purchase> vary = flood ? same -> same : some -> some.quoting(0, QUOTE_TIMEOUT);
+    UnaryOperator<Purchase> vary = silent ? some -> some.quoting(0, QUOTE_TIMEOUT) : same -> same;
     var before = next(rig, NORMAL);
     market.trade(normalRate, before, 0, vary).join();
 
     var during = next(rig, best.duration());
     var suppliers = Behaviour.PROMPT.after(best.traffic().stubMillis());
-    rig.stubs().behave(Service.SUPPLIER, suppliers.silentAs(flood ? null : "s1"));
+    rig.stubs().behave(Service.SUPPLIER, suppliers.silentAs(silent ? "s1" : null));
     var trading = market.trade(flood ? best.rate() * FLOOD : normalRate, during, RETRIES, vary);
     var secondHalf = secondHalf(during);
-    rig.driver().clock().sleepUntil(secondHalf.beganAt());
-    long halfwayBytes = rig.processes().residentBytes();
-    trading.join();
+    long halfwayBytes;
+    try (var disk = variant == Variant.SLOW_DISK ? slowDisk(rig) : null) {
+      rig.driver().clock().sleepUntil(secondHalf.beganAt());
+      halfwayBytes = rig.processes().residentBytes();
+      trading.join();
+      if (disk != null) {
+        card.atLeast("delayedSyncs", disk.delayedSyncs(), during.seconds());
+      }
+    }
     long finalBytes = rig.processes().residentBytes();
 
     rig.stubs().behave(Service.SUPPLIER, suppliers);
@@ -103,6 +115,12 @@ final class Overload implements Scenario {
     double normalP99 = Figures.of(history, secondHalf(before)).answerToAck().p99();
     card.atMost("recoverySeconds", recoverySeconds(history, after, normalP99), RECOVERY_SECONDS);
     card.checked(rig.check(history, (long) (normalRate * before.seconds())));
+  }
+
+  /** That of the control group's leader, which every commit needs. */
+  private static SlowDisk slowDisk(Rig rig) throws IOException {
+    var node = Layout.of(rig.driver()).sequencer().leader().orElseThrow();
+    return rig.processes().slowDisk(node, SLOW_SYNC);
   }
 
   /** The seconds until the first of three in a row in which latency is normal. */
