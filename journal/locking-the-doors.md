@@ -31,7 +31,7 @@ Jazzer 0.30, a heap of 768 MB, inputs of up to 2 KiB, on a machine at a load of 
 
 | Target | Inputs | Seconds | Findings |
 | --- | --- | --- | --- |
-| `http` | 1,260,687, in three processes with one corpus | 640 to 1,030 inputs a second each | 0 |
+| `http` | 1,260,687, in three processes with one corpus | 760 to 930 inputs a second each | 0 |
 | `frames` | 1,000,000 | 66 | 0 |
 | `packets` | 1,000,000 | 208 | 0, after the 6 below |
 | `json` | 1,000,000 | 59 | 0 |
@@ -54,7 +54,7 @@ inputs found three ways to halt a node. In the end there were six:
 | An extract from before a journal's start | The home's leader halted. |
 
 The last two got past the first version of `customs`, which was written by reading the code. Checking a prepare with an
-order's tuple of 294 bytes takes 2.2 µs, and that is the dearest packet of a purchase. It is paid with security off too.
+order's tuple of 294 bytes takes 2.2 µs. That is paid with security off too.
 
 ## What the fuzzing does not show
 
