@@ -12,7 +12,7 @@
 | Two followers that missed a dead leader in the same tick split the vote: 934 ms to a new leader. | `ReplicasTest` | The one with the later name drops its pre-vote. |
 | About a thousand elections without a commit filled MicroRaft's ring, and the group never committed again. | A bug planted in the founding of groups | `ROOM_FOR_NEW_TERMS`. |
 | A large append was sent again every 100 to 200 ms to a follower that was only slow. | Reading the code after an overloaded benchmark collapsed | The leader asks whether it arrived. |
-| No outside call over HTTP/1.1 was ever sent: asking such a connection about GOAWAY throws. | `CallerTest` | Only HTTP/2 connections are asked. |
+| No outside call over HTTP/1.1 was ever sent: asking such a connection about GOAWAY throws. | `HttpOutsideTest` | Only HTTP/2 connections are asked. |
 | Nonsense after an HTTP/2 preface let any client write errors into a node's log. | `BadInputIT` | That logger is off. |
 | A join undercounted a tuple that was both staged and committed, failed, and made a claim that was false from the start. | `ClaimsTest`, seed 2918 | `Allotment` goes by the highest count that any part has seen. |
 | A client that dropped an HTTP/2 connection stalled its lane, since Vert.x tells every open stream of every failed write. Other clients then gave up theirs, and the cluster never recovered. | `bench sleepers`: about 13,000 of 1,000,000 answers were taken in four minutes | `FailedWrites` turns them into one close. After a reset with 20,000 waits and 40,000 unread answers, a probe took 0.2 s, and before over 25 s. |

@@ -1,7 +1,7 @@
 package dev.fermata.cli;
 
 import dev.fermata.proving.simulation.Campaign;
-import dev.fermata.proving.simulation.Crowd;
+import dev.fermata.proving.simulation.IdleTraffic;
 import dev.fermata.proving.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     if (!idle.isEmpty()) {
-      System.out.println(Crowd.measure(idle.getFirst(), idle.getLast()));
+      System.out.println(IdleTraffic.measure(idle.getFirst(), idle.getLast()));
       return 0;
     }
     if (seed != null) {

@@ -101,7 +101,7 @@ class BudgetTest {
     var run = Source.start("", "return (Supplier<Object>) () -> { while (true) {} };");
     var endless = (Supplier<?>) ((Step.Returned) run.finish()).value();
 
-    assertThatThrownBy(() -> Program.metered(endless)).isInstanceOf(Halt.class);
+    assertThatThrownBy(() -> Suspendable.metered(endless)).isInstanceOf(Halt.class);
   }
 
   private static Halt haltOf(Run run) {

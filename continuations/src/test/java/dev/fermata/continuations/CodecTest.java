@@ -15,7 +15,7 @@ import toy.programs.Language;
 import toy.programs.Library;
 
 class CodecTest {
-  private static final Program LANGUAGE = Run.load(Language.class);
+  private static final Suspendable LANGUAGE = Run.load(Language.class);
 
   @Test
   void everyFlippedBitAndEveryTruncationIsDetected() {
@@ -86,7 +86,7 @@ class CodecTest {
 
   @Test
   void aRestoredExceptionStillKnowsItsLine() {
-    Program program =
+    Suspendable program =
         Source.load(
             "static void fail() { throw new IllegalStateException(); }",
             "try { fail(); } finally { desk.take(); }");
@@ -118,8 +118,8 @@ class CodecTest {
                 "return List.<Function<Order, Long>>of(Order::amount, order -> 1L);");
 
     assertThat(functions.getFirst()).hasToString("Sample$Order::amount");
-    assertThat(Program.methodBehind(functions.getFirst())).contains("amount");
-    assertThat(Program.methodBehind(functions.getLast())).isEmpty();
+    assertThat(Suspendable.methodBehind(functions.getFirst())).contains("amount");
+    assertThat(Suspendable.methodBehind(functions.getLast())).isEmpty();
   }
 
   private static Object result(String members, String body) {

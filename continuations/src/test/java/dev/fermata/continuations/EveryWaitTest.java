@@ -27,12 +27,12 @@ import toy.programs.Library;
 
 /** A program gives one result, wherever it is interrupted and wherever it goes on. */
 class EveryWaitTest {
-  private static final Map<String, Program> PROGRAMS =
+  private static final Map<String, Suspendable> PROGRAMS =
       Stream.of(Language.class, Library.class, Hazards.class)
           .collect(Collectors.toMap(Class::getSimpleName, Run::load));
 
   record Case(Class<?> type, String name) {
-    Program program() {
+    Suspendable program() {
       return PROGRAMS.get(type.getSimpleName());
     }
 

@@ -25,9 +25,9 @@ class JarTest {
 
   @Test
   void aJarLoadsAsItsClassesDo() {
-    Program program = load(ClassFiles.of(CLASSES).toJar());
+    Suspendable program = load(ClassFiles.of(CLASSES).toJar());
 
-    assertThat(program.hash()).isEqualTo(Program.load(ClassFiles.of(CLASSES), Run.HOST).hash());
+    assertThat(program.hash()).isEqualTo(Suspendable.load(ClassFiles.of(CLASSES), Run.HOST).hash());
     assertThat(program.classes())
         .extracting(Class::getName)
         .containsExactly("Sample", "Sample$Pair");
@@ -83,7 +83,7 @@ class JarTest {
       mutated[random.nextInt(mutated.length)] = (byte) random.nextInt();
       classes.put("Sample", mutated);
       try {
-        Program.load(ClassFiles.of(classes), Run.HOST);
+        Suspendable.load(ClassFiles.of(classes), Run.HOST);
       } catch (ProgramRefusedException e) {
         refused++;
       }
@@ -97,8 +97,8 @@ class JarTest {
     return writer.toByteArray();
   }
 
-  private static Program load(byte[] jar) {
-    return Program.load(ClassFiles.ofJar(jar), Run.HOST);
+  private static Suspendable load(byte[] jar) {
+    return Suspendable.load(ClassFiles.ofJar(jar), Run.HOST);
   }
 
   private static void assertRefused(byte[] jar, String reason) {

@@ -16,7 +16,7 @@ final class Measurements {
   private Measurements() {}
 
   public static void main(String[] arguments) {
-    Program program = Source.load(THREE_FRAMES, FOREVER);
+    Suspendable program = Source.load(THREE_FRAMES, FOREVER);
     heap(program);
     time("resume and suspend, three frames", 5_000_000, Run.start(program, "run")::resume);
     checkpoint("one branch after 39,990 waits", program, 100_000);
@@ -35,7 +35,7 @@ final class Measurements {
     BudgetTest.RUNAWAYS.forEach(Measurements::runaway);
   }
 
-  private static void heap(Program program) {
+  private static void heap(Suspendable program) {
     var continuations = new Continuation[1_000_000];
     var shared = Run.start(program, "run");
     var entry = shared.continuation().entry();
@@ -50,7 +50,7 @@ final class Measurements {
     Arrays.fill(continuations, null);
   }
 
-  private static void checkpoint(String what, Program program, int repeats) {
+  private static void checkpoint(String what, Suspendable program, int repeats) {
     var run = Run.start(program, "run");
     for (int i = 0; i < 39_990; i++) {
       run.resume();
@@ -61,7 +61,7 @@ final class Measurements {
   }
 
   private static void fork(String what, String lines) {
-    Program program =
+    Suspendable program =
         Source.load(
             "record Line(String item, int count) {} record Request(String id, List<Line> lines) {}",
             "var request = new Request(\"r\", "
@@ -72,7 +72,7 @@ final class Measurements {
   }
 
   private static void runaway(String body) {
-    Program program = Source.load("", body);
+    Suspendable program = Source.load("", body);
     var threads = ManagementFactory.getThreadMXBean();
     long start = threads.getCurrentThreadCpuTime();
     Run.start(program, "run");

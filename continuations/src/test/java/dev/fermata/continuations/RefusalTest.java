@@ -98,7 +98,7 @@ class RefusalTest {
           Consumer<Long> c = x -> desk.take(); try { List.of(1L).forEach(c); } catch (Throwable t) {} finally { return 0; }
           """)
   void aWaitBeneathAForeignFrameHaltsWhetherOrNotItWouldSuspend(String body) {
-    Program program = Source.load("", body);
+    Suspendable program = Source.load("", body);
     Step step = Run.start(program, "run").finish();
 
     assertThat(step)

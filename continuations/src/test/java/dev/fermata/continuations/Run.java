@@ -21,7 +21,7 @@ final class Run implements Desk, HostObjects {
 
   private record Saved(Continuation continuation, int waits, Object answer, boolean throwing) {}
 
-  private final Program program;
+  private final Suspendable program;
   private Continuation continuation;
   private int waits;
   private Object answer;
@@ -29,21 +29,21 @@ final class Run implements Desk, HostObjects {
   private boolean suspends = true;
   private Step step;
 
-  private Run(Program program) {
+  private Run(Suspendable program) {
     this.program = program;
   }
 
-  static Program load(Class<?> type) {
-    return Program.load(ClassFiles.reachableFrom(List.of(type), HOST), HOST);
+  static Suspendable load(Class<?> type) {
+    return Suspendable.load(ClassFiles.reachableFrom(List.of(type), HOST), HOST);
   }
 
   /** Runs until the first wait. */
-  static Run start(Program program, String name) {
+  static Run start(Suspendable program, String name) {
     return new Run(program).begin(name);
   }
 
   /** Runs to the end with every wait answered at once, as a replay would. */
-  static Step straight(Program program, String name) {
+  static Step straight(Suspendable program, String name) {
     var run = new Run(program);
     run.suspends = false;
     return run.begin(name).step;
@@ -56,7 +56,7 @@ final class Run implements Desk, HostObjects {
     return type.getMethod(name, Desk.class).invoke(null, run);
   }
 
-  static Run restore(Program program, byte[] checkpoint) {
+  static Run restore(Suspendable program, byte[] checkpoint) {
     var run = new Run(program);
     var saved = (Saved) program.restore(checkpoint, run);
     run.continuation = saved.continuation();

@@ -25,8 +25,8 @@ final class Source {
 
   private Source() {}
 
-  static Program load(String members, String body) {
-    return Program.load(ClassFiles.of(compile(members, body)), Run.HOST);
+  static Suspendable load(String members, String body) {
+    return Suspendable.load(ClassFiles.of(compile(members, body)), Run.HOST);
   }
 
   static Run start(String members, String body) {

@@ -81,8 +81,8 @@ final class Elections {
     }
     engine.deliver(
         binding
-            ? Models.voteRequest(candidate, term, candidacy)
-            : Models.preVoteRequest(candidate, term, candidacy));
+            ? Translation.voteRequest(candidate, term, candidacy)
+            : Translation.preVoteRequest(candidate, term, candidacy));
     yielding = false;
   }
 
@@ -135,7 +135,7 @@ final class Elections {
       deliver(voter, vote, false);
     } else if (vote.getTerm() > log.term() + 1 && host.enforces(Rule.LEARN_TERM_FROM_PRE_VOTE)) {
       // A request for a vote from an empty log is refused, but its term is taken.
-      engine.deliver(Models.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
+      engine.deliver(Translation.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
     } else {
       refused = true;
     }
@@ -157,8 +157,8 @@ final class Elections {
   private void deliver(String voter, Envelope vote, boolean isGranted) {
     engine.deliver(
         vote.hasVote()
-            ? Models.vote(voter, vote.getTerm(), isGranted)
-            : Models.preVote(voter, vote.getTerm(), isGranted));
+            ? Translation.vote(voter, vote.getTerm(), isGranted)
+            : Translation.preVote(voter, vote.getTerm(), isGranted));
   }
 
   private boolean isProvenMajority() {

@@ -69,7 +69,7 @@ final class Engine {
         RaftNode.newBuilder()
             .setGroupId(group)
             .setConfig(config(uncommittedAtStart))
-            .setRestoredState(Models.restored(host.self, log, applied))
+            .setRestoredState(Translation.restored(host.self, log, applied))
             .setStore(new EngineStore(log, this::checked))
             .setExecutor(tasks)
             .setClock(tasks.clock())
@@ -154,7 +154,7 @@ final class Engine {
     RaftGroupMembers now = node.getEffectiveMembers();
     if (now != translated) {
       translated = now;
-      members = Models.members(now.getLogIndex(), now.getMembers(), now.getVotingMembers());
+      members = Translation.members(now.getLogIndex(), now.getMembers(), now.getVotingMembers());
     }
     return members;
   }
@@ -189,8 +189,8 @@ final class Engine {
     }
   }
 
-  private Models.Parcel wrap(Entry.Builder entry) {
-    return new Models.Parcel(entry.setTerm(log.term()).setPriorTerm(log.lastTerm()).build());
+  private Translation.Parcel wrap(Entry.Builder entry) {
+    return new Translation.Parcel(entry.setTerm(log.term()).setPriorTerm(log.lastTerm()).build());
   }
 
   private static void expectAccepted(CompletableFuture<?> call) {
@@ -224,7 +224,7 @@ final class Engine {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunks) {
-      chunks.accept(Models.SNAPSHOT);
+      chunks.accept(Translation.SNAPSHOT);
     }
 
     @Override

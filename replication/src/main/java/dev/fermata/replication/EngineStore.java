@@ -45,10 +45,10 @@ final class EngineStore implements RaftStore {
           .setTerm(entry.getTerm())
           .setPriorTerm(log.lastTerm())
           .setMembers(
-              Models.members(entry.getIndex(), change.getMembers(), change.getVotingMembers()))
+              Translation.members(entry.getIndex(), change.getMembers(), change.getVotingMembers()))
           .build();
     }
-    return ((Models.Parcel) entry.getOperation()).take();
+    return ((Translation.Parcel) entry.getOperation()).take();
   }
 
   @Override

@@ -75,9 +75,9 @@ final class Guard implements Engine.Listener {
     handling = envelope;
     int term = envelope.getTerm();
     switch (envelope.getBodyCase()) {
-      case APPEND -> engine.deliver(Models.append(from, term, envelope.getAppend()));
+      case APPEND -> engine.deliver(Translation.append(from, term, envelope.getAppend()));
       // To the library a ping is an append from before its commit index, which it always accepts.
-      case PING -> engine.deliver(Models.append(from, term, Append.getDefaultInstance()));
+      case PING -> engine.deliver(Translation.append(from, term, Append.getDefaultInstance()));
       case ACCEPTED, REJECTED, PONG -> {
         Leadership leading = leadership();
         if (leading != null) {
@@ -88,7 +88,7 @@ final class Guard implements Engine.Listener {
       case PRE_VOTE, VOTE -> elections.onVote(from, envelope);
       case TAKE_OVER -> {
         elections.holdBack(0);
-        engine.deliver(Models.takeOver(from, term, envelope.getTakeOver()));
+        engine.deliver(Translation.takeOver(from, term, envelope.getTakeOver()));
       }
       case FETCH, CHUNK, BODY_NOT_SET -> {}
     }

@@ -69,24 +69,24 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
     return retired ? null : replica;
   }
 
-  private @Nullable Office<C, R> office() {
-    return replica == null ? null : replica.office();
+  private @Nullable Tenure<C, R> tenure() {
+    return replica == null ? null : replica.tenure();
   }
 
   @Override
   public void propose(C command, Consumer<R> applied) {
-    requireNonNull(office(), "only a leader may propose").propose(command, applied);
+    requireNonNull(tenure(), "only a leader may propose").propose(command, applied);
   }
 
   @Override
   public void confirm(Runnable confirmed) {
-    requireNonNull(office(), "only a leader may confirm").confirm(confirmed);
+    requireNonNull(tenure(), "only a leader may confirm").confirm(confirmed);
   }
 
   @Override
   public long backlogBytes() {
-    Office<C, R> office = office();
-    return office == null ? 0 : office.backlogBytes();
+    Tenure<C, R> tenure = tenure();
+    return tenure == null ? 0 : tenure.backlogBytes();
   }
 
   @Override
@@ -121,9 +121,9 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   private void reshape(Consumer<Reshaper> request) {
-    Office<C, R> office = office();
-    if (office != null) {
-      office.reshape(request);
+    Tenure<C, R> tenure = tenure();
+    if (tenure != null) {
+      tenure.reshape(request);
     }
   }
 

@@ -137,7 +137,7 @@ final class Leadership {
     if (reply.getTerm() > term) {
       follower.answeredAt = host.now();
       if (engine.isMember(from)) {
-        engine.deliver(Models.rejected(from, reply.getTerm()));
+        engine.deliver(Translation.rejected(from, reply.getTerm()));
       }
     } else if (reply.getTerm() == term && hear(follower, reply) && engine.isMember(from)) {
       boolean proven = reply.getStanding() == Standing.PROVEN;
@@ -259,7 +259,7 @@ final class Leadership {
       follower.matchIndex = index;
       follower.matchRound = guard.post.round();
     }
-    engine.deliver(Models.accepted(follower.name, term, index, flow));
+    engine.deliver(Translation.accepted(follower.name, term, index, flow));
   }
 
   private boolean commitsOnHalf() {
@@ -298,6 +298,6 @@ final class Leadership {
 
   /** A rejection from the next term makes MicroRaft step down. */
   private void endTerm() {
-    engine.deliver(Models.rejected(host.self, term + 1));
+    engine.deliver(Translation.rejected(host.self, term + 1));
   }
 }

@@ -26,7 +26,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private Applier<C, R> applier;
   private Guard guard;
   private @Nullable CopyReceiver receiver;
-  private @Nullable Office<C, R> office;
+  private @Nullable Tenure<C, R> tenure;
 
   /** While a copy is being installed, and for good after closing. */
   private boolean stopped;
@@ -86,8 +86,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       applier.saveIfDue(log);
       guard.tick();
       settle();
-      if (office != null) {
-        office.pump();
+      if (tenure != null) {
+        tenure.pump();
       }
     }
   }
@@ -111,16 +111,16 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private void settle() {
     guard.engine.settle();
     Leadership leadership = leadership();
-    if (office != null && office.leadership != leadership) {
+    if (tenure != null && tenure.leadership != leadership) {
       follow();
     }
     while (!stopped && applier.index() < guard.engine.commit()) {
       long index = applier.index() + 1;
       log.setCommit(index);
-      if (office == null) {
+      if (tenure == null) {
         applier.apply(log.recent().get(index));
       } else {
-        office.apply(index, log.recent().get(index));
+        tenure.apply(index, log.recent().get(index));
       }
     }
     if (leadership != null && !stopped) {
@@ -129,24 +129,24 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   private void lead(Leadership leadership) {
-    if (office != null) {
-      office.carryOn();
+    if (tenure != null) {
+      tenure.carryOn();
     } else if (applier.index() >= leadership.firstIndex && log.isTermDurable()) {
-      office = new Office<>(guard, leadership, applier);
+      tenure = new Tenure<>(guard, leadership, applier);
       applier.machine.lead(leadership.term);
     }
   }
 
   private void follow() {
-    if (office != null) {
-      office = null;
+    if (tenure != null) {
+      tenure = null;
       applier.machine.follow();
     }
   }
 
   /** Null unless the machine has been told that it leads. */
-  @Nullable Office<C, R> office() {
-    return office;
+  @Nullable Tenure<C, R> tenure() {
+    return tenure;
   }
 
   @Nullable String leader() {
@@ -197,7 +197,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     long wanted = Long.MAX_VALUE;
     if (host.enforces(Rule.KEEP_LOG_FOR_COPIES)) {
       wanted =
-          Math.min(sender.wantedAbove(), office == null ? wanted : office.leadership.wantedAbove());
+          Math.min(sender.wantedAbove(), tenure == null ? wanted : tenure.leadership.wantedAbove());
     }
     boolean careful = host.enforces(Rule.TRIM_ONLY_FLUSHED);
     log.trim(careful ? applier.store.flushedIndex() : applier.index(), wanted);

@@ -58,7 +58,7 @@ final class FrameRewriter {
   private final ClassNode owner;
   private final MethodNode method;
   private final InsnList code;
-  private final Waits waits;
+  private final WaysToWait waits;
   private final List<Location> waitLocations;
   private final Slot frames;
   private final Slot resumable;
@@ -69,7 +69,7 @@ final class FrameRewriter {
    * @param waitLocations the program's calls of the host, to which this method's are added
    */
   FrameRewriter(
-      ClassNode owner, MethodNode method, Slot frames, Waits waits, List<Location> waitLocations)
+      ClassNode owner, MethodNode method, Slot frames, WaysToWait waits, List<Location> waitLocations)
       throws AnalyzerException {
     this.owner = owner;
     this.method = method;

@@ -60,8 +60,8 @@ final class Lambdas {
     lambda.nestHostClass = requireNonNullElse(owner.nestHostClass, owner.name);
   }
 
-  /** Replaces the lambdas of {@code owner}, and adds their classes to the world. */
-  static void desugar(World world, ClassNode owner) {
+  /** Replaces the lambdas of {@code owner}, and adds their classes to those known. */
+  static void desugar(KnownClasses known, ClassNode owner) {
     owner.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
     int count = 0;
     for (MethodNode method : owner.methods) {
@@ -69,9 +69,9 @@ final class Lambdas {
         if (instruction instanceof InvokeDynamicInsnNode site
             && site.bsm.getOwner().equals(Type.getInternalName(LambdaMetafactory.class))) {
           ClassNode lambda = new Lambdas(owner, site, count++).build();
-          world.own.put(lambda.name, lambda);
-          // If the host of the nest is missing, the checker will say so.
-          world.own.getOrDefault(lambda.nestHostClass, owner).visitNestMember(lambda.name);
+          known.own.put(lambda.name, lambda);
+          // If the host of the nest is missing, the vetter will say so.
+          known.own.getOrDefault(lambda.nestHostClass, owner).visitNestMember(lambda.name);
           method.instructions.set(
               site, new MethodInsnNode(INVOKESTATIC, lambda.name, FACTORY, site.desc));
         }

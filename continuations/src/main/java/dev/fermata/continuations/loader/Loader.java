@@ -32,7 +32,7 @@ public final class Loader {
   private static final String REBUILD = "Compile it again with javac, for Java 17 to 25.";
 
   private final Host host;
-  private final World world;
+  private final KnownClasses known;
   private final Map<Object, Problem> problems = new LinkedHashMap<>();
   private final SortedSet<String> literals = new TreeSet<>();
   private final List<Location> waitLocations = new ArrayList<>();
@@ -50,21 +50,21 @@ public final class Loader {
    */
   public Loader(ClassFiles files, Host host) {
     this.host = host;
-    world = new World(host);
+    known = new KnownClasses(host);
     files.byName().forEach(this::parse);
     stopIfRefused();
 
-    eachClass(type -> Lambdas.desugar(world, type));
+    eachClass(type -> Lambdas.desugar(known, type));
     stopIfRefused();
-    var asWritten = new Waits(world);
-    eachClass(type -> new Checker(world, type, this::report).check());
+    var asWritten = new WaysToWait(known);
+    eachClass(type -> new Vetter(known, type, this::report).check());
     eachClass(type -> asWritten.check(type, this::report));
     stopIfRefused();
 
     eachClass(this::collectLiterals);
-    eachClass(type -> type.methods.forEach(method -> new Scales(world, method).apply()));
-    eachClass(new Substitutions(world)::apply);
-    var waits = new Waits(world);
+    eachClass(type -> type.methods.forEach(method -> new Scales(known, method).apply()));
+    eachClass(new Substitutions(known)::apply);
+    var waits = new WaysToWait(known);
     Map<String, byte[]> rewritten = new HashMap<>();
     eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, waits)));
     stopIfRefused();
@@ -117,7 +117,7 @@ public final class Loader {
         .map(
             mutable ->
                 new Problem(
-                    Checker.locationOf(owner, field.getName()),
+                    Vetter.locationOf(owner, field.getName()),
                     "the constant %s holds a %s, which can change"
                         .formatted(field.getName(), mutable.getTypeName()),
                     "Use List.of, Map.of, records and final fields, or make it in a method."))
@@ -152,7 +152,7 @@ public final class Loader {
               "is in a package that belongs to the JDK or the runtime",
               "Leave it out of the JAR (a provided dependency), or move it to your own package."));
     } else {
-      world.own.put(name, type);
+      known.own.put(name, type);
     }
   }
 
@@ -166,9 +166,9 @@ public final class Loader {
     }
   }
 
-  private byte[] rewrite(ClassNode type, Waits waits) throws AnalyzerException {
+  private byte[] rewrite(ClassNode type, WaysToWait waits) throws AnalyzerException {
     for (MethodNode method : type.methods) {
-      var meter = new Meter(world, method);
+      var meter = new Meter(known, method);
       var sites = waits.sitesIn(method);
       if (!sites.isEmpty()) {
         new FrameRewriter(type, method, meter.frames, waits, waitLocations)
@@ -182,7 +182,7 @@ public final class Loader {
         new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
           @Override
           protected String getCommonSuperClass(String first, String second) {
-            return world.commonSuperclass(first, second);
+            return known.commonSuperclass(first, second);
           }
         };
     type.accept(writer);
@@ -206,7 +206,7 @@ public final class Loader {
 
   /** The input may be any bytes at all, so whatever a pass throws is the class's fault. */
   private void eachClass(Pass pass) {
-    for (ClassNode type : List.copyOf(world.own.values())) {
+    for (ClassNode type : List.copyOf(known.own.values())) {
       try {
         pass.apply(type);
       } catch (MethodTooLargeException e) {

@@ -48,7 +48,7 @@ final class Meter {
   /** The local that holds the thread's {@link Frames}. */
   final Slot frames;
 
-  private final World world;
+  private final KnownClasses known;
   private final MethodNode method;
   private final Slot depth;
   private final Map<AbstractInsnNode, Long> loopCosts = new LinkedHashMap<>();
@@ -56,8 +56,8 @@ final class Meter {
   private boolean callsOut;
 
   /** Prices the method as it is now, before the code for saving frames is added. */
-  Meter(World world, MethodNode method) {
-    this.world = world;
+  Meter(KnownClasses known, MethodNode method) {
+    this.known = known;
     this.method = method;
     frames = new Slot(method.maxLocals++, Type.getType(Frames.class));
     depth = new Slot(method.maxLocals++, Type.INT_TYPE);
@@ -127,7 +127,7 @@ final class Meter {
 
   private int costOf(AbstractInsnNode instruction) {
     return switch (instruction) {
-      case MethodInsnNode call when world.own.containsKey(call.owner) -> 1;
+      case MethodInsnNode call when known.own.containsKey(call.owner) -> 1;
       case MethodInsnNode call -> costOfOutside(call);
       case InvokeDynamicInsnNode _ -> OUTSIDE_CALL;
       default ->
@@ -149,7 +149,7 @@ final class Meter {
   }
 
   private boolean isSlow(MethodInsnNode call) {
-    return world.isHosts(call.owner)
+    return known.isHosts(call.owner)
         || call.owner.matches("java/(util/(stream|regex)|time/format)/.*|.*(Exception|Error)")
         || call.name.matches("format(ted)?|parse|split|matches|replaceAll");
   }

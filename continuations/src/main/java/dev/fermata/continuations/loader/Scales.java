@@ -60,12 +60,12 @@ final class Scales {
   private static final Pattern GENERATES = Pattern.compile("iterate|generate|range(Closed)?");
   private static final int REFERENCE_BYTES = 8;
 
-  private final World world;
+  private final KnownClasses known;
   private final MethodNode method;
   private final int firstTemporary;
 
-  Scales(World world, MethodNode method) {
-    this.world = world;
+  Scales(KnownClasses known, MethodNode method) {
+    this.known = known;
     this.method = method;
     firstTemporary = method.maxLocals;
   }
@@ -82,7 +82,7 @@ final class Scales {
         case InvokeDynamicInsnNode call when call.name.startsWith("makeConcat") ->
             weighResult(call);
         case MethodInsnNode call
-            when call.owner.startsWith("[") || world.jdk(call.owner).isPresent() ->
+            when call.owner.startsWith("[") || known.jdk(call.owner).isPresent() ->
             weighCall(call);
         default -> {}
       }

@@ -82,10 +82,10 @@ final class Substitutions {
   private static final Set<String> PRINTING =
       Set.of("toString", "deepToString", "getMessage", "format", "formatted");
 
-  private final World world;
+  private final KnownClasses known;
 
-  Substitutions(World world) {
-    this.world = world;
+  Substitutions(KnownClasses known) {
+    this.known = known;
   }
 
   void apply(ClassNode owner) {
@@ -129,7 +129,7 @@ final class Substitutions {
   }
 
   private Optional<AbstractInsnNode> replacement(MethodInsnNode call) {
-    List<Class<?>> targets = world.jdkTargets(call);
+    List<Class<?>> targets = known.jdkTargets(call);
     if (call.name.equals("hashCode")
         && call.desc.equals("()I")
         && call.getOpcode() != INVOKESTATIC) {
@@ -162,7 +162,7 @@ final class Substitutions {
   private Optional<AbstractInsnNode> recipe(MethodInsnNode call, List<Class<?>> targets) {
     Type result = Type.getReturnType(call.desc);
     if (result.getSort() != Type.OBJECT
-        || world.jdk(result.getInternalName()).filter(Class::isInterface).isEmpty()) {
+        || known.jdk(result.getInternalName()).filter(Class::isInterface).isEmpty()) {
       return Optional.empty();
     }
     return Recipe.all().stream()

@@ -3,7 +3,7 @@ package dev.fermata.core.workflow;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Sequel;
-import dev.fermata.core.workflow.matching.Channels;
+import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One line of execution. It stays in its {@link Tree} until it is joined or cancelled. */
-final class Branch implements Channels.Observer {
+final class Branch implements OwnChannels.Observer {
   static final int NO_PARENT = -1;
 
   /** A branch in a checkpoint. It names its parent by number, so that the graph has no cycle. */

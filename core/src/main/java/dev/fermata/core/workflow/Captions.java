@@ -46,7 +46,7 @@ final class Captions {
     };
   }
 
-  static String outcome(Event event, Wait wait, CallTable calls) {
+  static String outcome(Event event, Wait wait, KnownCalls calls) {
     return switch (event.getVerb()) {
       case CALL -> {
         var call = wait.awaitedCall();

@@ -26,30 +26,30 @@ final class Checkpoints implements HostObjects {
           Intent.getDefaultInstance(),
           Sequel.getDefaultInstance());
 
-  private final Scheduler scheduler;
+  private final Interpreter interpreter;
 
-  private Checkpoints(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  private Checkpoints(Interpreter interpreter) {
+    this.interpreter = interpreter;
   }
 
   /** Throws an {@link UnsavableException} if a branch holds something that cannot be saved. */
-  static ByteString save(Scheduler scheduler) {
-    var state = scheduler.program().code().save(scheduler.save(), new Checkpoints(scheduler));
+  static ByteString save(Interpreter interpreter) {
+    var state = interpreter.program().code().save(interpreter.save(), new Checkpoints(interpreter));
     return UnsafeByteOperations.unsafeWrap(state);
   }
 
-  static void restore(Scheduler blank, ByteString state) {
+  static void restore(Interpreter blank, ByteString state) {
     var saved = blank.program().code().restore(state.toByteArray(), new Checkpoints(blank));
-    if (!(saved instanceof Scheduler.Saved whole)) {
+    if (!(saved instanceof Interpreter.Saved whole)) {
       throw new IllegalArgumentException("it is not a workflow's");
     }
     blank.restore(whole);
   }
 
   /** A copy of a program's value that shares nothing mutable with it but the handles. */
-  static <T extends @Nullable Object> T copy(Scheduler scheduler, T value) {
+  static <T extends @Nullable Object> T copy(Interpreter interpreter, T value) {
     try {
-      return scheduler.program().code().copy(value, new Checkpoints(scheduler));
+      return interpreter.program().code().copy(value, new Checkpoints(interpreter));
     } catch (UnsavableException e) {
       throw new Stop(Stop.HALTED, String.valueOf(e.getMessage()));
     }
@@ -58,7 +58,7 @@ final class Checkpoints implements HostObjects {
   @Override
   public @Nullable List<?> takeApart(Object object) {
     return switch (object) {
-      case Scheduler _ -> List.of();
+      case Interpreter _ -> List.of();
       case Branch branch -> List.of(branch.save());
       case ByteString bytes -> List.of(bytes.toByteArray());
       case CallFailed failed ->
@@ -72,7 +72,7 @@ final class Checkpoints implements HostObjects {
   @Override
   public Object rebuild(List<?> parts) {
     if (parts.isEmpty()) {
-      return scheduler;
+      return interpreter;
     }
     return switch (parts.getFirst()) {
       case Branch.Saved saved -> Branch.restore(saved);

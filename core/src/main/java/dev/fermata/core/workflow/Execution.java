@@ -43,10 +43,10 @@ public final class Execution {
   }
 
   private final Program program;
-  private final Journal journal;
+  private final JournalTail journal;
   private final int replayed;
-  private CallTable calls;
-  private Scheduler scheduler;
+  private KnownCalls calls;
+  private Interpreter interpreter;
   private Checkpoint checkpoint;
 
   /** In terms of {@link #effort}. */
@@ -56,15 +56,15 @@ public final class Execution {
   private @Nullable Pause end;
 
   private Execution(
-      Program program, Start start, Checkpoint checkpoint, Journal journal, CallTable calls) {
+      Program program, Start start, Checkpoint checkpoint, JournalTail journal, KnownCalls calls) {
     this.program = program;
     this.checkpoint = checkpoint;
     this.journal = journal;
     this.calls = calls;
     replayed = (int) journal.sinceCheckpoint();
     started = checkpoint.getAt() > 0;
-    scheduler = restore(start);
-    checkpointDue = scheduler.toil() + interval();
+    interpreter = restore(start);
+    checkpointDue = interpreter.toil() + interval();
   }
 
   /**
@@ -74,11 +74,11 @@ public final class Execution {
    * @throws DamagedCheckpoint if the checkpoint cannot be restored
    */
   public static Execution resume(Program program, History history) {
-    var calls = new CallTable();
+    var calls = new KnownCalls();
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
     return new Execution(
-        program, history.getStart(), history.getCheckpoint(), Journal.of(history), calls);
+        program, history.getStart(), history.getCheckpoint(), JournalTail.of(history), calls);
   }
 
   /** How many events this load re-executes. */
@@ -115,21 +115,21 @@ public final class Execution {
   /** Has the branches that are blocked on the space look again. */
   public void lookAgain() {
     lookout().forget();
-    scheduler.queues().lookAgain();
+    interpreter.queues().lookAgain();
   }
 
   /** All that it has observed of the space, as claims on committed tuples. */
   public List<Claim> claims() {
-    return scheduler.channels().claims().all();
+    return interpreter.channels().claims().all();
   }
 
   /** Whether the next drain would send a call on claims that have not been {@link #checked}. */
   public boolean needsCheck() {
-    return end == null && scheduler.channels().claims().haveNews() && calls.hasUnsentCall();
+    return end == null && interpreter.channels().claims().haveNews() && calls.hasUnsentCall();
   }
 
   public void checked() {
-    scheduler.channels().claims().checked();
+    interpreter.channels().claims().checked();
   }
 
   /** Whether the next drain holds something that cannot wait: a call, a timer or a checkpoint. */
@@ -152,7 +152,7 @@ public final class Execution {
 
   /** The earliest event that any of these, from {@link #claims}, rests on. */
   public long firstEventBehind(List<Claim> stale) {
-    return scheduler.channels().claims().firstEventBehind(stale);
+    return interpreter.channels().claims().firstEventBehind(stale);
   }
 
   /**
@@ -164,19 +164,19 @@ public final class Execution {
       return null;
     }
     return new Execution(
-        program, scheduler.start(), checkpoint, journal.before(event), calls.detachedCopy());
+        program, interpreter.start(), checkpoint, journal.before(event), calls.detachedCopy());
   }
 
   private Pause slice(long wallMillis) {
     if (!started) {
       started = true;
-      scheduler.tree().fork(null, program.root(scheduler));
+      interpreter.tree().fork(null, program.root(interpreter));
     }
     // A worker that runs on without draining gets another whole slice.
     long sliceEnd = effort() < checkpointDue ? checkpointDue : effort() + interval();
-    var moves = new Moves(scheduler, calls, journal);
+    var moves = new Moves(interpreter, calls, journal);
     for (int made = 0; ; made++) {
-      var root = scheduler.returnedRoot();
+      var root = interpreter.returnedRoot();
       if (root != null) {
         end = returned(root, wallMillis);
         return end;
@@ -199,17 +199,17 @@ public final class Execution {
   }
 
   private Pause waiting() {
-    if (!calls.anyAwaited() && !scheduler.queues().anyOnSpace()) {
+    if (!calls.anyAwaited() && !interpreter.queues().anyOnSpace()) {
       throw new Stop(
           Stop.DEADLOCK,
           "Every branch waits for another, so none can go on. Nothing was committed.\n"
-              + scheduler.tree().branches().stream()
+              + interpreter.tree().branches().stream()
                   .limit(20)
                   .map(Execution::plight)
                   .collect(joining("\n")));
     }
     lookout().forget();
-    return new Pause.Waiting(scheduler.queues().blockedOn());
+    return new Pause.Waiting(interpreter.queues().blockedOn());
   }
 
   private static String plight(Branch branch) {
@@ -238,7 +238,7 @@ public final class Execution {
     if (root.sequel != Sequel.getDefaultInstance()) {
       ending.setSequel(Sequels.startingAt(root.sequel, wallMillis));
     }
-    return new Pause.Returned(ending.build(), scheduler.channels().deltas());
+    return new Pause.Returned(ending.build(), interpreter.channels().deltas());
   }
 
   /** The journal stays the truth, so a refused save costs only a longer replay. */
@@ -248,7 +248,7 @@ public final class Execution {
       return; // A checkpoint is known by its place in the journal, and this place has one.
     }
     try {
-      var state = Frames.metered(() -> Checkpoints.save(scheduler));
+      var state = Frames.metered(() -> Checkpoints.save(interpreter));
       if (state.size() > MOST_CHECKPOINT_BYTES) {
         progress.setWarning(
             "No checkpoint was taken, since the branches hold %d bytes. Keep less across waits."
@@ -264,12 +264,12 @@ public final class Execution {
     journal.checkpointed();
     if (program.resumesAtEveryWait()) {
       calls = calls.detachedCopy();
-      scheduler = restore(scheduler.start());
+      interpreter = restore(interpreter.start());
     }
   }
 
-  private Scheduler restore(Start start) {
-    var restored = new Scheduler(program, start, calls);
+  private Interpreter restore(Start start) {
+    var restored = new Interpreter(program, start, calls);
     if (checkpoint.getAt() > 0) {
       try {
         Checkpoints.restore(restored, checkpoint.getState());
@@ -282,7 +282,7 @@ public final class Execution {
 
   /** Events and computing on one scale, since both take time to run and to replay. */
   private long effort() {
-    return journal.effort() + scheduler.toil();
+    return journal.effort() + interpreter.toil();
   }
 
   private int interval() {
@@ -290,6 +290,6 @@ public final class Execution {
   }
 
   private Lookout lookout() {
-    return scheduler.channels().lookout();
+    return interpreter.channels().lookout();
   }
 }

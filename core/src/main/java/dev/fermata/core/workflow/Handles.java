@@ -9,22 +9,22 @@ import java.util.List;
 final class Handles {
   private Handles() {}
 
-  record One<T>(Scheduler scheduler, Branch branch) implements Fork<T> {
+  record One<T>(Interpreter interpreter, Branch branch) implements Fork<T> {
     @Override
     public T join() {
-      return scheduler.suspend(new Wait.Joining(List.of(branch), Quorum.ONE, 1));
+      return interpreter.suspend(new Wait.Joining(List.of(branch), Quorum.ONE, 1));
     }
 
     @Override
     public void cancel() {
-      scheduler.tree().cancel(List.of(branch));
+      interpreter.tree().cancel(List.of(branch));
     }
   }
 
-  record Many<T>(Scheduler scheduler, List<Branch> members) implements Forks<T> {
+  record Many<T>(Interpreter interpreter, List<Branch> members) implements Forks<T> {
     @Override
     public List<T> join() {
-      return scheduler.suspend(new Wait.Joining(members, Quorum.ALL, members.size()));
+      return interpreter.suspend(new Wait.Joining(members, Quorum.ALL, members.size()));
     }
 
     @Override
@@ -32,12 +32,12 @@ final class Handles {
       if (enough < 0) {
         throw new IllegalArgumentException("Cannot wait for the first " + enough + " branches.");
       }
-      return scheduler.suspend(new Wait.Joining(members, Quorum.FIRST, enough));
+      return interpreter.suspend(new Wait.Joining(members, Quorum.FIRST, enough));
     }
 
     @Override
     public void cancel() {
-      scheduler.tree().cancel(members);
+      interpreter.tree().cancel(members);
     }
   }
 }

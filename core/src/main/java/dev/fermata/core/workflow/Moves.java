@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
-import dev.fermata.core.workflow.matching.Channels;
+import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.Lookout.PageWanted;
 import java.time.Instant;
 import java.util.Objects;
@@ -24,18 +24,18 @@ final class Moves {
    */
   private static final int MOST_LOOKS_IN_A_ROW = 64;
 
-  private final Scheduler scheduler;
+  private final Interpreter interpreter;
   private final Queues queues;
-  private final Channels channels;
-  private final CallTable calls;
-  private final Journal journal;
+  private final OwnChannels channels;
+  private final KnownCalls calls;
+  private final JournalTail journal;
 
-  Moves(Scheduler scheduler, CallTable calls, Journal journal) {
-    this.scheduler = scheduler;
+  Moves(Interpreter interpreter, KnownCalls calls, JournalTail journal) {
+    this.interpreter = interpreter;
     this.calls = calls;
     this.journal = journal;
-    queues = scheduler.queues();
-    channels = scheduler.channels();
+    queues = interpreter.queues();
+    channels = interpreter.channels();
   }
 
   /** Makes a move, or says that there is none. */
@@ -69,7 +69,7 @@ final class Moves {
     }
     var wait = branch.waitingFor;
     if (wait == null) {
-      scheduler.run(branch, null);
+      interpreter.run(branch, null);
     } else if (!tryInner(branch, wait, wallMillis)) {
       queues.park(branch, wait);
       calls.checkBudget(branch);
@@ -88,19 +88,19 @@ final class Moves {
         observe(branch, matching, finding, event.setDigest(event.getDigest() + digest(finding)));
       }
       case Wait.Joining joining -> {
-        var reply = scheduler.tree().join(joining, scheduler::copy);
+        var reply = interpreter.tree().join(joining, interpreter::copy);
         if (reply == null) {
           return false;
         }
         finish(branch, joining.event(), reply);
       }
       case Wait.Closing(var result) -> {
-        var outcome = scheduler.tree().close(branch, result);
+        var outcome = interpreter.tree().close(branch, result);
         if (outcome == null) {
           return false;
         }
         queues.remove(branch);
-        scheduler.end(branch, outcome);
+        interpreter.end(branch, outcome);
       }
       case Wait.ReadingClock clock -> {
         var recorded = journal.expected();
@@ -119,7 +119,7 @@ final class Moves {
   private boolean outer() throws PageWanted {
     var looker = queues.nextToLook();
     var answered = calls.nextAnswered();
-    if (answered != null && (looker == null || scheduler.looksInARow >= MOST_LOOKS_IN_A_ROW)) {
+    if (answered != null && (looker == null || interpreter.looksInARow >= MOST_LOOKS_IN_A_ROW)) {
       feed(answered);
     } else if (looker != null && looker.waitingFor instanceof Wait.Matching matching) {
       var finding = channels.match(matching.wants());
@@ -137,7 +137,7 @@ final class Moves {
     if (recorded == null) {
       return false;
     }
-    var branch = scheduler.tree().find(recorded.getBranch());
+    var branch = interpreter.tree().find(recorded.getBranch());
     if (branch == null || branch.waitingFor == null) {
       throw journal.diverged(recorded, "that branch is not waiting", Location.UNKNOWN);
     }
@@ -148,16 +148,16 @@ final class Moves {
     } else if (call != null && calls.answerTo(call.getCall()) != null) {
       feed(branch);
     } else {
-      var asked = Journal.describe(wait.event().setBranch(branch.number()));
+      var asked = JournalTail.describe(wait.event().setBranch(branch.number()));
       throw journal.diverged(recorded, "the program waits for another " + asked, branch.location());
     }
     return true;
   }
 
   private void look(Branch branch, Wait.Matching matching, Finding finding) {
-    scheduler.looksInARow++;
-    scheduler.observedBytes += finding.getSerializedSize();
-    Budget.OBSERVED_BYTES.check(scheduler.observedBytes, branch::location);
+    interpreter.looksInARow++;
+    interpreter.observedBytes += finding.getSerializedSize();
+    Budget.OBSERVED_BYTES.check(interpreter.observedBytes, branch::location);
     observe(branch, matching, finding, matching.event().setFinding(finding));
   }
 
@@ -168,11 +168,11 @@ final class Moves {
     queues.remove(branch);
     channels.apply(finding, matching.wants(), branch, number);
     Budget.TUPLE_BYTES.check(channels.weightBytes(), branch::location);
-    scheduler.run(branch, Replies.to(matching, finding, branch.location()));
+    interpreter.run(branch, Replies.to(matching, finding, branch.location()));
   }
 
   private void feed(Branch branch) {
-    scheduler.looksInARow = 0;
+    interpreter.looksInARow = 0;
     switch (branch.waitingFor) {
       case Wait.Calling calling -> {
         var answer = Objects.requireNonNull(calls.answerTo(calling.intent().getCall()));
@@ -192,7 +192,7 @@ final class Moves {
   private void finish(Branch branch, Event.Builder event, Reply reply) {
     journal.record(branch, event);
     queues.remove(branch);
-    scheduler.run(branch, reply);
+    interpreter.run(branch, reply);
   }
 
   private long memo(Wait.ReadingClock clock, long wallMillis) {

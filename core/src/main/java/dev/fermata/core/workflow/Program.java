@@ -5,6 +5,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
 import dev.fermata.api.Waits;
 import dev.fermata.api.Workflow;
+import dev.fermata.continuations.Suspendable;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
 import dev.fermata.continuations.loader.Problem;
@@ -61,14 +62,14 @@ public final class Program {
   }
 
   private final ByteString hash;
-  private final dev.fermata.continuations.@Nullable Program code;
+  private final @Nullable Suspendable code;
   private final SortedMap<String, Entry> workflows;
   private final Map<Class<?>, Entry> tasks = new HashMap<>();
   private final boolean resumesAtEveryWait;
 
   private Program(
       ByteString hash,
-      dev.fermata.continuations.@Nullable Program code,
+      @Nullable Suspendable code,
       SortedMap<String, Entry> workflows,
       boolean resumesAtEveryWait) {
     this.hash = hash;
@@ -93,7 +94,7 @@ public final class Program {
 
   private static Program load(ByteString jar, Host host) throws Refused {
     try {
-      var code = dev.fermata.continuations.Program.load(ClassFiles.ofJar(jar.toByteArray()), host);
+      var code = Suspendable.load(ClassFiles.ofJar(jar.toByteArray()), host);
       var workflows = new TreeMap<String, Entry>();
       workflowsIn(code.classes())
           .forEach((type, method) -> workflows.put(type, code.entry(method)));
@@ -137,17 +138,17 @@ public final class Program {
     }
   }
 
-  Routine root(Scheduler scheduler) {
-    var start = scheduler.start();
+  Routine root(Interpreter interpreter) {
+    var start = interpreter.start();
     var input = input(start.getType(), start.getInput());
     if (input instanceof Transaction transaction) {
-      return transaction.runOn(scheduler);
+      return transaction.runOn(interpreter);
     }
     var entry = Objects.requireNonNull(workflows.get(start.getType()));
-    return new Routine.Code(entry.start(new RunningFlow(scheduler), input));
+    return new Routine.Code(entry.start(new RunningFlow(interpreter), input));
   }
 
-  dev.fermata.continuations.Program code() {
+  Suspendable code() {
     return Objects.requireNonNull(code, "a transaction has no code");
   }
 

@@ -31,14 +31,14 @@ final class Queues {
 
   record Saved(List<Branch> ready, List<Branch> parked, List<Signal> stirred) {}
 
-  private final CallTable calls;
+  private final KnownCalls calls;
   private final ArrayDeque<Branch> ready = new ArrayDeque<>();
   private final Map<Signal, Set<Branch>> listeners = new HashMap<>();
   private final SequencedSet<Signal> stirred = new LinkedHashSet<>();
   private final Set<Branch> onSpace = new LinkedHashSet<>();
   private long parkings;
 
-  Queues(CallTable calls) {
+  Queues(KnownCalls calls) {
     this.calls = calls;
   }
 

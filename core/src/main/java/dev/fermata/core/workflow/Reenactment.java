@@ -41,9 +41,9 @@ public final class Reenactment {
 
   private final History history;
   private final int mostEntries;
-  private final CallTable calls = new CallTable();
-  private final Journal journal;
-  private final Scheduler scheduler;
+  private final KnownCalls calls = new KnownCalls();
+  private final JournalTail journal;
+  private final Interpreter interpreter;
   private final Deque<Portrait.Entry> entries = new ArrayDeque<>();
   private final List<Life> living = new ArrayList<>();
   private final Deque<Life> ended = new ArrayDeque<>();
@@ -55,8 +55,8 @@ public final class Reenactment {
     this.mostEntries = mostEntries;
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
-    journal = Journal.of(history);
-    scheduler = new Scheduler(program, history.getStart(), calls);
+    journal = JournalTail.of(history);
+    interpreter = new Interpreter(program, history.getStart(), calls);
   }
 
   /** Runs to the end of the history, and keeps a note of so many of the last events. */
@@ -82,21 +82,21 @@ public final class Reenactment {
   }
 
   public List<Delta> staged() {
-    return scheduler.channels().deltas();
+    return interpreter.channels().deltas();
   }
 
   public Portrait portrait() {
     return new Portrait(
         history.getCheckpoint().getAt(),
         position(),
-        scheduler.tree().forked(),
+        interpreter.tree().forked(),
         Stream.concat(living.stream(), ended.stream())
             .map(this::strand)
             .sorted(Comparator.comparingInt(Portrait.Strand::number))
             .toList(),
         List.copyOf(entries),
         staged().stream().limit(MOST_EFFECTS).map(Portrait.Effect::of).toList(),
-        scheduler.channels().claims().all().stream()
+        interpreter.channels().claims().all().stream()
             .limit(MOST_EFFECTS)
             .map(Captions::claim)
             .toList());
@@ -106,11 +106,11 @@ public final class Reenactment {
     journal.beforeEach(this::note);
     try {
       begin();
-      var moves = new Moves(scheduler, calls, journal);
+      var moves = new Moves(interpreter, calls, journal);
       do {
         followBranches();
-      } while (scheduler.returnedRoot() == null && moves.next(0));
-      var root = scheduler.returnedRoot();
+      } while (interpreter.returnedRoot() == null && moves.next(0));
+      var root = interpreter.returnedRoot();
       if (root != null) {
         var result = root.outcome instanceof Reply.Value(var value) ? value : null;
         var json = Frames.metered(() -> Requests.message(result));
@@ -128,9 +128,9 @@ public final class Reenactment {
 
   private void begin() {
     if (history.getCheckpoint().getAt() > 0) {
-      Checkpoints.restore(scheduler, history.getCheckpoint().getState());
+      Checkpoints.restore(interpreter, history.getCheckpoint().getState());
     } else {
-      scheduler.tree().fork(null, scheduler.program().root(scheduler));
+      interpreter.tree().fork(null, interpreter.program().root(interpreter));
     }
   }
 
@@ -156,8 +156,8 @@ public final class Reenactment {
         ended.add(life);
       }
     }
-    for (; noticed < scheduler.tree().forked(); noticed++) {
-      var born = scheduler.tree().find(noticed);
+    for (; noticed < interpreter.tree().forked(); noticed++) {
+      var born = interpreter.tree().find(noticed);
       if (born != null && living.size() < MOST_BRANCHES) {
         living.add(new Life(born, position()));
       }

@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The API as programs get it. It always acts for the branch that is running, so it does no harm if
- * a lambda uses its parent's flow. A method that waits only says what for: the {@link Scheduler}
+ * a lambda uses its parent's flow. A method that waits only says what for: the {@link Interpreter}
  * gives the program its result.
  */
 @SuppressWarnings(
     "TypeParameterUnusedInFormals") // The program never sees what a wait returns here.
-record RunningFlow(Scheduler scheduler) implements Flow {
+record RunningFlow(Interpreter interpreter) implements Flow {
   /** What a call that does not wait costs of the budget between waits, besides its bytes. */
   private static final int FUEL_FOR_A_CALL = 500;
 
@@ -42,12 +42,12 @@ record RunningFlow(Scheduler scheduler) implements Flow {
 
   @Override
   public String id() {
-    return scheduler.start().getWorkflow();
+    return interpreter.start().getWorkflow();
   }
 
   @Override
   public <T extends Record> Channel<T> privateChannel(Class<T> type) {
-    return new Channel<>("private", Long.toString(scheduler.nextPrivateChannel()), type, false);
+    return new Channel<>("private", Long.toString(interpreter.nextPrivateChannel()), type, false);
   }
 
   @Override
@@ -60,7 +60,7 @@ record RunningFlow(Scheduler scheduler) implements Flow {
     var bytes = Requests.tuple(tuple);
     burn(bytes.size());
     if (Requests.copies(copies) > 0) {
-      scheduler.put(Requests.channel(channel), channel.shared(), bytes, copies);
+      interpreter.put(Requests.channel(channel), channel.shared(), bytes, copies);
     }
   }
 
@@ -151,14 +151,14 @@ record RunningFlow(Scheduler scheduler) implements Flow {
   public <T> Fork<T> fork(Fork.Task<T> task) {
     burn(0);
     return new Handles.One<>(
-        scheduler, scheduler.fork(Fork.Task.class, scheduler.copy(task), this));
+        interpreter, interpreter.fork(Fork.Task.class, interpreter.copy(task), this));
   }
 
   @Override
   public Fork<Void> spawn(Fork.Action action) {
     burn(0);
     return new Handles.One<>(
-        scheduler, scheduler.fork(Fork.Action.class, scheduler.copy(action), this));
+        interpreter, interpreter.fork(Fork.Action.class, interpreter.copy(action), this));
   }
 
   @Override
@@ -167,25 +167,25 @@ record RunningFlow(Scheduler scheduler) implements Flow {
     for (I item : items) {
       burn(0);
       members.add(
-          scheduler.fork(Fork.Each.class, scheduler.copy(task), this, scheduler.copy(item)));
+          interpreter.fork(Fork.Each.class, interpreter.copy(task), this, interpreter.copy(item)));
     }
-    return new Handles.Many<>(scheduler, List.copyOf(members));
+    return new Handles.Many<>(interpreter, List.copyOf(members));
   }
 
   @Override
   public <Q extends Record, A extends Record> A call(Operation<Q, A> operation, Q request) {
     var intent = withKey("call", Requests.call(operation, request));
-    return scheduler.suspend(new Wait.Calling(intent, operation.answer()));
+    return interpreter.suspend(new Wait.Calling(intent, operation.answer()));
   }
 
   @Override
   public void sleep(Duration duration) {
-    scheduler.suspend(new Wait.Sleeping(timer(Math.max(1, Requests.millis(duration)))));
+    interpreter.suspend(new Wait.Sleeping(timer(Math.max(1, Requests.millis(duration)))));
   }
 
   @Override
   public Instant now() {
-    return scheduler.suspend(new Wait.ReadingClock(scheduler.nextKey("now", ByteString.EMPTY)));
+    return interpreter.suspend(new Wait.ReadingClock(interpreter.nextKey("now", ByteString.EMPTY)));
   }
 
   @Override
@@ -195,7 +195,7 @@ record RunningFlow(Scheduler scheduler) implements Flow {
     }
     burn(0);
     return Math.unsignedMultiplyHigh(
-        Keys.number(scheduler.nextKey("random", ByteString.EMPTY)), bound);
+        Keys.number(interpreter.nextKey("random", ByteString.EMPTY)), bound);
   }
 
   @Override
@@ -207,13 +207,13 @@ record RunningFlow(Scheduler scheduler) implements Flow {
   @Override
   public String startAfterCommit(String type, Record input) {
     var json = Requests.message(input);
-    var problem = scheduler.program().problemWith(type, json);
+    var problem = interpreter.program().problemWith(type, json);
     if (problem.isPresent()) {
       throw new IllegalArgumentException(problem.get());
     }
-    var secret = scheduler.nextKey("start " + type, json);
+    var secret = interpreter.nextKey("start " + type, json);
     var id = HexFormat.of().formatHex(Keys.derive(secret, 0, "id", ByteString.EMPTY).toByteArray());
-    var start = scheduler.start().toBuilder().setWorkflow(id).setType(type).setInput(json);
+    var start = interpreter.start().toBuilder().setWorkflow(id).setType(type).setInput(json);
     stage(Sequel.newBuilder().addWorkflows(start.setSecret(secret)));
     return id;
   }
@@ -239,18 +239,18 @@ record RunningFlow(Scheduler scheduler) implements Flow {
     }
     long millis = timeout == null ? 0 : Requests.millis(timeout);
     var timer = millis > 0 ? timer(millis) : null;
-    return scheduler.suspend(
+    return interpreter.suspend(
         new Wait.Matching(wants, asked, form, timeout == null || millis > 0, timer));
   }
 
   private <T> T survey(Verb verb, Pattern<?> pattern, Form form) {
     var asked = pattern.read();
     var wants = List.of(Requests.want(1, verb, asked));
-    return scheduler.suspend(new Wait.Matching(wants, List.of(asked), form, false, null));
+    return interpreter.suspend(new Wait.Matching(wants, List.of(asked), form, false, null));
   }
 
   private Intent timer(long millis) {
-    var key = scheduler.nextKey("timer " + millis, ByteString.EMPTY);
+    var key = interpreter.nextKey("timer " + millis, ByteString.EMPTY);
     return Intent.newBuilder()
         .setCall(key)
         .setKind(Intent.Kind.TIMER)
@@ -260,11 +260,11 @@ record RunningFlow(Scheduler scheduler) implements Flow {
 
   private Intent withKey(String purpose, Intent.Builder call) {
     var name = purpose + " " + call.getService() + " " + call.getOperation();
-    return call.setCall(scheduler.nextKey(name, call.getRequest())).build();
+    return call.setCall(interpreter.nextKey(name, call.getRequest())).build();
   }
 
   private void stage(Sequel.Builder more) {
-    Sequels.add(scheduler.running(), more.build(), Location::here);
+    Sequels.add(interpreter.running(), more.build(), Location::here);
   }
 
   private static void burn(int bytes) {

@@ -40,14 +40,14 @@ record Transaction(List<Want> takes, List<Delta> puts) {
     return transaction;
   }
 
-  Routine runOn(Scheduler scheduler) {
+  Routine runOn(Interpreter interpreter) {
     return new Routine() {
       @Override
       public Step start() {
         if (takes.isEmpty()) {
           return resume(new Reply.Value(true));
         }
-        scheduler.await(new Wait.Matching(takes, List.of(), Wait.Form.WHETHER, false, null));
+        interpreter.await(new Wait.Matching(takes, List.of(), Wait.Form.WHETHER, false, null));
         return new Step.Suspended();
       }
 
@@ -56,7 +56,7 @@ record Transaction(List<Want> takes, List<Delta> puts) {
         if (!matched.equals(new Reply.Value(true))) {
           throw new Stop(NO_MATCH, "");
         }
-        puts.forEach(put -> scheduler.put(put.getChannel(), true, put.getTuple(), put.getChange()));
+        puts.forEach(put -> interpreter.put(put.getChannel(), true, put.getTuple(), put.getChange()));
         return new Step.Returned(null);
       }
 

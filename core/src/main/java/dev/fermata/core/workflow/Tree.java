@@ -1,7 +1,7 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.Sequel;
-import dev.fermata.core.workflow.matching.Channels;
+import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class Tree {
   record Saved(List<Branch> branches, int forked, long ended) {}
 
-  private final Channels channels;
+  private final OwnChannels channels;
   private final Queues queues;
   private final Map<Integer, Branch> branches = new LinkedHashMap<>();
   private int forked;
   private long ended;
 
-  Tree(Channels channels, Queues queues) {
+  Tree(OwnChannels channels, Queues queues) {
     this.channels = channels;
     this.queues = queues;
   }

@@ -1,7 +1,7 @@
 /**
- * The interpreter: runs a {@link Program}'s branches, journals what they could not have computed,
+ * Runs a {@link Program}'s branches, journals what they could not have computed,
  * and can checkpoint, replay and rewind them. Start at {@link Execution}, and then read {@code
- * Scheduler}. It is pure and synchronous: the space, answers and time are all handed to it.
+ * Interpreter}. It is pure and synchronous: the space, answers and time are all handed to it.
  *
  * <p>Builds on {@code binding}, {@code matching} and the continuations module.
  */

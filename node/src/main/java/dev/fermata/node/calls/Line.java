@@ -24,7 +24,7 @@ final class Line {
   private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,6})");
 
   final HttpClientConnection connection;
-  final Set<Exchange> exchanges = new HashSet<>(2);
+  final Set<Posting> postings = new HashSet<>(2);
   private final boolean multiplexed;
   private long trustedIdleMillis = -1;
   private long lastUsedMillis;
@@ -38,7 +38,7 @@ final class Line {
 
   boolean hasRoom() {
     long room = multiplexed ? Math.min(connection.maxActiveStreams(), MOST_STREAMS) : 1;
-    return !spent && exchanges.size() < room;
+    return !spent && postings.size() < room;
   }
 
   /** It will take no more calls. */
@@ -71,6 +71,6 @@ final class Line {
 
   boolean isDone(long nowMillis) {
     long trusted = trustedIdleMillis < 0 ? TRUSTED_IDLE_MILLIS : trustedIdleMillis;
-    return exchanges.isEmpty() && (spent || nowMillis - lastUsedMillis > trusted);
+    return postings.isEmpty() && (spent || nowMillis - lastUsedMillis > trusted);
   }
 }

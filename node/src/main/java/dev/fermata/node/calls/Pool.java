@@ -34,7 +34,7 @@ final class Pool {
   private final HttpClientAgent client;
   private final LaneLoop loop;
   private final IntSupplier spareSockets;
-  private final Deque<Exchange> waiting = new ArrayDeque<>();
+  private final Deque<Posting> waiting = new ArrayDeque<>();
   private final Set<Line> lines = new HashSet<>();
   private final SequencedSet<Line> withRoom = new LinkedHashSet<>();
   private int connecting;
@@ -56,12 +56,12 @@ final class Pool {
     return lines.size() + connecting;
   }
 
-  void send(Exchange exchange) {
+  void send(Posting posting) {
     if (waiting.size() >= MOST_WAITING) {
-      exchange.fail("too many calls wait for a connection to " + target.host());
+      posting.fail("too many calls wait for a connection to " + target.host());
       return;
     }
-    waiting.add(exchange);
+    waiting.add(posting);
     dispatch();
   }
 
@@ -110,35 +110,35 @@ final class Pool {
   /** Each failure costs one call, so a service that is down empties the queue at its own pace. */
   private void refused(Throwable failure) {
     connecting--;
-    var exchange = waiting.poll();
-    if (exchange != null) {
-      exchange.fail("could not connect: " + failure.getMessage());
+    var posting = waiting.poll();
+    if (posting != null) {
+      posting.fail("could not connect: " + failure.getMessage());
     }
     loop.soon(this::dispatch);
   }
 
-  private void begin(Exchange exchange, Line line) {
-    line.exchanges.add(exchange);
+  private void begin(Posting posting, Line line) {
+    line.postings.add(posting);
     var options =
         new RequestOptions()
             .setMethod(HttpMethod.POST)
-            .setURI(target.pathOf(exchange.post.operation()));
+            .setURI(target.pathOf(posting.post.operation()));
     for (var header : credentials) {
       options.addHeader(header.name(), header.value());
     }
     line.connection
         .request(options)
         .onComplete(
-            request -> exchange.send(request, response -> end(exchange, line, response)),
+            request -> posting.send(request, response -> end(posting, line, response)),
             failure -> {
               line.spend();
-              exchange.fail(String.valueOf(failure.getMessage()));
-              end(exchange, line, null);
+              posting.fail(String.valueOf(failure.getMessage()));
+              end(posting, line, null);
             });
   }
 
-  private void end(Exchange exchange, Line line, @Nullable HttpClientResponse response) {
-    if (!line.exchanges.remove(exchange)) {
+  private void end(Posting posting, Line line, @Nullable HttpClientResponse response) {
+    if (!line.postings.remove(posting)) {
       return;
     }
     if (response == null) {
@@ -166,17 +166,17 @@ final class Pool {
     line.spend();
     lines.remove(line);
     withRoom.remove(line);
-    line.exchanges.forEach(exchange -> exchange.fail("the connection was closed"));
+    line.postings.forEach(posting -> posting.fail("the connection was closed"));
   }
 
   /** Gives up on what is overdue and closes what is idle. Says whether nothing is left. */
   boolean sweep() {
     long now = loop.millis();
-    waiting.removeIf(exchange -> exchange.expire(now));
+    waiting.removeIf(posting -> posting.expire(now));
     for (var line : List.copyOf(lines)) {
-      for (var exchange : List.copyOf(line.exchanges)) {
-        if (exchange.expire(now)) {
-          end(exchange, line, null);
+      for (var posting : List.copyOf(line.postings)) {
+        if (posting.expire(now)) {
+          end(posting, line, null);
         }
       }
       if (line.isDone(now)) {

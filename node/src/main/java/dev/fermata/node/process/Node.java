@@ -8,7 +8,7 @@ import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.Records;
 import dev.fermata.core.schema.View;
-import dev.fermata.node.calls.Caller;
+import dev.fermata.node.calls.HttpOutside;
 import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.gateway.Door;
 import dev.fermata.node.gateway.Gateway;
@@ -102,7 +102,7 @@ final class Node {
         () -> {
           var network = transport.endpoint(index);
           var logs = new Replicas(options.id, loop, storage.diskFor(loop));
-          var outside = new Caller(threads.vertx(), loop, serviceHeaders, shareOfSockets());
+          var outside = new HttpOutside(threads.vertx(), loop, serviceHeaders, shareOfSockets());
           var lane = new Lane(commons, index, loop, network, logs, outside);
           network.deliverTo(lane);
           started.complete(lane);

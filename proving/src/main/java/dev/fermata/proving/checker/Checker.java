@@ -69,7 +69,7 @@ public final class Checker {
     }
     history.all(Read.class).forEach(read -> serial.add(new Step.Look(read)));
     serial.sort(Step.SERIAL_ORDER);
-    violations.addAll(Replay.judge(serial));
+    violations.addAll(SerialRun.judge(serial));
     violations.addAll(RealTime.judge(serial, limits.clockErrorMicros()));
     return conclude(history, repeated, violations);
   }

@@ -133,14 +133,14 @@ public final class Demo {
   }
 
   private boolean check(long fetchedAgain) throws IOException {
-    var ledger = Ledger.of(market.books().audit());
-    boolean balanced = ledger.balances(KEYS * UNITS, KEYS * CENTS);
+    var totals = Totals.of(market.books().audit());
+    boolean balanced = totals.balances(KEYS * UNITS, KEYS * CENTS);
     out.printf(
         "   Stock:  %,d units left + %,d reserved = %,d, of %,d.%n",
-        ledger.stock(), ledger.reserved(), ledger.stock() + ledger.reserved(), KEYS * UNITS);
+        totals.stock(), totals.reserved(), totals.stock() + totals.reserved(), KEYS * UNITS);
     out.printf(
         "   Escrow: %,d cents left + %,d spent = %,d, of %,d.%n",
-        ledger.escrow(), ledger.spent(), ledger.escrow() + ledger.spent(), KEYS * CENTS);
+        totals.escrow(), totals.spent(), totals.escrow() + totals.spent(), KEYS * CENTS);
     out.printf("   Recorded answers that were fetched again: %d.%n", fetchedAgain);
     var verdict = rig.check(rig.endChapter(), FIRST_WAVE);
     out.printf("   %s%n", verdict);

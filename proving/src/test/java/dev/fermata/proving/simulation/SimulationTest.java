@@ -53,8 +53,8 @@ class SimulationTest {
 
   @Test
   void anIdleNodeCostsNoMoreAmongThreeHundredThanAmongThirty() {
-    var small = Crowd.measure(30, 6);
-    var large = Crowd.measure(300, 64);
+    var small = IdleTraffic.measure(30, 6);
+    var large = IdleTraffic.measure(300, 64);
     System.out.println(small + "\n" + large);
     assertThat(large.bareRate()).isBetween(1L, small.bareRate() * 5 / 4);
     assertThat(large.replicaRate()).isLessThanOrEqualTo(small.replicaRate() * 5 / 4);

@@ -33,7 +33,7 @@ final class FieldIndex {
   private StoredIndex record;
 
   /** The values that were last asked for, each of which may be a queue of its own. */
-  private final LinkedHashMap<ByteString, Run> runs = new LinkedHashMap<>(4, 0.75f, true);
+  private final LinkedHashMap<ByteString, AgeRange> runs = new LinkedHashMap<>(4, 0.75f, true);
 
   FieldIndex(Store store, Key prefix, StoredIndex record) {
     this.store = store;
@@ -69,12 +69,12 @@ final class FieldIndex {
 
   Listing equalTo(ByteString value, long oldestAge) {
     var key = keyOf(Json.parse(value));
-    var run =
-        runs.computeIfAbsent(ByteString.copyFrom(key.bytes()), _ -> new Run(store, key, oldestAge));
+    var range =
+        runs.computeIfAbsent(ByteString.copyFrom(key.bytes()), _ -> new AgeRange(store, key, oldestAge));
     if (runs.size() > MOST_RUNS) {
       runs.pollFirstEntry();
     }
-    return run;
+    return range;
   }
 
   /** Costs a step for each tuple in the range, since they must be sorted by age. */

@@ -29,10 +29,10 @@ final class Indexes {
 
   private final Store store;
   private final ChannelId channel;
-  private final Run ages;
+  private final AgeRange ages;
   private final Map<List<String>, FieldIndex> byPath = new LinkedHashMap<>(2);
 
-  Indexes(Store store, ChannelId channel, Run ages, List<StoredIndex> records) {
+  Indexes(Store store, ChannelId channel, AgeRange ages, List<StoredIndex> records) {
     this.store = store;
     this.channel = channel;
     this.ages = ages;

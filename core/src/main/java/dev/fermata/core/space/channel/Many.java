@@ -27,14 +27,14 @@ final class Many implements Contents {
 
   private final Store store;
   private final Key tuples;
-  private final Run ages;
+  private final AgeRange ages;
   private final Indexes indexes;
   private long distinct;
 
   Many(Store store, ChannelId id, StoredMany record) {
     this.store = store;
     this.tuples = Tables.within(Tables.TUPLES, id);
-    this.ages = new Run(store, Tables.within(Tables.AGES, id), record.getHead());
+    this.ages = new AgeRange(store, Tables.within(Tables.AGES, id), record.getHead());
     this.indexes = new Indexes(store, id, ages, record.getIndexesList());
     this.distinct = record.getDistinct();
   }

@@ -115,7 +115,7 @@ final class Disks {
     if (victim.isRetired() || !bereave(victim)) {
       return false;
     }
-    Processes.stop(blow, List.of(victim), dice.chance(0.5) ? Computer::crash : Computer::cutPower);
+    Crashes.stop(blow, List.of(victim), dice.chance(0.5) ? Computer::crash : Computer::cutPower);
     damage.run();
     return true;
   }

@@ -125,21 +125,21 @@ public final class Storm {
   private boolean deal(Fault fault, Blow blow) {
     var victim = blow.victim;
     return switch (fault) {
-      case CRASH -> Processes.stop(blow, List.of(victim), Computer::crash);
-      case POWER_CUT -> Processes.stop(blow, List.of(victim), Computer::cutPower);
-      case BLACKOUT -> Processes.stop(blow, fleet.all(), Computer::cutPower);
-      case OUTAGE -> Processes.outage(blow);
-      case RESTART -> Processes.restart(blow);
-      case PAUSE -> Processes.pause(blow, victim.loops());
-      case STALL -> Processes.stall(blow);
-      case OVERLOAD -> Processes.overload(blow);
-      case CLOCK_JUMP -> Processes.jumpClock(blow);
+      case CRASH -> Crashes.stop(blow, List.of(victim), Computer::crash);
+      case POWER_CUT -> Crashes.stop(blow, List.of(victim), Computer::cutPower);
+      case BLACKOUT -> Crashes.stop(blow, fleet.all(), Computer::cutPower);
+      case OUTAGE -> Crashes.outage(blow);
+      case RESTART -> Crashes.restart(blow);
+      case PAUSE -> Crashes.pause(blow, victim.loops());
+      case STALL -> Crashes.stall(blow);
+      case OVERLOAD -> Crashes.overload(blow);
+      case CLOCK_JUMP -> Crashes.jumpClock(blow);
       case ISOLATION -> Cuts.isolate(blow, List.of(victim));
       case SPLIT -> Cuts.isolate(blow, dice.some(fleet.all()));
       case ONE_WAY -> Cuts.oneWay(blow);
       case PARTIAL -> Cuts.partial(blow);
       case MUTINY -> Cuts.mutiny(blow);
-      case ZOMBIE -> Processes.zombie(blow);
+      case ZOMBIE -> Crashes.zombie(blow);
       case LOSS -> Cuts.lose(blow);
       case DUPLICATION -> Cuts.duplicate(blow);
       case REORDERING -> Cuts.reorder(blow);

@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The totals of Tidewell's four channels: units in stock and reserved, cents held and spent. */
-record Ledger(long stock, long reserved, long escrow, long spent) {
+record Totals(long stock, long reserved, long escrow, long spent) {
 
-  static Ledger of(List<Read> audit) {
-    return new Ledger(
+  static Totals of(List<Read> audit) {
+    return new Totals(
         rows(audit, "stock").mapToLong(Row::count).sum(),
         sum(rows(audit, "reservations"), "quantity"),
         rows(audit, "escrow").mapToLong(Row::count).sum(),

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Makes one lane's outside calls, on that lane's thread, with a pool for each service. */
-public final class Caller implements Outside {
+public final class HttpOutside implements Outside {
   private static final long SWEEP_MILLIS = 250;
   private static final int CONNECT_MILLIS = 10_000;
 
@@ -29,7 +29,7 @@ public final class Caller implements Outside {
    *
    * @param mostSockets for all services together; calls beyond that wait for a connection
    */
-  public Caller(Vertx vertx, LaneLoop loop, ServiceHeaders headers, int mostSockets) {
+  public HttpOutside(Vertx vertx, LaneLoop loop, ServiceHeaders headers, int mostSockets) {
     this.vertx = vertx;
     this.loop = loop;
     this.headers = headers;
@@ -38,15 +38,15 @@ public final class Caller implements Outside {
 
   @Override
   public void send(Post post, Consumer<Result> then) {
-    var exchange = new Exchange(post, loop, then);
+    var posting = new Posting(post, loop, then);
     Pool pool;
     try {
       pool = pools.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::open);
     } catch (IllegalArgumentException badUrl) {
-      exchange.fail(String.valueOf(badUrl.getMessage()));
+      posting.fail(String.valueOf(badUrl.getMessage()));
       return;
     }
-    pool.send(exchange);
+    pool.send(posting);
   }
 
   private Pool open(Service service) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A workflow's events since its last checkpoint. While some are still to be replayed, each new one
  * must equal the next of those; after that, new ones are appended.
  */
-final class Journal {
+final class JournalTail {
   private static final int BYTES_FOR_ONE_EVENT = 1_024;
 
   private long checkpointAt;
@@ -39,16 +39,16 @@ final class Journal {
    * @param events all from the checkpoint on, which are to be replayed
    * @param drained how many of them the home already has
    */
-  private Journal(long checkpointAt, List<Event> events, int drained) {
+  private JournalTail(long checkpointAt, List<Event> events, int drained) {
     this.checkpointAt = checkpointAt;
     stored = bytesOf(events.subList(0, drained));
     fresh.addAll(events.subList(drained, events.size()));
     toReplay = new ArrayDeque<>(events);
     length = checkpointAt + events.size();
-    effort = events.stream().mapToLong(Journal::effortOf).sum();
+    effort = events.stream().mapToLong(JournalTail::effortOf).sum();
   }
 
-  static Journal of(History history) {
+  static JournalTail of(History history) {
     long from = history.getCheckpoint().getAt();
     var events = new ArrayList<Event>();
     for (var segment : history.getSegmentsList()) {
@@ -69,16 +69,16 @@ final class Journal {
         from,
         history.getUntil(),
         events.size());
-    return new Journal(from, events, events.size());
+    return new JournalTail(from, events, events.size());
   }
 
   /** This journal, cut before an event that is not before the checkpoint. */
-  Journal before(long event) {
+  JournalTail before(long event) {
     var events = new ArrayList<>(parse(stored));
     int drained = events.size();
     events.addAll(fresh);
     int kept = (int) Math.min(event - checkpointAt, events.size());
-    return new Journal(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
+    return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
   }
 
   long length() {

@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Faults of processes and machines. Each returns whether it could strike. */
-final class Processes {
+final class Crashes {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final long OVERLOADED_LAG_MILLIS = 5_000;
 
   private static final long ZOMBIE_MILLIS = 600;
 
-  private Processes() {}
+  private Crashes() {}
 
   static boolean stop(Blow blow, List<Computer> victims, Consumer<Computer> how) {
     boolean anyUp = victims.stream().anyMatch(Computer::isUp);

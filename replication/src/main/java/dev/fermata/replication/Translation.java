@@ -21,7 +21,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Translates our records into MicroRaft's. */
-final class Models {
+final class Translation {
   /** A snapshot has no content, and is never sent. It only lets MicroRaft forget old entries. */
   static final Object SNAPSHOT = "snapshot";
 
@@ -45,7 +45,7 @@ final class Models {
     }
   }
 
-  private Models() {}
+  private Translation() {}
 
   static RaftMessage append(String from, int term, Append append) {
     return FACTORY

@@ -11,19 +11,19 @@ import java.util.HashSet;
 import java.util.List;
 
 /** Runs the steps one after another on a sequential space, which each of them must agree with. */
-final class Replay {
+final class SerialRun {
   private static final int ROWS_SHOWN = 3;
 
   private final SequentialSpace space = new SequentialSpace();
   private final List<Violation> violations = new ArrayList<>();
   private String lastCommitted = "";
 
-  private Replay() {}
+  private SerialRun() {}
 
   static List<Violation> judge(List<Step> serial) {
-    var replay = new Replay();
-    serial.forEach(replay::take);
-    return replay.violations;
+    var run = new SerialRun();
+    serial.forEach(run::take);
+    return run.violations;
   }
 
   private void take(Step step) {

@@ -24,8 +24,8 @@ import org.objectweb.asm.tree.MethodNode;
  * Which calls lead to a wait. Those that <em>may</em> are rewritten. Only those that <em>do</em>,
  * whatever the receiver, are grounds for a refusal; the rest is caught when it happens.
  */
-final class Waits {
-  private final World world;
+final class WaysToWait {
+  private final KnownClasses known;
   private final Map<MethodNode, List<MethodInsnNode>> calls = new LinkedHashMap<>();
   private final Map<String, List<MethodNode>> overridable = new HashMap<>();
   private final Map<MethodInsnNode, List<MethodNode>> targets = new HashMap<>();
@@ -33,14 +33,14 @@ final class Waits {
   private final Set<MethodNode> mayWait = new HashSet<>();
   private final Set<MethodNode> doWait = new HashSet<>();
 
-  Waits(World world) {
-    this.world = world;
-    for (ClassNode owner : world.own.values()) {
+  WaysToWait(KnownClasses known) {
+    this.known = known;
+    for (ClassNode owner : known.own.values()) {
       owner.methods.forEach(this::index);
     }
     for (var made : calls.values()) {
       made.forEach(call -> targets.put(call, targetsOf(call)));
-      made.stream().filter(world::isWait).forEach(waits::add);
+      made.stream().filter(known::isWait).forEach(waits::add);
     }
     spread(mayWait, this::mayWait);
     spread(doWait, this::doesWait);
@@ -101,7 +101,7 @@ final class Waits {
   }
 
   private List<MethodNode> exactTargets(MethodInsnNode call) {
-    return world.resolve(call.owner, call.name, call.desc).stream().toList();
+    return known.resolve(call.owner, call.name, call.desc).stream().toList();
   }
 
   private void spread(Set<MethodNode> found, Predicate<MethodInsnNode> leadsThere) {
@@ -126,13 +126,13 @@ final class Waits {
   private boolean doesWait(MethodInsnNode call) {
     List<MethodNode> possible = targets.getOrDefault(call, List.of());
     return isWait(call)
-        || (world.own.containsKey(call.owner)
+        || (known.own.containsKey(call.owner)
             && !possible.isEmpty()
             && doWait.containsAll(possible));
   }
 
   private boolean makesWaitingLambda(MethodInsnNode call) {
-    ClassNode lambda = world.own.get(call.owner);
+    ClassNode lambda = known.own.get(call.owner);
     return call.name.equals(Lambdas.FACTORY)
         && lambda != null
         && lambda.methods.stream().anyMatch(doWait::contains);
@@ -141,7 +141,7 @@ final class Waits {
   /** Whether a JDK method takes this function last, as a function and not as a mere element. */
   private boolean callsBack(MethodInsnNode call, Type function) {
     Type[] parameters = Type.getArgumentTypes(call.desc);
-    return world.jdk(call.owner).isPresent()
+    return known.jdk(call.owner).isPresent()
         && parameters.length > 0
         && parameters[parameters.length - 1].equals(function);
   }

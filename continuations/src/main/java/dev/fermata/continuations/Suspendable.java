@@ -26,20 +26,20 @@ import org.jspecify.annotations.Nullable;
  * number of threads may run it at once.
  *
  * <pre>{@code
- * var program = Program.load(ClassFiles.ofJar(jar), host);
+ * var program = Suspendable.load(ClassFiles.ofJar(jar), host);
  * var continuation = program.entry(method).start(flow, input);
  * continuation.run();                                        // until its first wait
  * byte[] checkpoint = program.save(continuation, hostObjects);
  * }</pre>
  */
-public final class Program {
+public final class Suspendable {
   private final String hash;
   private final List<Class<?>> classes;
   private final List<Location> waitLocations;
   private final Map<Method, Entry> entries = new ConcurrentHashMap<>();
   private final Codec codec;
 
-  private Program(byte[] hash, Loader loader) {
+  private Suspendable(byte[] hash, Loader loader) {
     this.hash = HexFormat.of().formatHex(hash);
     classes = loader.classes().stream().filter(type -> !type.isSynthetic()).toList();
     waitLocations = loader.waitLocations();
@@ -52,8 +52,8 @@ public final class Program {
    *
    * @throws ProgramRefusedException with every problem that was found
    */
-  public static Program load(ClassFiles files, Host host) {
-    return new Program(files.hash(), new Loader(files, host));
+  public static Suspendable load(ClassFiles files, Host host) {
+    return new Suspendable(files.hash(), new Loader(files, host));
   }
 
   /** The SHA-256 of the program's classes, in hex. */

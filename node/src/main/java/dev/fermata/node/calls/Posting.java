@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One post, from when it waits for a connection until its one result. */
-final class Exchange {
+final class Posting {
   /** The same as for an answer that is posted to a reply token. */
   static final int MOST_ANSWER_BYTES = 1 << 20;
 
@@ -31,7 +31,7 @@ final class Exchange {
   private ByteString answer = ByteString.EMPTY;
   private boolean over;
 
-  Exchange(Post post, LaneLoop loop, Consumer<Result> then) {
+  Posting(Post post, LaneLoop loop, Consumer<Result> then) {
     this.post = post;
     this.loop = loop;
     this.then = then;

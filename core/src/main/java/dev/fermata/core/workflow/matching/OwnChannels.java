@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** One workflow's tuples: those on its private channels, those it has staged, and its claims. */
-public final class Channels {
+public final class OwnChannels {
   /** The branch that makes a match. */
   public interface Observer {
     int number();
@@ -34,7 +34,7 @@ public final class Channels {
   private final Claims claims = new Claims(weight);
   private final Lookout lookout;
 
-  public Channels(String workflow) {
+  public OwnChannels(String workflow) {
     lookout = new Lookout(workflow, staging);
   }
 

@@ -21,7 +21,7 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * The classes that a program can name: its own as trees, and the JDK's and the host's as loaded.
  */
-final class World {
+final class KnownClasses {
   private static final String OBJECT = Code.OBJECT.getInternalName();
 
   /** In order of name, so that every JVM numbers the waits and the constants alike. */
@@ -30,7 +30,7 @@ final class World {
   private final Host host;
   private final Map<String, Optional<Class<?>>> outside = new HashMap<>();
 
-  World(Host host) {
+  KnownClasses(Host host) {
     this.host = host;
   }
 

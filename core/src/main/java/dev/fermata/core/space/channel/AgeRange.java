@@ -5,15 +5,15 @@ import dev.fermata.core.port.Store;
 
 /**
  * The keys that are one prefix and an age. A queue deletes them from the front, and a store that
- * leaves tombstones would step over all the dead ones in each scan. So a run remembers where its
+ * leaves tombstones would step over all the dead ones in each scan. So a range remembers where its
  * living keys began; since ages only grow, that is never wrong.
  */
-final class Run implements Listing {
+final class AgeRange implements Listing {
   private final Store store;
   private final Key prefix;
   private long head;
 
-  Run(Store store, Key prefix, long head) {
+  AgeRange(Store store, Key prefix, long head) {
     this.store = store;
     this.prefix = prefix;
     this.head = head;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * journal and outlives a rewind: a call that is made again attaches to its entry, in whatever state
  * that is, and answers are fed in their first order.
  */
-final class CallTable {
+final class KnownCalls {
   private static final class Entry {
     final ByteString key;
 
@@ -61,8 +61,8 @@ final class CallTable {
   private long answerBytes;
 
   /** The same calls and answers, with no branch attached. */
-  CallTable detachedCopy() {
-    var copy = new CallTable();
+  KnownCalls detachedCopy() {
+    var copy = new KnownCalls();
     for (var entry : entries.values()) {
       var same = copy.entry(entry.key);
       same.recorded = entry.recorded;

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * @param controlRate of the control group's leader
  * @param mostPeers how many others the best connected of the bare nodes talks to
  */
-public record Crowd(
+public record IdleTraffic(
     int nodes,
     int shards,
     long foundingMillis,
@@ -85,9 +85,9 @@ public record Crowd(
   }
 
   /** Founds a cluster with three replicas of each shard, and listens. */
-  public static Crowd measure(int nodes, int shards) {
+  public static IdleTraffic measure(int nodes, int shards) {
     var world = new World(1, null);
-    var measured = new ArrayList<Crowd>();
+    var measured = new ArrayList<IdleTraffic>();
     var shape =
         new Shape(
             3, nodes, 0, shards, 1, false, false, Policy.DEFAULT, Settings.REBUILD_AFTER_MILLIS);
@@ -99,7 +99,7 @@ public record Crowd(
     return measured.getFirst();
   }
 
-  private static Crowd measure(Fleet fleet) {
+  private static IdleTraffic measure(Fleet fleet) {
     var world = fleet.world;
     var founding = new Meter();
     var stopMetering = fleet.links.impose(founding);
@@ -117,7 +117,7 @@ public record Crowd(
     fleet.links.impose(idle);
     world.scheduler.runFor(IDLE_SECONDS * 1_000L);
     var bare = holding(fleet, List::isEmpty);
-    return new Crowd(
+    return new IdleTraffic(
         fleet.shape.stores(),
         fleet.shape.shards(),
         foundingMillis,

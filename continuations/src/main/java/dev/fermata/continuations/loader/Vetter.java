@@ -29,7 +29,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Finds what in one class could make two runs differ, or could not be saved. */
-final class Checker {
+final class Vetter {
   private static final Set<String> BOOTSTRAPS =
       Set.of(
           "java/lang/invoke/StringConcatFactory",
@@ -39,13 +39,13 @@ final class Checker {
   private static final String ONLY_JAVAC = "Compile the program from Java source with javac.";
   private static final String NO_LOCKS = "Remove it: branches share no memory to lock.";
 
-  private final World world;
+  private final KnownClasses known;
   private final ClassNode owner;
   private final Consumer<Problem> problems;
   private Supplier<Location> location;
 
-  Checker(World world, ClassNode owner, Consumer<Problem> problems) {
-    this.world = world;
+  Vetter(KnownClasses known, ClassNode owner, Consumer<Problem> problems) {
+    this.known = known;
     this.owner = owner;
     this.problems = problems;
     location = () -> Code.locationOf(owner);
@@ -70,7 +70,7 @@ final class Checker {
   }
 
   private void checkAncestry() {
-    if (world.outside(owner.superName).filter(base -> !isExtensible(base)).isPresent()) {
+    if (known.outside(owner.superName).filter(base -> !isExtensible(base)).isPresent()) {
       report(
           readable(owner.name)
               + " extends "
@@ -82,7 +82,7 @@ final class Checker {
     }
     for (String implemented : owner.interfaces) {
       checkType(Type.getObjectType(implemented));
-      if (world.hasWaits(implemented)) {
+      if (known.hasWaits(implemented)) {
         report(
             "a program cannot implement " + readable(implemented),
             "Write a class or a method that takes one.");
@@ -128,7 +128,7 @@ final class Checker {
       case MethodInsnNode call -> checkCall(call);
       case FieldInsnNode field ->
           checkMember(
-              field.owner, world.jdk(field.owner).stream().toList(), field.name, "()" + field.desc);
+              field.owner, known.jdk(field.owner).stream().toList(), field.name, "()" + field.desc);
       case TypeInsnNode type -> checkType(Type.getObjectType(type.desc));
       case LdcInsnNode constant when constant.cst instanceof Type type -> checkType(type);
       case LdcInsnNode constant
@@ -147,7 +147,7 @@ final class Checker {
 
   private void checkCall(MethodInsnNode call) {
     if (!call.owner.startsWith("[")) {
-      checkMember(call.owner, world.jdkTargets(call), call.name, call.desc);
+      checkMember(call.owner, known.jdkTargets(call), call.name, call.desc);
     }
   }
 
@@ -157,7 +157,7 @@ final class Checker {
       checkType(Type.getObjectType(named));
       return;
     }
-    if (name.equals("<init>") && world.own.containsKey(named)) {
+    if (name.equals("<init>") && known.own.containsKey(named)) {
       return;
     }
     Optional<String> advice =
@@ -173,24 +173,24 @@ final class Checker {
     return Stream.concat(
             Arrays.stream(Type.getArgumentTypes(descriptor)),
             Stream.of(Type.getReturnType(descriptor)))
-        .map(Checker::elementOf)
+        .map(Vetter::elementOf)
         .filter(Code::isReference)
-        .flatMap(type -> world.jdk(type.getInternalName()).flatMap(Allowlist::against).stream())
+        .flatMap(type -> known.jdk(type.getInternalName()).flatMap(Allowlist::against).stream())
         .findFirst();
   }
 
   private void checkType(Type type) {
     Type element = elementOf(type);
-    if (element.getSort() != Type.OBJECT || world.own.containsKey(element.getInternalName())) {
+    if (element.getSort() != Type.OBJECT || known.own.containsKey(element.getInternalName())) {
       return;
     }
     String name = element.getInternalName();
-    if (world.outside(name).isEmpty()) {
+    if (known.outside(name).isEmpty()) {
       report(
           readable(name) + " is neither in the program nor offered to it",
           "Pack that class into the JAR, or do without it.");
     }
-    world
+    known
         .jdk(name)
         .flatMap(Allowlist::against)
         .ifPresent(instead -> report(readable(name) + " is not allowed", instead));

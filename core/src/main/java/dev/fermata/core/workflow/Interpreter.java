@@ -8,7 +8,7 @@ import dev.fermata.continuations.runtime.Step;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.SavedChannels;
-import dev.fermata.core.workflow.matching.Channels;
+import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * saves. {@link RunningFlow} calls in from the program's side, and {@link Moves} decides whose wait
  * ends next.
  */
-final class Scheduler {
+final class Interpreter {
   record Saved(
       Tree.Saved tree,
       Queues.Saved queues,
@@ -32,7 +32,7 @@ final class Scheduler {
 
   private final Program program;
   private final Start start;
-  private final Channels channels;
+  private final OwnChannels channels;
   private final Queues queues;
   private final Tree tree;
   private long privateChannels;
@@ -46,10 +46,10 @@ final class Scheduler {
   /** How much of the journal is what looks have found. */
   long observedBytes;
 
-  Scheduler(Program program, Start start, CallTable calls) {
+  Interpreter(Program program, Start start, KnownCalls calls) {
     this.program = program;
     this.start = start;
-    channels = new Channels(start.getWorkflow());
+    channels = new OwnChannels(start.getWorkflow());
     queues = new Queues(calls);
     tree = new Tree(channels, queues);
   }
@@ -62,7 +62,7 @@ final class Scheduler {
     return start;
   }
 
-  Channels channels() {
+  OwnChannels channels() {
     return channels;
   }
 

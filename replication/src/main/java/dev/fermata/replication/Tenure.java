@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 /**
  * A leadership that its machine has been told of: takes its requests, and sends them in batches.
  */
-final class Office<C extends MessageLite, R> {
+final class Tenure<C extends MessageLite, R> {
   final Leadership leadership;
 
   private final Guard guard;
@@ -15,7 +15,7 @@ final class Office<C extends MessageLite, R> {
   private final Proposals<C, R> proposals = new Proposals<>();
   private boolean pumping;
 
-  Office(Guard guard, Leadership leadership, Applier<C, R> applier) {
+  Tenure(Guard guard, Leadership leadership, Applier<C, R> applier) {
     this.guard = guard;
     this.leadership = leadership;
     this.applier = applier;

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class CallerTest {
+class HttpOutsideTest {
   private static final int MOST_SOCKETS = 40;
   private static final ByteString BODY = ByteString.copyFromUtf8("{\"n\":1}");
   private static final Responded ECHO = new Responded(200, BODY);
@@ -40,8 +40,8 @@ class CallerTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
-  private final Caller caller =
-      new Caller(threads.vertx(), loop, ServiceHeaders.NONE, MOST_SOCKETS);
+  private final HttpOutside outside =
+      new HttpOutside(threads.vertx(), loop, ServiceHeaders.NONE, MOST_SOCKETS);
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
@@ -63,7 +63,7 @@ class CallerTest {
       case "echo" -> response.end(body);
       case "last" -> response.putHeader("connection", "close").end(body);
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
-      case "huge" -> response.end(Buffer.buffer(new byte[Exchange.MOST_ANSWER_BYTES + 1]));
+      case "huge" -> response.end(Buffer.buffer(new byte[Posting.MOST_ANSWER_BYTES + 1]));
       case "drop" -> request.connection().shutdown(0, SECONDS);
       case "cut" ->
           response
@@ -84,7 +84,7 @@ class CallerTest {
   private CompletableFuture<Result> call(String name, String url, String operation, long patience) {
     var post = new Post(name, url, operation, "pö-1", "key", "token", "", BODY, patience);
     var result = new CompletableFuture<Result>();
-    loop.execute(() -> caller.send(post, once -> assertThat(result.complete(once)).isTrue()));
+    loop.execute(() -> outside.send(post, once -> assertThat(result.complete(once)).isTrue()));
     return result;
   }
 
