@@ -87,7 +87,7 @@ node is sent a view that lists every node.
 
 - *Replicas that have applied the same commands store the same bytes.* Nearly: each cuts its recent
   deltas into segments when it saves, and keeps its own hint of a channel's oldest tuple. The comparison
-  leaves those out, and paged reads cover them.
+  leaves out the segments, which paged reads cover, and a hint that skips no tuple.
 - *Partitions and pauses will make stale leaders.* A shard that answered reads without confirming its
   lead passed 600 seeds. A leader that is cut off steps down before its successor has done anything,
   and one that wakes from a pause finds the news in its mail. It takes both at once, which is now a

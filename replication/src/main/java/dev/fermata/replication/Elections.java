@@ -135,7 +135,8 @@ final class Elections {
       deliver(voter, vote, false);
     } else if (vote.getTerm() > log.term() + 1 && host.enforces(Rule.LEARN_TERM_FROM_PRE_VOTE)) {
       // A request for a vote from an empty log is refused, but its term is taken.
-      engine.deliver(Translation.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
+      engine.deliver(
+          Translation.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
     } else {
       refused = true;
     }

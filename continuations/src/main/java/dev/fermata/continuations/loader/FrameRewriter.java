@@ -69,7 +69,11 @@ final class FrameRewriter {
    * @param waitLocations the program's calls of the host, to which this method's are added
    */
   FrameRewriter(
-      ClassNode owner, MethodNode method, Slot frames, WaysToWait waits, List<Location> waitLocations)
+      ClassNode owner,
+      MethodNode method,
+      Slot frames,
+      WaysToWait waits,
+      List<Location> waitLocations)
       throws AnalyzerException {
     this.owner = owner;
     this.method = method;

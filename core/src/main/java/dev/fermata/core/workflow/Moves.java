@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
-import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.Lookout.PageWanted;
+import dev.fermata.core.workflow.matching.OwnChannels;
 import java.time.Instant;
 import java.util.Objects;
 

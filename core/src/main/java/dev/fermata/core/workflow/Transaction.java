@@ -56,7 +56,8 @@ record Transaction(List<Want> takes, List<Delta> puts) {
         if (!matched.equals(new Reply.Value(true))) {
           throw new Stop(NO_MATCH, "");
         }
-        puts.forEach(put -> interpreter.put(put.getChannel(), true, put.getTuple(), put.getChange()));
+        puts.forEach(
+            put -> interpreter.put(put.getChannel(), true, put.getTuple(), put.getChange()));
         return new Step.Returned(null);
       }
 

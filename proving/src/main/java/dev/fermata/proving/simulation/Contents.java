@@ -21,7 +21,9 @@ record Contents(Map<ByteString, ByteString> records) {
   static Contents of(Resident<?, ?> replica) {
     var records = new LinkedHashMap<>(replica.contents());
     records.keySet().removeIf(key -> LOCAL.stream().anyMatch(table -> isIn(table, key)));
-    records.replaceAll((key, value) -> isIn(Tables.CHANNELS, key) ? withoutHints(value) : value);
+    var ages = records.keySet().stream().filter(key -> isIn(Tables.AGES, key)).toList();
+    records.replaceAll(
+        (key, value) -> isIn(Tables.CHANNELS, key) ? withoutTrueHint(key, value, ages) : value);
     return new Contents(records);
   }
 
@@ -38,9 +40,16 @@ record Contents(Map<ByteString, ByteString> records) {
     return key.startsWith(ByteString.copyFrom(table.bytes()));
   }
 
-  private static ByteString withoutHints(ByteString record) {
+  /** Replicas may differ in where they begin to look for the oldest tuple, unless one skips it. */
+  private static ByteString withoutTrueHint(
+      ByteString key, ByteString record, List<ByteString> ages) {
+    var own = Tables.AGES.andRaw(Tables.CHANNELS.rest(key.toByteArray()).raw());
     var channel = Stored.parse(StoredChannel.parser(), record.toByteArray()).toBuilder();
-    channel.getManyBuilder().clearHead();
+    long head = channel.getMany().getHead();
+    if (ages.stream()
+        .noneMatch(age -> isIn(own, age) && own.rest(age.toByteArray()).number() < head)) {
+      channel.getManyBuilder().clearHead();
+    }
     return channel.build().toByteString();
   }
 }

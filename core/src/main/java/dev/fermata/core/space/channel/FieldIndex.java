@@ -70,7 +70,8 @@ final class FieldIndex {
   Listing equalTo(ByteString value, long oldestAge) {
     var key = keyOf(Json.parse(value));
     var range =
-        runs.computeIfAbsent(ByteString.copyFrom(key.bytes()), _ -> new AgeRange(store, key, oldestAge));
+        runs.computeIfAbsent(
+            ByteString.copyFrom(key.bytes()), _ -> new AgeRange(store, key, oldestAge));
     if (runs.size() > MOST_RUNS) {
       runs.pollFirstEntry();
     }

@@ -12,7 +12,7 @@ public final class Tables {
   static final Key TUPLES = Key.of(0x11);
 
   /** Channel, age: a tuple's name. */
-  static final Key AGES = Key.of(0x12);
+  public static final Key AGES = Key.of(0x12);
 
   /** Channel, index's number, field's value, age: a tuple's name. */
   static final Key INDEXES = Key.of(0x13);
