@@ -1,0 +1,84 @@
+// Shows that the judge can fail: each forgery doctors the real record, and must draw a new complaint.
+import { calls } from './calls.mjs';
+import { History, showsEnd } from './history.mjs';
+import { judge } from './judge.mjs';
+import { majorities, realTime } from './order.mjs';
+import { answers, outcomes } from './outcomes.mjs';
+import { purchases } from './purchases.mjs';
+import { replay } from './replay.mjs';
+
+const swap = (record, event, change) => record.map((other) => (other === event ? { ...event, ...change } : other));
+
+const retell = (record, { id }, change) =>
+  record.map((event) => (event.id === id && showsEnd(event) ? { ...event, answer: { ...event.answer, ...change } } : event));
+
+const rewrite = (record, page, change) =>
+  swap(record, page, { answer: { ...page.answer, results: page.answer.results.map(change) } });
+
+const sale = ({ commits }) => commits.findLast(({ input }) => input);
+
+const repeat = (record, call, change) => [...record, { ...call, ...change }];
+
+/** For each: the promise that it breaks, the rule that must notice, and the doctoring. */
+const FORGERIES = {
+  'a commit is missing from the last read': ['1', replay, (record, { snapshots }) => {
+    const { first } = snapshots.find(({ first, isWhole }) => first.last && isWhole);
+    return rewrite(record, first, (rows) => rows.slice(1));
+  }],
+  'an ack is taken back': ['1', outcomes, (record, history) => {
+    const last = sale(history).statuses.findLast(showsEnd);
+    return swap(record, last, { answer: { ...last.answer, state: 'running' } });
+  }],
+  'a read shows a staged take': ['2', replay, (record, { snapshots }) => {
+    const { first } = snapshots.find(({ queries }) => queries.length === 3);
+    return rewrite(record, first, ([row, ...rest]) => (row ? [{ ...row, count: row.count - 1 }, ...rest] : []));
+  }],
+  'a late read gets an early snapshot': ['3', realTime, (record, { snapshots }) =>
+    swap(record, snapshots[0].first, { sent: snapshots.at(-1).first.sent, ended: snapshots.at(-1).first.ended })],
+  'a no-match commits': ['3', replay, (record, { workflows }) =>
+    retell(record, workflows.find(({ outcome }) => outcome?.reason === 'no-match'), { state: 'committed' })],
+  'a once call is sent twice': ['4', calls, (record, history) => {
+    const purchase = history.commits.find(({ input, sends }) => input && !input.suppliers[0].keyed && sends('s0')[0]);
+    return repeat(record, purchase.sends('s0')[0], {});
+  }],
+  'a recorded answer is fetched again': ['4', calls, (record, history) => {
+    const isConfirmed = ({ status }) => status === 200;
+    const purchase = history.commits.find(({ replies }) => replies('credit').some(isConfirmed));
+    return repeat(record, purchase.sends('credit')[0], { arrived: purchase.ack.ended + 3_600_000 });
+  }],
+  'a resumed negotiation goes another way': ['4', calls, (record, history) => {
+    const report = history.all('call').find(({ request }) => request.digest);
+    return repeat(record, report, { bytes: report.bytes.replace(report.request.digest, 'another') });
+  }],
+  'a second answer replaces the first': ['4', purchases, (record, history) => {
+    const { result } = sale(history).outcome;
+    return retell(record, sale(history), { result: { ...result, approval: `second-${result.approval}` } });
+  }],
+  'an outage lasts until after the acks': ['5', majorities, (record, history) =>
+    swap(record, history.all('outage').find(({ shards }) => shards.length > 0), { until: Infinity })],
+  'a purchase never ends': ['finishes', outcomes, (record, history) => retell(record, sale(history), { state: 'running' })],
+  'an approved purchase is rejected': ['reasons', purchases, (record, history) =>
+    retell(record, sale(history), { state: 'aborted', reason: 'rejected' })],
+  'a purchase in stock is sold out': ['reasons', replay, (record, history) =>
+    retell(record, sale(history), { state: 'aborted', reason: 'sold-out' })],
+  'a clash is accepted': ['answers', answers, (record, { requests }) =>
+    swap(record, requests.find(({ status }) => status === 409), { status: 202 })],
+};
+
+/** The names of the forgeries that were caught, and of those that were not. */
+export function forge(record) {
+  const history = new History(record);
+  const genuine = new Map();
+  const verdicts = { caught: [], missed: [] };
+  for (const [name, [promise, rule, doctor]] of Object.entries(FORGERIES)) {
+    if (!genuine.has(rule)) genuine.set(rule, judge(record, [rule]));
+    const count = (complaints) => complaints.filter(([broken]) => broken === promise).length;
+    try {
+      const isCaught = count(judge(doctor(record, history), [rule])) > count(genuine.get(rule));
+      verdicts[isCaught ? 'caught' : 'missed'].push(name);
+    } catch (error) {
+      verdicts.missed.push(`${name} (the record has nothing to make it from: ${error.message})`);
+    }
+  }
+  return verdicts;
+}

@@ -1,0 +1,98 @@
+// The record, arranged for the rules: workflows with their outcomes and calls, snapshots, and faults.
+import { clock, groupBy } from '../rig/basics.mjs';
+
+const STATUS_OPS = new Set(['start', 'transact', 'await', 'cancel']);
+
+export const isSuccess = ({ status }) => status === 200 || status === 202;
+
+export const showsEnd = (request) =>
+  STATUS_OPS.has(request.op) && isSuccess(request) && request.answer.state !== 'running';
+
+export const earliest = (requests) => requests.reduce((a, b) => (b.ended < a.ended ? b : a), requests[0]);
+
+/** A request as evidence. */
+export const cite = ({ op, path, node, sent, ended, status, answer }) =>
+  `[${op} ${path.slice(0, 60)} on ${node}, ${clock(sent)} to ${clock(ended)}: ` +
+  `${status} ${JSON.stringify(answer)?.slice(0, 260)}]`;
+
+export class History {
+  #kinds;
+
+  constructor(record) {
+    this.#kinds = groupBy(record, ({ kind }) => kind);
+    this.requests = this.all('request');
+    const calls = groupBy(this.all('call'), ({ order }) => order);
+    const byId = groupBy(this.requests.filter(({ id }) => id), ({ id }) => id);
+    this.workflows = [...byId].map(([id, requests]) => workflow(id, requests, calls.get(id) ?? []));
+    this.purchases = this.workflows.filter(({ input }) => input);
+    this.commits = this.workflows.filter(({ outcome }) => outcome?.state === 'committed');
+
+    const pages = this.requests.filter(({ op, status }) => op === 'read' && status === 200);
+    this.snapshots = [...groupBy(pages, ({ snapshot }) => snapshot).values()].map(snapshot);
+    const places = this.requests.filter(({ op, key, status }) => op === 'place' && key && status === 200);
+    this.shardOf = new Map(places.map(({ key, answer }) => [key, answer.shard]));
+  }
+
+  all = (kind) => this.#kinds.get(kind) ?? [];
+
+  overlaps = (kind, from, until) => this.all(kind).some((event) => event.from <= until && from <= event.until);
+
+  /** Whether a worker may have been lost with what it learnt in this span. The documents allow 3 s. */
+  isDisturbed = (from, until) => ['fault', 'election'].some((kind) => this.overlaps(kind, from - 3000, until + 3000));
+}
+
+function workflow(id, requests, calls) {
+  const submission = requests.find(({ op }) => op === 'start' || op === 'transact');
+  const ack = earliest(requests.filter(showsEnd));
+  return {
+    id,
+    requests,
+    statuses: requests.filter(({ op }) => STATUS_OPS.has(op)),
+    began: submission.sent,
+    input: submission.body.input,
+    transaction: submission.op === 'transact' ? submission.body : undefined,
+    home: requests.find(({ op, status }) => op === 'place' && status === 200)?.answer.shard,
+    ack,
+    outcome: ack?.answer,
+    calls,
+    sends: (slot) => calls.filter((call) => call.slot === slot),
+    replies: (slot) => requests.filter((request) => request.op === 'reply' && request.slot === slot),
+  };
+}
+
+function snapshot(pages) {
+  const [first] = pages;
+  return {
+    first,
+    pages,
+    position: first.answer.position,
+    queries: first.body.queries,
+    isWhole: pages.at(-1).answer.next === null,
+    rows: (index) => pages.flatMap(({ answer }) => answer.results[index]),
+  };
+}
+
+/** What a workflow takes and puts if it commits, in the words of a transaction. */
+export function effectsOf({ id, input, transaction, outcome }) {
+  if (transaction) return { take: [], put: [], ...transaction };
+  const stock = input.lines.map(({ item, quantity }) => ({ channel: 'stock', key: item, match: {}, count: quantity }));
+  if (outcome.state !== 'committed') return { take: stock, put: [] };
+  return {
+    take: [...stock, { channel: 'escrow', key: input.buyer, match: {}, count: outcome.result.amount }],
+    put: [
+      ...input.lines.map(({ item, quantity }) => ({ channel: 'reservations', key: item, tuple: { order: id, quantity }, count: 1 })),
+      { channel: 'orders', key: input.buyer, tuple: outcome.result, count: 1 },
+    ],
+  };
+}
+
+/** The moment before which a commit cannot have begun: it needs the answers that its result names. */
+export function notBefore({ began, calls, requests, outcome: { result }, input }) {
+  if (!input || !result) return began;
+  const refs = [result.credit, result.approval, ...result.quotes];
+  const given = (ref) =>
+    requests.find(({ op, body }) => op === 'reply' && body.ref === ref)?.sent ??
+    calls.find(({ answer }) => answer.ref === ref)?.responded ??
+    began;
+  return Math.max(began, ...refs.map(given));
+}

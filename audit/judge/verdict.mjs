@@ -1,0 +1,21 @@
+// All that there is to say about one record.
+import { forge } from './forgeries.mjs';
+import { coverage, judge } from './judge.mjs';
+
+export function verdictOn(lines) {
+  const record = lines.map((line) => JSON.parse(line));
+  const { caught, missed } = forge(record);
+  const all = (kind) => record.filter((event) => event.kind === kind);
+  const faults = all('fault').map(({ name, from, until }) => `${name} (${Math.round((until - from) / 1000)} s)`);
+  const outages = all('outage').map(({ shards, committing }) => `${shards.length} (${committing} committing)`);
+  const skipped = all('skipped').map(({ name }) => name);
+  return {
+    complaints: [...judge(record), ...missed.map((name) => ['judge', `not caught: ${name}`])],
+    coverage: { ...coverage(record), judge: { 'forgeries caught': caught.length } },
+    notes: [
+      `faults: ${faults.join(', ')}`,
+      `shards without a majority: ${outages.join(', ')}`,
+      ...(skipped.length > 0 ? [`NO TIME FOR: ${skipped.join(', ')}`] : []),
+    ],
+  };
+}

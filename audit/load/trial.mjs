@@ -1,0 +1,40 @@
+// One cluster under load and faults. What comes out is the record, and no opinion about it.
+import { Dice, now, sleep, until } from '../rig/basics.mjs';
+import { serve } from '../rig/door.mjs';
+import { Client } from './client.mjs';
+import { Faults } from './faults.mjs';
+import { Services } from './services.mjs';
+import { Workload } from './workload.mjs';
+
+// Counted back from the deadline: the last fault needs time to pass, and the last purchases time to end.
+const LAST_FAULT_MILLIS = 55_000;
+const LAST_PURCHASE_MILLIS = 40_000;
+const STOCKTAKING_MILLIS = 10_000;
+
+export async function trial(cluster, seed, deadline) {
+  const record = [];
+  const client = new Client(cluster.nodes, record, new Dice(seed + 1));
+  const services = new Services(client, record, new Dice(seed + 2));
+  const workload = new Workload(client, services, new Dice(seed + 3));
+  const faults = new Faults(cluster, record, new Dice(seed + 4));
+  await cluster.deploy(await serve((call, means) => services.onCall(call, means)));
+
+  await workload.start();
+  faults.watchElections();
+  sleep(deadline - LAST_PURCHASE_MILLIS - now()).then(() => workload.stop());
+  await sleep(8000);
+  await faults.inflict(deadline - LAST_FAULT_MILLIS, deadline - STOCKTAKING_MILLIS);
+  workload.stop();
+  await until(deadline - STOCKTAKING_MILLIS, () => workload.unfinished.size === 0);
+
+  const stocktaking = workload.takeStock().then(() => true);
+  const complete = await Promise.race([stocktaking, sleep(deadline - now())]);
+  let layout;
+  await until(Math.min(deadline, now() + 8000), async () => {
+    layout = await cluster.layout(cluster.nodes[0]);
+    return layout?.shards.every(({ committing, holds }) => !committing && !holds);
+  });
+  record.push({ kind: 'end', complete: Boolean(complete), layout });
+  // Requests that are still under way must not change what is judged.
+  return record.map((event) => JSON.stringify(event));
+}

@@ -1,0 +1,51 @@
+// Prints a verdict for each promise: node report.mjs FILE...
+// A file is a part's findings (.json), or a record (.jsonl), which is judged afresh.
+import fs from 'node:fs';
+import path from 'node:path';
+import { verdictOn } from './judge/verdict.mjs';
+
+const PROMISES = {
+  1: '1. Acknowledged means saved',
+  2: '2. All or nothing',
+  3: '3. One order, in real time',
+  4: '4. Resumed, not repeated',
+  5: '5. No majority, no ack',
+  finishes: 'Whatever was accepted ends',
+  reasons: 'No abort without a business reason',
+  answers: 'Answers and calls keep their form under faults',
+  contract: 'The contract, to the letter',
+  judge: 'The judge can fail',
+};
+const MOST_SHOWN = 8;
+
+function load(file) {
+  if (!fs.existsSync(file)) return { complaints: [], coverage: {}, notes: ['DID NOT FINISH'], unfinished: true };
+  const text = fs.readFileSync(file, 'utf8');
+  return file.endsWith('.jsonl') ? verdictOn(text.split('\n')) : JSON.parse(text);
+}
+
+const parts = process.argv.slice(2).map((file) => ({ name: path.parse(file).name, ...load(file) }));
+let passed = !parts.some(({ unfinished }) => unfinished);
+for (const { name, notes } of parts) notes.forEach((note) => console.log(`${name}: ${note}`));
+
+for (const [promise, title] of Object.entries(PROMISES)) {
+  const witnesses = parts.filter(({ coverage }) => coverage[promise]);
+  if (witnesses.length === 0) continue;
+  const complaints = witnesses.flatMap(({ name, complaints }) =>
+    complaints.filter(([broken]) => broken === promise).map(([, evidence]) => `${name}: ${evidence}`),
+  );
+  const isTested = witnesses.every(({ coverage }) => Object.values(coverage[promise]).every((cases) => cases > 0));
+  const verdict = complaints.length > 0 ? 'BROKEN' : isTested ? 'KEPT' : 'UNTESTED';
+  passed &&= verdict === 'KEPT';
+
+  console.log(`\n${verdict.padEnd(9)}${title}`);
+  for (const { name, coverage } of witnesses) {
+    const cases = Object.entries(coverage[promise]).map(([what, count]) => `${count} ${what}`);
+    console.log(`         ${name}: ${cases.join(', ')}`);
+  }
+  complaints.slice(0, MOST_SHOWN).forEach((complaint) => console.log(`       ! ${complaint}`));
+  if (complaints.length > MOST_SHOWN) console.log(`       ! and ${complaints.length - MOST_SHOWN} more`);
+}
+
+console.log(passed ? '\nThe audit passed.' : '\nThe audit FAILED.');
+process.exitCode = passed ? 0 : 1;
