@@ -11,7 +11,8 @@ import java.util.Set;
  * @param cachedLogBytes how much of a group's applied log stays on the heap for slow followers
  * @param keptLogBytes how much of it stays on disk, so that a short absence needs no copy
  * @param copyBytesPerSecond how fast the loop sends state, over all its copies
- * @param saveMillis how long a state may differ from what is written
+ * @param saveMillis how long a state may differ from what is written. A save stops its loop for
+ *     as long as it takes, so many short ones are better for the tail than a few long ones
  * @param flushMillis how often written state is made durable, which bounds a restart's replay
  */
 public record Settings(
@@ -23,7 +24,7 @@ public record Settings(
     long flushMillis,
     Set<Rule> rules) {
   public static final Settings DEFAULT =
-      new Settings(512 << 10, 1 << 20, 8 << 20, 48 << 20, 1000, 5000, EnumSet.allOf(Rule.class));
+      new Settings(512 << 10, 1 << 20, 8 << 20, 48 << 20, 250, 5000, EnumSet.allOf(Rule.class));
 
   /**
    * So small that trimming, catching up from disk and copies in many chunks happen all the time.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Workflow} may be evicted between commands: hold on to its id instead.
  */
 public final class Workflows {
-  private static final int SAVES_IN_MEMORY = 3;
+  private static final int SAVES_IN_MEMORY = 10;
   private static final int MOST_UNCHANGED_IN_MEMORY = 5_000;
 
   private final Store store;

@@ -12,8 +12,8 @@ public interface Machine<C, R> {
   R apply(C command);
 
   /**
-   * Writes to the store whatever has changed in memory alone. It is called between commands, about
-   * once a second while they come, so what lives for less than that may never be written at all.
+   * Writes to the store whatever has changed in memory alone. It is called between commands, a few
+   * times a second while they come, so what lives for less than that may never be written at all.
    */
   void save();
 

@@ -16,7 +16,7 @@ import org.rocksdb.WALRecoveryMode;
 
 /**
  * RocksDB's settings. Its native memory is at most three memtables of 16 MB for each database, and
- * one cache of 64 MB that also holds the indexes and filters.
+ * one cache of 64 MB, and about 2 bytes of filter and index for each key of the state.
  */
 final class Tuning implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -51,10 +51,8 @@ final class Tuning implements AutoCloseable {
           .setEnableBlobGarbageCollection(true)
           .setBlobGarbageCollectionAgeCutoff(0.5)
           .setTableFormatConfig(
-              table()
-                  .setFilterPolicy(filter)
-                  .setIndexType(IndexType.kTwoLevelIndexSearch)
-                  .setPartitionFilters(true));
+              // Most reads are of keys that are new. With the filters at hand, those cost no more.
+              table().setFilterPolicy(filter).setCacheIndexAndFilterBlocks(false));
 
   private static Options common() {
     // A log file that has gone missing between two others must not pass unnoticed.
