@@ -11,8 +11,8 @@ import java.util.Set;
  * @param cachedLogBytes how much of a group's applied log stays on the heap for slow followers
  * @param keptLogBytes how much of it stays on disk, so that a short absence needs no copy
  * @param copyBytesPerSecond how fast the loop sends state, over all its copies
- * @param saveMillis how long a state may differ from what is written. A save stops its loop for
- *     as long as it takes, so many short ones are better for the tail than a few long ones
+ * @param saveMillis how long a state may differ from what is written. A save stops its loop for as
+ *     long as it takes, so many short ones are better for the tail than a few long ones
  * @param flushMillis how often written state is made durable, which bounds a restart's replay
  */
 public record Settings(

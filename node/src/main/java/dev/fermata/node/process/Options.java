@@ -142,9 +142,9 @@ final class Options {
   }
 
   Lanes lanes() {
-    // The other core of each two is for the disk's threads, the collector and the compiler.
+    // Fewer lanes would cost less CPU, but a commit waits for some twenty turns of them.
     int cores = Runtime.getRuntime().availableProcessors() / (Math.max(0, neighbours) + 1);
-    int count = lanes == null ? Math.clamp(cores / 2, 1, MOST_DEFAULT_LANES) : lanes;
+    int count = lanes == null ? (cores <= 2 ? 1 : Math.min(cores, MOST_DEFAULT_LANES)) : lanes;
     if (count < 1 || count > MOST_LANES) {
       throw new IllegalArgumentException("--lanes must be from 1 to " + MOST_LANES + ".");
     }
