@@ -30,3 +30,4 @@
 | A reply with a made-up token, which needs no credentials, was written to the log with its body before it was refused. | Reading the way of a reply for a secured cluster | The home's leader refuses it itself. `SecurityIT` searches the nodes' files. |
 | The reply token of a call gave away those of later, equal calls from the same branch. | Reading `Keys` | Later keys derive from the secret too. |
 | A seed's story differed between two runs when a warning in it had a stack trace, which named the line that began the run. | `SimulationTest`, seed 7 | A story has the exception without its stack. |
+| A founder that had only followed in an idle group forgot, on a restart, that the group had ever committed. It then took two wiped replicas for fellows that had missed the founding, and went on without a vouch. | `FoundingTest`, in the first run of all the tests together | The first commit that a replica learns of is written to its disk. |

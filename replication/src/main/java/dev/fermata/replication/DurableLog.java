@@ -135,8 +135,14 @@ final class DurableLog {
     write();
   }
 
-  /** Worth no write of its own: it only lets a restart apply more before it hears of a leader. */
+  /**
+   * Only the first is worth a write of its own, since it ends a founder's right to lead replicas
+   * that have nothing. Later ones just let a restart apply more before it hears of a leader.
+   */
   void setCommit(long index) {
+    if (commit() == StateStore.GENESIS) {
+      write();
+    }
     head.setCommit(index);
   }
 
