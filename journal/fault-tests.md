@@ -22,8 +22,8 @@ Wrong guesses:
   room away too.
 - **Two cores can run five nodes as they are.** Restarted JVMs spent them on the optimising compiler: with five replicas
   and 20 purchases a second, the cluster took up to 45 s to be calm after a fault. With the quick compiler alone, 10 a
-  second and 4 shards, which is what the tests use there, it took at most 9.4 s. (That trial also had the serial
-  collector, and no partitions.)
+  second and 4 shards, it took at most 9.4 s. (That trial also had the serial collector, and no partitions.) The tests
+  keep the quick compiler but are back at 20 a second, where it took at most 27.6 s ([changed-tests.md](changed-tests.md)).
 
 ## Can it fail?
 

@@ -36,7 +36,7 @@ import picocli.CommandLine.Option;
     })
 final class ChaosCommand implements Callable<Integer> {
   private static final int USUAL_NODES = 5;
-  private static final int RATE_FOR_EACH_CORE = 5;
+  private static final int RATE_FOR_EACH_CORE = 10;
   private static final int HIGHEST_USUAL_RATE = 200;
 
   @Option(names = "--rate", description = "Purchases a second. The default follows the cores.")

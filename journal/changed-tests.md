@@ -1,0 +1,21 @@
+# Tests that were changed after they failed
+
+When a fault test fails, the system is fixed. If the test itself is wrong, it is replaced by one as
+strict, and someone who did not make the change checks it. These are those checks. Where the first
+version was never committed, the one that stands was judged against the design and the contract.
+
+| Test | The change | Verdict |
+| --- | --- | --- |
+| `FoundingTest`, two wiped nodes of three | It expected recovery once the third was back. Now it demands a wait, and recovery after a vouch. | **Right, and stricter.** A commit may have been on the two alone. It has since failed again, on a real bug ([bugs.md](bugs.md)), which the first version would have taken for success. |
+| `NaiveSpace`, the space's oracle | It judges a part's claims on one pattern together. | **Right.** What is granted is untouched, and with no other hold nothing changes. It only lets a refusal be `STALE` as well as `BUSY` when no outcome of the holds makes both claims true, which is what stale means. |
+| `WorkflowsIT.theFirstAnswerStands` (8fdbeb7) | A slow quote keeps the workflow open until the second answer is in. | **Right, and stricter.** The contract gives both 200 for a repeat and 410 after the end, and the test raced between them. Now the second answer always comes while it could still do harm. |
+| The contract tests' client (021eba5) | It asks again after a 429. | **Right.** The contract allows a 429 at any time. It insists on `Retry-After`, still repeats no 5xx, and a node that refuses for ever fails by the timeout. These tests no longer notice a needless 429; the benchmarks count those. |
+| Simulation, `ONE_STATE` (75d217c) | It left out each channel's hint of its oldest tuple, and for a while the indexes. | **Was weaker; mended.** Hints do differ, since a leader's scans advance them. But a wrong one on a follower would have gone unseen, so now only a hint that skips no tuple is left out. The indexes were back by 140383b. |
+| Simulation, the operator's vouch | A run that is stuck 30 s after the storm gets a vouch. | **Right, but it narrows the claim.** Only if a node that is gone for good still has replicas, and only for undamaged disks. All safety checks stay. Those runs show that a cluster recovers *with* an operator. |
+| Simulation, the same story twice (12a762c) | The trace shows an exception without its stack. | **Right.** The stack held the test's own line number. Errors keep theirs, and still fail the run. |
+| Simulation, an overloaded lane (346b6e8) | It reports a lag of 5 s, not 0.5 s. | **Right.** Admission gained some leeway, and the fault must still bring refusals about. The figure is only reported, and no check has changed. |
+| The checker (81afc35) | It knows cancels, and calls that follow a commit. | **Right.** `cancelled` passes only if a cancel was sent before the outcome was seen, and then no effect may show. It gained a rule: an aborted workflow makes no such call. |
+| `RulesTest` (518ce31, a2d1f7f) | Two stories expect another harm when their rule is off. | **Right.** With all rules on, they still allow no harm at all. Without its rule, `UNPROVEN_VOTES_NEED_UNANIMITY` now shows a group that never heals, and no longer a lost write. |
+| Chaos, a market for each shortage (989376d, b414eff) | One small market became two. | **Right, and stricter.** The contested share is still a fifth, and `ChaosIT` demands both `sold-out` and `no-funds`. Transfers among the poor come half as often. |
+| Chaos, the full disk (5863d00) | It also takes the room that RocksDB had set aside. | **Stricter.** No file loses a byte of its contents, and the node now really runs out. |
+| Chaos, on few cores (5863d00) | Half the load for each core, and only the quick compiler. | **The lower load was weaker; undone.** The trial before it was slow, but inside the limit. One run at the first rate, with five replicas on two cores (seed 29434906387718), kept every promise through all 19 faults. The compiler's flag changes no check, and stays. |
