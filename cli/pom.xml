@@ -52,7 +52,6 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- The demo deploys this JAR, so it must be built first. -->
   </dependencies>
 
   <build>
@@ -80,7 +79,8 @@
           </execution>
         </executions>
       </plugin>
-      <!-- The contract's tests run real processes, which need the JARs. -->
+      <!-- The contract's tests run real processes, which need the JARs. Those that ask
+           to run side by side do so only where each can have eight cores. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
@@ -92,8 +92,10 @@
           </systemPropertyVariables>
           <properties>
             <configurationParameters>
-              junit.jupiter.execution.timeout.default = 180 s
+              junit.jupiter.execution.timeout.default = 10 m
               junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.125
             </configurationParameters>
           </properties>
         </configuration>
