@@ -31,3 +31,5 @@
 | The reply token of a call gave away those of later, equal calls from the same branch. | Reading `Keys` | Later keys derive from the secret too. |
 | A seed's story differed between two runs when a warning in it had a stack trace, which named the line that began the run. | `SimulationTest`, seed 7 | A story has the exception without its stack. |
 | A founder that had only followed in an idle group forgot, on a restart, that the group had ever committed. It then took two wiped replicas for fellows that had missed the founding, and went on without a vouch. | `FoundingTest`, in the first run of all the tests together | The first commit that a replica learns of is written to its disk. |
+| An append that rested on an answer which a failover had lost was refused, and its delayed repeat was accepted once the answer came again. Its call then belonged to a worker that never heard so, and the workflow hung. | Simulation seed 121917, one of 50,000 | A refusal moves the revision on, so it is final. |
+| A snapshot's 30 s ran from when it was taken, so a first page that waited 8 s left its reader only 28 s. | The independent check | Snapshots are kept for 45 s. |

@@ -164,6 +164,8 @@ public final class Home {
       if (append.hasAttempt()) {
         attempts.intend(Coordinator.attemptOf(append));
       }
+    } else {
+      workflow.refuse(append);
     }
     for (var intent : workflow.calls().givenBy(append.getNonce())) {
       appended.addCalls(intent.getCall());

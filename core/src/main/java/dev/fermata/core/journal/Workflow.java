@@ -171,6 +171,16 @@ public final class Workflow {
     return true;
   }
 
+  /**
+   * Makes a refusal final. A repeat might otherwise be accepted once its answers have arrived, and
+   * give calls to a worker that is no longer listening.
+   */
+  public void refuse(Append append) {
+    if (isOpen() && append.getRevision() == revision()) {
+      record.setRevision(revision() + 1);
+    }
+  }
+
   public void append(Append append, long time) {
     var progress = append.getProgress();
     if (append.getResumes() > 0 || append.getRewinds() > 0) {

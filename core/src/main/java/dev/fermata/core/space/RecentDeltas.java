@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
  * milliseconds old, so just the last two segments stay in memory, and a summary of the others.
  */
 final class RecentDeltas {
-  /** Snapshots are promised for 30 s. */
-  static final long KEEP_MILLIS = 35_000;
+  /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
+  static final long KEEP_MILLIS = 45_000;
 
   private static final int MOST_SEGMENT_BYTES = 1 << 20;
 

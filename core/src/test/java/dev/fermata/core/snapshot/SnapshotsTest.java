@@ -120,7 +120,8 @@ class SnapshotsTest {
                 Part.newBuilder().addAllDeltas(openAccounts()).build(),
                 _ -> rig.save()));
 
-    rig.loop.runFor(30_000);
+    // Thirty seconds from an answer that itself may have taken ten.
+    rig.loop.runFor(40_000);
     assertThat(read(rig, ALL_MONEY, 100, after)).isInstanceOf(Outcome.Done.class);
     rig.loop.runFor(10_000);
     assertRefused(read(rig, ALL_MONEY, 100, after), Outcome.Why.GONE);

@@ -104,7 +104,7 @@ final class Options {
   @Option(
       names = "--lanes",
       paramLabel = "N",
-      description = "Threads that do the work. Default: one for each two cores, from 1 to 4.")
+      description = "Threads that do the work. Default: one a core, up to 4; one on two cores.")
   @Nullable Integer lanes;
 
   @Option(

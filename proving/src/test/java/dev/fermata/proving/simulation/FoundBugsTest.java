@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.home.Home;
+import dev.fermata.core.journal.Answers;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Answer;
@@ -46,7 +47,7 @@ class FoundBugsTest {
   private Home home = new Home(store);
 
   @ParameterizedTest
-  @ValueSource(longs = {19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394})
+  @ValueSource(longs = {19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394, 121917})
   void aSeedThatOnceFailedPasses(long seed) {
     assertThat(Simulation.run(seed).failures()).isEmpty();
   }
@@ -57,6 +58,18 @@ class FoundBugsTest {
     assertThat(reclaim(Reclaim.newBuilder().setLost(FIRST).setHeir(SECOND).setNonce(2))).hasSize(1);
 
     assertThat(reclaim(Reclaim.newBuilder().setCall(CALL).setHeir(FIRST).setNonce(3))).isEmpty();
+  }
+
+  @Test
+  void anAppendThatWasRefusedStaysRefusedWhenItsAnswerArrives() {
+    append(Append.newBuilder().setProgress(Progress.newBuilder().addIntents(keyedCall())));
+    var early = Answers.seen(Answer.newBuilder().setCall(CALL).build());
+    var append = Append.newBuilder().setWorkflow("w").setRevision(2).setNonce(2).addSeen(early);
+    var command = HomeCommand.newBuilder().setAppend(append);
+    assertThat(apply(command).getAppended().getAccepted()).isFalse();
+
+    answer(Answer.Kind.VALUE);
+    assertThat(apply(command).getAppended().getAccepted()).isFalse();
   }
 
   @Test
