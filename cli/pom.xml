@@ -87,6 +87,7 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
             <fermata.home>${project.basedir}/..</fermata.home>
           </systemPropertyVariables>

@@ -48,7 +48,7 @@ unless the space has changed by then.
 
 Our first idea was to restore into any empty cluster. That needs a test for "empty", and a way to close a leader that may
 have proposals in flight. Founding the cluster *as* a restore needs neither: its first view names the backup and says
-`restoring`, shards are led by a loader that can do nothing else, and one change of the view opens them all. That view also
+`restoring`, shards are led by a restorer that can do nothing else, and one change of the view opens them all. That view also
 gives the new sequencer the old one's term to count on from.
 
 The price of copying stores and not tuples: the number of shards cannot change, and a backup is tied to the stored form.

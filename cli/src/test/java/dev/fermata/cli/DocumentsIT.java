@@ -139,8 +139,9 @@ class DocumentsIT {
   @Test
   void everyLinkLeadsSomewhere() throws IOException {
     for (var document : Block.documents()) {
-      assertThat(LINK.matcher(Block.read(document)).results())
-          .allSatisfy(link -> assertThat(document.resolveSibling(link.group(1))).exists());
+      assertThat(LINK.matcher(Block.read(document)).results().map(link -> link.group(1)))
+          .as("the links in %s", document)
+          .allMatch(link -> Files.exists(document.resolveSibling(link)));
     }
   }
 

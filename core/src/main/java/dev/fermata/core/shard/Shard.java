@@ -1,8 +1,8 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.Images;
-import dev.fermata.core.backup.Loader;
 import dev.fermata.core.backup.Restoration;
+import dev.fermata.core.backup.Restorer;
 import dev.fermata.core.home.Home;
 import dev.fermata.core.home.Policy;
 import dev.fermata.core.port.Admission;
@@ -140,9 +140,9 @@ public final class Shard implements Machine<Command, Object> {
             follow();
             lead(term);
           };
-      var loader = new Loader(restoration, log, router, loop, open);
-      stepDown = loader::close;
-      router.host(Groups.ofShard(number), loader);
+      var restorer = new Restorer(restoration, log, router, loop, open);
+      stepDown = restorer::close;
+      router.host(Groups.ofShard(number), restorer);
     } else {
       var leader = new ShardLeader(this, term);
       stepDown = leader::close;

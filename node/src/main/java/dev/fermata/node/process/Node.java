@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Lane;
-import dev.fermata.core.port.Records;
 import dev.fermata.core.schema.View;
 import dev.fermata.node.calls.HttpOutside;
 import dev.fermata.node.calls.ServiceHeaders;
@@ -32,7 +31,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,8 +71,7 @@ final class Node {
     var metrics = new Metrics(outcomeOf(metering).registry());
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
-    var commons =
-        new Commons(settings, new SecureRandom().nextLong(), records(storage), news(storage));
+    var commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
     if (refusal.isDone()) {
       throw new IllegalStateException(refusal.join());
     }
@@ -147,20 +144,6 @@ final class Node {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-  }
-
-  private static Records records(Storage storage) {
-    return new Records() {
-      @Override
-      public byte @Nullable [] read(String name) {
-        return storage.read(name);
-      }
-
-      @Override
-      public void write(String name, byte[] value) {
-        storage.write(name, value);
-      }
-    };
   }
 
   private Commons.Listener news(Storage storage) {

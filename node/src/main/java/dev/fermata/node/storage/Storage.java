@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.fermata.core.port.Records;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.schema.Mark;
@@ -21,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  * A node's data folder. All loops share its log, with one fsync for all that is waiting, and its
  * state, which has no log of its own. A write that fails ends the process.
  */
-public final class Storage implements AutoCloseable {
+public final class Storage implements Records, AutoCloseable {
   private final Path folder;
   private final FileChannel lock;
   private final Tuning tuning;
   private final Marks marks;
-  private final Records records;
+  private final RecordFiles records;
   private final Database log;
   private final Database state;
   private final DiskThread logSyncs;
@@ -39,12 +40,12 @@ public final class Storage implements AutoCloseable {
     NativeLibrary.load();
     tuning = new Tuning();
     marks = Marks.open(folder);
-    records = new Records(folder.resolve("node"));
+    records = new RecordFiles(folder.resolve("node"));
     log = new Database(folder.resolve("log"), tuning.log, true);
     state = new Database(folder.resolve("state"), tuning.state, false);
     // The folders may be new, and a power cut must not take their names away.
-    Records.sync(folder, READ);
-    Records.sync(folder.resolve(".."), READ);
+    RecordFiles.sync(folder, READ);
+    RecordFiles.sync(folder.resolve(".."), READ);
     logSyncs = new DiskThread("log-sync", folder, log::write);
     stateWrites = new DiskThread("state-write", folder, state::write);
     stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush());
@@ -100,7 +101,8 @@ public final class Storage implements AutoCloseable {
     return new LoopDisk(loop);
   }
 
-  /** One of the node's own records; null if it is missing or damaged. */
+  /** A damaged record counts as missing. */
+  @Override
   public byte @Nullable [] read(String name) {
     try {
       return records.read(name);
@@ -109,7 +111,7 @@ public final class Storage implements AutoCloseable {
     }
   }
 
-  /** Replaces one of the node's own records, and blocks until that is durable. */
+  @Override
   public void write(String name, byte[] value) {
     try {
       records.write(name, value);

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The node's own few records, a file each, so that they outlive damage to the databases. */
-final class Records {
+final class RecordFiles {
   private final Path folder;
 
-  Records(Path folder) throws IOException {
+  RecordFiles(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
   }
 
@@ -30,7 +30,8 @@ final class Records {
     }
     BytesValue record = Seal.open(Files.readAllBytes(file), BytesValue.parser());
     if (record == null) {
-      LoggerFactory.getLogger(Records.class).warn("{} is damaged, and counts as missing.", file);
+      LoggerFactory.getLogger(RecordFiles.class)
+          .warn("{} is damaged, and counts as missing.", file);
       return null;
     }
     return record.getValue().toByteArray();

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * Leads a shard while its cluster is being restored, and so in place of all that could run a
  * workflow or show a tuple. Requests for those wait, and pass to the leader that follows.
  */
-public final class Loader implements Server {
+public final class Restorer implements Server {
   private static final long TICK_MILLIS = 20;
 
   private final Restoration restoration;
@@ -24,7 +24,7 @@ public final class Loader implements Server {
   private final Loop.Timer ticker;
 
   /** Calls {@code open} once every shard is loaded. */
-  public Loader(
+  public Restorer(
       Restoration restoration, Log<Command, Object> log, Router router, Loop loop, Runnable open) {
     this.restoration = restoration;
     this.log = log;
