@@ -1,0 +1,93 @@
+# Making a purchase cheap
+
+**Problem.** The first version that worked cost 6.4 ms of CPU a purchase ([baseline](baseline.md)), and at 2,000 a
+second on 12 cores its answer-to-ack ran to many seconds. The floor is a tenth of the peers' CPU at ten times their rate.
+**We did not reach it**: [docs/performance.md](../docs/performance.md) has the ratios. This page has the steps, and what
+is left.
+
+All figures are for three nodes on 12 cores of a quiet 32-vCPU AMD EPYC virtual machine, with every result checked.
+Profiles (async-profiler) were taken on a busy Xeon, so only their proportions count.
+
+## Step 1: overload that nobody saw
+
+At 2,500 a second workflows waited 8 s while the loop looked punctual. It gave sockets all the time they wanted and
+programs 2 ms a turn, so work piled up in the worker's own queue, where the sign of overload did not look. Now programs
+share the loop's one queue, the probe for lag stands in it too, and only programs that have used up a slice wait apart.
+
+The same commit let answers wait up to 8 ms for another command to share a write with (the worker has them already),
+put records of over 384 bytes in blob files, dropped finished workflows from memory, and stopped the heap from shrinking.
+We did not measure those apart. At 2,000 a second, alternately, with a second cluster on the other cores:
+
+| | CPU ms a purchase | Answer-to-ack p99, ms |
+| --- | --- | --- |
+| Before (`5fd58b9`) | 10.7, 4.56, 3.76 | 32,080, 19,317, 12,460 |
+| After (`afd6ab4`) | 3.58, 3.56, 3.21 | 372, 243, 125 |
+
+## Step 2: compaction
+
+Levelled compaction was 14% of a node's CPU even with blob files, since orders and reservations land all over the key
+space and each flush overlaps the whole base level. With size tiers it was 2.3% (at 2,000 a second against 2,500, and a
+minute into the run: it grows with the data). The price is up to three times the keys' size on disk.
+
+## Step 3: answers that arrive together
+
+They now share a request, a command and a wake. **No gain that we could measure**: the profile's share for applying
+commands at the home did not fall. It is kept because it also means fewer packets to a worker on another node.
+
+## Step 4: the tail
+
+A save stopped its lane for as long as it took to write a second's records, and a commit passes through the lanes of
+all three nodes. Saves now come every 250 ms; a record is written only when it has changed, so that adds few writes.
+
+## Lanes and collectors
+
+One run each, so differences under about a third mean nothing (see below).
+
+| Rate | Saves | Shards | Lanes | Collector | CPU ms | p50 / p99 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,500 | 1 s | 12 | 4 | G1 | 3.82 | 23 / 92 |
+| 2,500 | 1 s | 12 | 4 | ZGC | 3.98 | 19 / 66 |
+| 2,500 | 1 s | 12 | 4 | Shenandoah, generational | 3.89 | 17 / 85 |
+| 2,500 | 1 s | 12 | 2 | G1, early tenuring, less inlining | 2.70 | 49 / 105 |
+| 2,200 | 250 ms | 6 | 2 | ZGC | 3.15 | 41 / 87 |
+| 2,200 | 250 ms | 6 | 4 | ZGC | 4.03 | 14 / 32 |
+| 2,200 | 250 ms | 12 | 4 | ZGC | 4.34 | 14 / 33 |
+| 2,200 | 250 ms | 6 | 2 | G1, early tenuring, 400 MB young | 12.1 | 10,535 / 19,759 |
+
+Answer-to-ack comes before CPU, so the default is a lane a core and ZGC, which costs about a third more CPU than two
+lanes. The last row is a collapse: most new work was refused, 9,591 keyed calls were sent again, and it did not recover
+within the run, though every answer was right. We did not find its cause.
+
+## A gain that was not one
+
+Three alternating runs each said that ZGC took p99 from 81, 131 and 136 ms to 64, 80 and 80, with no overlap. A profile
+then showed G1's threads in the "ZGC" nodes: the flags were sized by the cores of the pinned driver, so **both sides had
+run G1**. Identical systems had differed by 40%, outside each other's range. Three runs are too few for a p99.
+
+## What is left
+
+The profile is flat. At 2,000 a second with two lanes:
+
+| Share | Where |
+| --- | --- |
+| 23% | Applying commands, on three replicas; a quarter of that is asking RocksDB for keys that are new |
+| about 15% | HTTP: 12 calls, and 3 requests from clients |
+| about 13% | RocksDB's own threads, and the log's fsync |
+| 11% | Collecting garbage (G1 in this profile); a purchase allocates about 500 KB over the three nodes |
+| 9% | The program and its interpreter |
+| the rest | Sockets, wake-ups, Raft, routing and saves |
+
+Two facts say where to look next.
+
+- **Most of the CPU at a moderate rate is per turn, not per purchase.** With two lanes, 1,000 a second took 5.3 cores and
+  2,000 took 7.1: the second thousand cost 1.7 ms each. The interpreter takes 60 µs alone and five times that in a node,
+  presumably because every short turn starts with cold caches.
+- **A commit waits for some twenty turns in a row**, on up to six lanes. So batching more makes each purchase cheaper and
+  the wait longer in the same proportion, and tuning cannot win both.
+
+The way out is fewer turns and fewer replicas doing the work, not faster code. Not built: answering the escrow's match
+in the prepare itself; skipping the check before calls when one confirmed match is all there is; and followers that take
+the leader's saved batches in place of applying each command.
+
+The JIT is the other cost: compilers took a quarter of the CPU 35 s into a load, and under 1% after a minute. A cold node
+carries far less than a warm one.
