@@ -250,6 +250,15 @@ export const TIDEWELL = {
     }
   },
 
+  async 'a report does not share the timeout of the approver'(desk) {
+    const purchase = await desk.purchase({ rounds: 2, reportEvery: 2, approvalTimeoutMs: 15_000 });
+    await purchase.answer(...ALL);
+    const report = await purchase.accept('report-2');
+    await sleep(25_000);
+    answerOf(await desk.reply(report, {}));
+    await resultOf(purchase);
+  },
+
   async 'a negotiation reports at each multiple, and a failed report is no reason to abort'(desk) {
     const purchase = await desk.purchase({ rounds: 7, reportEvery: 3 });
     await purchase.answer(...ALL);

@@ -1,0 +1,75 @@
+# An independent check
+
+The project's own checker was written by people who knew the code, and may share its blind spots. So someone who had not
+written or read any of it listed the promises from the documents, and built [`audit/`](../audit) to test them through
+`./fermata` and HTTP alone. `audit/run` repeats the check in four minutes.
+
+## What is promised, and how it is judged
+
+| Promise | The record must show |
+| --- | --- |
+| 1. Acknowledged means saved | After all faults, each node's read of everything equals the replay of the acks. No accepted id is 404 later, and no outcome changes. |
+| 2. All or nothing | Each read, over all its queries and pages, equals the replay of the commits below its position. |
+| 3. One order, in real time | Each commit's takes are met in the replay. Positions are distinct and of one width. Nothing is placed before an ack or read that ended before it began; a purchase "begins" with the last answer that it used. A node that is cut off answers no read. |
+| 4. Resumed, not repeated | A once call arrives at most once. A keyed repeat has the same key, token and bytes, follows a loss, and does not follow a confirmed reply. A result uses only refs that stood, drops no quote without cause, and has the digest that was reported, with no report left out. |
+| 5. No majority, no ack | Nothing that began while a shard had no majority, and touches it, is acknowledged in that time. A replica with an empty or old disk does not count. |
+| What was accepted ends | Every id has an outcome, no shard is left with holds or `committing`, and no node has stopped by itself. |
+| No abort without a business reason | `sold-out`, `no-funds` and `no-match` are true in the replay at their position. The others follow from what the services said. No timer is early. |
+| The contract | 47 checks: ids and repeats, waits, cancels, replies, paging, counts up to 2^53, 1 MiB, HTTP/2, each rule of the purchase, `up` and `down`, and about 140 bad requests. |
+
+The load is 30 purchases, 15 transactions and 4 reads a node each second. The eleven faults: a minority killed, frozen, wiped
+or rolled back; the sequencer's leader cut off, or only deafened; a majority killed or frozen; all killed; and two traps, in
+which a replica with an empty or an old disk meets only replicas that missed the latest commits.
+
+## Runs
+
+All on a shared machine with a load average of 50 to 80 on 32 cores. "3 of 5" is three replicas on five nodes.
+
+| Commit | Seed | Cluster | Faults | Commits | Reads | Calls | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| c8f9969 | 20182 | 3 of 5, and 5 of 5 | 4 and 5 | | | | Failed; see "The first run" |
+| c8f9969 | 12150 | 3 of 5 | 11 | 4,221 | 2,782 | 24,332 | Kept |
+| c8f9969 | 12150 | 5 of 5 | 10 | 3,466 | 2,604 | 20,094 | Kept |
+| da30c97 | 30488 | 3 of 5 | 11 | 3,929 | 2,813 | 24,321 | Kept, as were 46 contract checks |
+| da30c97 | 30488 | 5 of 5 | 9 | 3,090 | 2,349 | 19,607 | Kept |
+| da30c97 | 20182 | 3 of 5, overloaded | 7 | 4,011 | 2,417 | 26,135 | Kept |
+| da30c97 | 20182 | 5 of 5, overloaded | 5 | 3,699 | 2,142 | 23,950 | Kept |
+| da30c97 | 23002 | 3 of 3 | 11 | 2,965 | 1,474 | 18,249 | **One report was never sent** |
+
+Each run also doctors its own record in 14 ways, and after the first run the judge caught all 14 every time. So it did when one
+count in one read was raised by hand.
+
+## Found
+
+1. **A purchase committed without one of its reports.** With `approvalTimeoutMs` 2000 and a majority away for 9 s, the
+   auditor got rounds 10, 20, 30, 50 and 60. Tidewell gave reports the approver's timeout, which the contract does not, and it
+   ran out before round 40 was sent. A contract check now shows that timeout without any fault.
+2. **A snapshot's 30 s run from when it is taken, not from when the client has it.** A first page took 8.5 s, and a later one
+   got 410 after 28 s more. The judge counts from the first request, so this passes; a stricter reader would not pass it.
+3. **A node that is restarted under load may log stack traces**, "Failed to register an accepted channel", just before it is up.
+
+## The first run
+
+It failed, and the audit was changed in these ways. None of its records was kept, which was a mistake.
+
+- **It rolled back two of three replicas**, having sized a minority by the sequencer's five. The shards stopped and said "most
+  replicas have lost data", which is right. A minority is now sized by the shards.
+- **Eleven keyed calls seemed to come again 2 to 4 s after their reply was confirmed.** In the one that was traced, the late
+  batch was the whole first volley of a worker, 4 s after two nodes were killed. The likely cause is that the services shared
+  a thread with the clients, and left new connections waiting. They now have their own, and the rule is unchanged. In the two
+  records measured since, one repeat followed a confirmed reply, by 274 ms.
+- **Six pages got 410**, all over 30 s after their first request. The rule had allowed no 410 at all.
+- **The five-replica cluster still had four workflows running when time was up**, after more than a minute of 429s and some
+  20 s after the rest had ended. Why is not known. The audit now starts nodes with the quick compiler alone, obeys `Retry-After`, and drops
+  arrivals beyond 500 unfinished. The two "overloaded" runs undo all three, with the same seed and the same first five faults,
+  and allow more time. There every workflow ended, the last hundred within 7 s.
+- In the first contract run, `firstQuotes` below `minQuotes` was expected to be refused. The contract can as well mean that it
+  is raised, which is what happens, and is now checked.
+
+## What it cannot see
+
+- Unsynced writes: a killed process loses none. Nor does it try full or damaged disks, clocks, TLS, backups, draining, or
+  programs other than Tidewell.
+- The moment at which a send is decided. A keyed repeat is allowed up to 2 s after a confirmed reply or a freeze. One that follows a direct
+  answer or a 202 is allowed within 3 s of a fault or an election, and that is most of a run.
+- `no-funds` is judged against the dearest quote that was offered, since an abort does not say which one won.
