@@ -10,6 +10,9 @@ import java.util.List;
  * JVM sizes itself as if it had the machine to itself. See journal/threads-and-lanes.md.
  */
 public final class JvmFlags {
+  /** Far more than a node needs, and few enough mappings for Linux's default limit. */
+  private static final long MOST_HEAP_BYTES = 24L << 30;
+
   /** Any node's pause is in the tail of every commit, but this needs spare cores and memory. */
   private static final List<String> WITHOUT_PAUSES =
       List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=1280m", "-XX:ZUncommitDelay=30");
@@ -33,7 +36,8 @@ public final class JvmFlags {
    * Ours for one of so many nodes that share the cores, followed by the operator's own, which win.
    */
   static List<String> forOneOf(int nodes, int cores, List<String> own) {
-    int percentOfMemory = Math.clamp(60 / nodes, 2, 40);
+    long percentOfMemory =
+        Math.clamp(Math.min(60 / nodes, 100 * MOST_HEAP_BYTES / memoryBytes()), 2, 40);
     var flags =
         new ArrayList<>(
             List.of(

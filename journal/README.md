@@ -1,0 +1,45 @@
+# The journal
+
+One page for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
+guesses. Code that lost is in [experiments/](experiments/), outside the build. Many early figures were taken on a machine
+that was busy with other work; the pages say which.
+
+| Programs | |
+| --- | --- |
+| [Continuations](continuations.md) | How a branch resumes in another JVM |
+| [Claims against locks](claims-against-locks.md) | How a workflow waits for a day and locks nothing |
+| [Never fetched twice](never-fetched-twice.md) | What that promise can mean |
+| [Replay cost](replay-cost.md) | The interpreter, and long histories |
+
+| The cluster | |
+| --- | --- |
+| [The commit protocol](commit-protocol.md) | Two replicated writes between an answer and its ack |
+| [Positions](positions.md) | One sequencer, on every commit's path |
+| [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
+| [Indexes on demand](indexes-on-demand.md) | Where tuples are kept |
+| [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |
+| [Old disks](old-disks.md) | Why a disk cannot show that it is current |
+| [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
+| [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |
+| [Threads and lanes](threads-and-lanes.md) | What a node is made of |
+
+| Speed and scale | |
+| --- | --- |
+| [The baseline](baseline.md) | The first version that worked |
+| [Making a purchase cheap](speed.md) | Each step, and what is left |
+| [Peers](peers.md) | Restate and DBOS under our own driver |
+
+| Proof | |
+| --- | --- |
+| [The checker and the benchmarks](checker-and-bench.md) | Judging a cluster from outside |
+| [The simulation](simulation.md) | Every failure is a seed |
+| [Fault tests](fault-tests.md) | Real processes and real machines |
+| [Planted bugs](planted-bugs.md) | Showing that the checks can fail |
+| [Bugs](bugs.md) | Every bug that a check found, and which check |
+| [Changed tests](changed-tests.md) | A second opinion on each test that was changed after it failed |
+
+| Running it | |
+| --- | --- |
+| [Looking inside](looking-inside.md) | The console, and replay |
+| [Locking the doors](locking-the-doors.md) | TLS, tokens and fuzzing |
+| [Backup](backup.md) | A cut at one position |
