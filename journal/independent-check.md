@@ -15,7 +15,7 @@ written or read any of it listed the promises from the documents, and built [`au
 | 5. No majority, no ack | Nothing that began while a shard had no majority, and touches it, is acknowledged in that time. A replica with an empty or old disk does not count. |
 | What was accepted ends | Every id has an outcome, no shard is left with holds or `committing`, and no node has stopped by itself. |
 | No abort without a business reason | `sold-out`, `no-funds` and `no-match` are true in the replay at their position. The others follow from what the services said. No timer is early. |
-| The contract | 47 checks: ids and repeats, waits, cancels, replies, paging, counts up to 2^53, 1 MiB, HTTP/2, each rule of the purchase, `up` and `down`, and about 140 bad requests. |
+| The contract | 47 checks: ids and repeats, waits, cancels, replies, paging, counts up to 2^53, 1 MiB, HTTP/2, each rule of the purchase, `up` and `down`, and about 120 bad or odd requests. |
 
 The load is 30 purchases, 15 transactions and 4 reads a node each second. The eleven faults: a minority killed, frozen, wiped
 or rolled back; the sequencer's leader cut off, or only deafened; a majority killed or frozen; all killed; and two traps, in
@@ -35,6 +35,7 @@ All on a shared machine with a load average of 50 to 80 on 32 cores. "3 of 5" is
 | da30c97 | 20182 | 3 of 5, overloaded | 7 | 4,011 | 2,417 | 26,135 | Kept |
 | da30c97 | 20182 | 5 of 5, overloaded | 5 | 3,699 | 2,142 | 23,950 | Kept |
 | da30c97 | 23002 | 3 of 3 | 11 | 2,965 | 1,474 | 18,249 | **One report was never sent** |
+| e691313 | | The contract alone | | | | | 46 of 47: **the report timed out** |
 
 Each run also doctors its own record in 14 ways, and after the first run the judge caught all 14 every time. So it did when one
 count in one read was raised by hand.
