@@ -33,3 +33,4 @@
 | A founder that had only followed in an idle group forgot, on a restart, that the group had ever committed. It then took two wiped replicas for fellows that had missed the founding, and went on without a vouch. | `FoundingTest`, in the first run of all the tests together | The first commit that a replica learns of is written to its disk. |
 | An append that rested on an answer which a failover had lost was refused, and its delayed repeat was accepted once the answer came again. Its call then belonged to a worker that never heard so, and the workflow hung. | Simulation seed 121917, one of 50,000 | A refusal moves the revision on, so it is final. |
 | A snapshot's 30 s ran from when it was taken, so a first page that waited 8 s left its reader only 28 s. | The independent check | Snapshots are kept for 45 s. |
+| Tidewell's reports shared the approver's timeout. One ran out during a loss of majority before it was sent, and the purchase committed without it. | The independent check | Reports have no timeout. |

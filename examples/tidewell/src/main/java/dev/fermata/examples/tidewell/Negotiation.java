@@ -51,15 +51,16 @@ final class Negotiation {
       var bid = flow.take(bids);
       digest = (Long.rotateLeft(digest, 17) + 2L * bid.number() + bid.side()) * 0x9e3779b97f4a7c15L;
       if (request.reportEvery() > 0 && round % request.reportEvery() == 0) {
-        report(flow, new Report(flow.id(), round, Long.toHexString(digest)), request);
+        report(flow, new Report(flow.id(), round, Long.toHexString(digest)));
       }
     }
     return Long.toHexString(digest);
   }
 
-  private static void report(Flow flow, Report report, Request request) {
+  /** With no timeout: one that ran out during an outage would skip a report without sending it. */
+  private static void report(Flow flow, Report report) {
     try {
-      flow.call(REPORT.within(request.approvalTimeout()), report);
+      flow.call(REPORT, report);
     } catch (CallFailed e) {
       // The auditor only watches, and has no say in the purchase.
     }
