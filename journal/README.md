@@ -28,6 +28,7 @@ that was busy with other work; the pages say which.
 | [The baseline](baseline.md) | The first version that worked |
 | [Making a purchase cheap](speed.md) | Each step, and what is left |
 | [Peers](peers.md) | Restate and DBOS under our own driver |
+| [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines, and what still does |
 
 | Proof | |
 | --- | --- |

@@ -34,3 +34,7 @@
 | An append that rested on an answer which a failover had lost was refused, and its delayed repeat was accepted once the answer came again. Its call then belonged to a worker that never heard so, and the workflow hung. | Simulation seed 121917, one of 50,000 | A refusal moves the revision on, so it is final. |
 | A snapshot's 30 s ran from when it was taken, so a first page that waited 8 s left its reader only 28 s. | The independent check | Snapshots are kept for 45 s. |
 | Tidewell's reports shared the approver's timeout. One ran out during a loss of majority before it was sent, and the purchase committed without it. | The independent check | Reports have no timeout. |
+| With more nodes than replicas, one zone led every group. | Printing the charter of 300 nodes | Ties go to the zone that leads least (`three-hundred-nodes.md`). |
+| Pings grew with the load on the control leader, and with the cluster on every leader. | Counting segments on 27 machines | Two confirmations are out at most, and a node that owes answers is pinged only when silent. |
+| A leader or worker that only some nodes can reach stalls the others until that ends. | The fault runs on 300 machines | **Not fixed** (`docs/scale.md`). |
+| A shard with two live followers elected nobody for 12 s, once. | Freezing its leader on 300 machines | **Cause unknown** (`three-hundred-nodes.md`). |

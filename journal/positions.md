@@ -51,7 +51,7 @@ or better at the rates that one lane really sees, for the same packets.
 Most of what remains above the floor is on the leader: a request that arrives while a confirmation
 is out waits for it to return before the next begins. Lifting that (the last row) saves about
 0.3 ms at p99, but its pings then grow with the requests, on the one node that cannot be scaled out.
-It was left as it is until a real cluster shows which matters more.
+On real machines the pings mattered more, so [two may now be out](three-hundred-nodes.md) at a time.
 
 ## The stall when the leader dies
 
@@ -70,6 +70,6 @@ out of this log, and heartbeats cost no entries.
 
 ## Not known
 
-The leader's CPU and its ceiling have not been measured on real machines. Of the rules above, random
+The leader's ceiling lies [above 25,000 purchases a second](../docs/scale.md), and was not found. Of the rules above, random
 faults did not catch a leader that skips its confirmation (60 seeds), probably as it steps down before a
 successor has answered anyone. `PositionsTest` pins that rule directly.
