@@ -51,4 +51,7 @@ now grow to 1 s, and a node that is given up repeatedly gets twice as long each 
 - *Work queue.* The short queues ran first and paid for the JIT compiler, so the long one seemed to cost 0.57 times as
   much. They now run last.
 - *Soak.* Orders are the user's data and rightly pile up, so each is taken out again by a transaction.
-- *Overload* has no slow disk: making one needs rights that a benchmark shouldn't assume.
+- *Overload* had no slow disk. A limit on the device would slow all nodes, which share it and its file system's journal. Now
+  `strace` delays each sync of one node's storage threads by 300 ms, and the scenario counts the delayed syncs.
+- *Sleepers* compared resident memory alone, and a heap that starts at 768 MB hides whatever fits into it. Live heap plus native
+  memory must now meet the target too.

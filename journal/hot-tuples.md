@@ -58,8 +58,8 @@ brings backoff near three rewinds.
 **A wrong guess:** that turns would also finish first. They take 6 rounds for each commit, one after
 another, because the next workflow starts to check only when the last has been applied. Eager backoff
 takes 4, since somebody is always half-way through. It pays with 80 times the log entries, which virtual
-time does not charge for. Skipping the check after an exclusive turn, where the shard already knows that
-the claim is false, should save two of the six. That has not been tried.
+time does not charge for. The check after a turn has since been dropped, where the shard already
+knows that the claim is false; see below.
 
 ## A queue: steering
 
@@ -69,6 +69,38 @@ the claim is false, should save two of the six. That has not been tried.
 | Everyone is offered the oldest | 2.00 | 13.4 | 30.0 s |
 
 Without steering, turns rescue the queue from collapse, but make it a counter.
+
+## On real processes
+
+Three nodes on 12 cores, on a machine with a load average of 45 to 80 from other work.
+[docs/scenarios.md](../docs/scenarios.md) has figures from a quiet one. Turns against backoff was
+measured only in virtual time.
+
+**The counter.** A turn now comes with the claims that the shard knows to be false, and the worker
+rewinds without checking them again. In two pairs of runs, 1,000 increments took 12.2 and 12.2 s before,
+and 10.2 and 10.9 s after, with one rewind each. The rounds that went were confirmations, which need no
+disk. Three replicated writes remain in each commit's turn, so a counter stays near a hundred a second.
+
+**The bystanders of a hot item.** 5,000 approvals at once are settled in about a second, but purchases of
+other items, at 500 a second, wait behind them. No hold or line is involved: the crowd is a second's
+work for every lane, and lanes serve in order of arrival. Merely taking the 5,000 replies in and logging
+them lasts 200 to 270 ms, before anybody knows what item they are for.
+
+We tried pacing (`experiments/space/throngs.patch`). Runs that wake together for one key go a few at a
+time, between the lane's other work.
+
+| Runs of one key at a time | Enough stock: settled | Bystanders' p50, p99 | Scarce: settled | Bystanders' p50, p99 |
+| --- | --- | --- | --- | --- |
+| **All** | 0.92 s | 277, 754 ms | 1.22 s | 227, 472 ms |
+| **All**, under a profiler | 1.12 s | 468, 964 ms | 1.32 s | 279, 695 ms |
+| 16 | 1.35 s | 412, 750 ms | 1.41 s | 299, 679 ms |
+| 4 | 1.46 s | 114, 350 ms | 2.62 s | 169, 478 ms |
+| 4, again | 1.07 s | 83, 230 ms | 2.05 s | 159, 357 ms |
+
+The calm p99 was 22 to 80 ms. At 4, pacing takes half or more off the bystanders' wait while there is
+stock, and still leaves it at nine times the calm one or more, against a target of three. It also breaks the
+crowd's own target of 1.5 s. So it lost, and **the bystanders' target is missed**. Meeting it would take
+a way to tell the crowd's replies from the others at the gateway, such as a hint in the reply token.
 
 ## The rules that are not obvious
 

@@ -30,6 +30,26 @@ Counting events alone was a wrong guess, seen on review before it hurt: a thousa
 channel, or have a tenth of a second of computing before each. So a kilobyte of event, or 20,000 steps of computing, counts
 as one more event. The same measure ends a slice, which keeps one workflow from holding its thread.
 
+## On real processes
+
+`bench long-history` kills the worker of a third of 200 workflows, each of 40,000 matches, and times how long it takes until all
+of them run again. Three nodes had 12 cores, on a machine with a load average of 40 to 55 from other work.
+
+Its first runs, with no cores of their own, took 3.6 to 6.7 s against a target of 2 s. **We guessed at replay, and it was the
+machine**: with cores set aside the same scenario took 1.42 and 1.58 s. Calling the election as soon as the killed node's links
+break ([lost-coordinator.md](lost-coordinator.md)) then made it about 1 s. Ten times the history took 0.69 s.
+
+| A checkpoint every | Running again after, two runs | Most events replayed | The whole command took |
+| --- | --- | --- | --- |
+| 100 events | 0.48, 0.46 s | 64, 0 | 21, 20 s |
+| **1,000** | 1.03, 0.96 s | 869, 781 | 15, 17 s |
+| 10,000 | 1.49, 1.63 s | 9,418, 8,225 | 13, 15 s |
+
+The interval matters far more here than in the interpreter alone, where a whole replay is under a millisecond. Our reading,
+which we have not traced: the interval is also the length of a slice, the surviving lanes are busy with slices of their own, and
+each step of the takeover waits for one. Every 100 events would halve the time to resume, and make all long workflows slower by
+a quarter or more. We kept 1,000.
+
 ## Where it does not stay flat
 
 A checkpoint is the whole state, so it is as large as what the workflow holds. One that takes 40,000 *different* tuples from
