@@ -19,3 +19,9 @@ version was never committed, the one that stands was judged against the design a
 | Chaos, a market for each shortage (989376d, b414eff) | One small market became two. | **Right, and stricter.** The contested share is still a fifth, and `ChaosIT` demands both `sold-out` and `no-funds`. Transfers among the poor come half as often. |
 | Chaos, the full disk (5863d00) | It also takes the room that RocksDB had set aside. | **Stricter.** No file loses a byte of its contents, and the node now really runs out. |
 | Chaos, on few cores (5863d00) | Half the load for each core, and only the quick compiler. | **The lower load was weaker; undone.** The trial before it was slow, but inside the limit. One run at the first rate, with five replicas on two cores (seed 29434906387718), kept every promise through all 19 faults. The compiler's flag changes no check, and stays. |
+| Audit, the size of a minority | By a shard's replicas, not by the sequencer's five. | **Right.** Two old disks of three are outside the promise. Five replicas still lose two at once, and the traps still set a spoilt disk against replicas that lag. |
+| Audit, the services' door | Calls are accepted and stamped on a thread of their own. | **Right, and as strict.** A truer time of arrival excuses no late repeat, and one that comes over 2 s after a confirmed reply still fails. That the old door caused the eleven is likely, not shown: their record is gone. |
+| Audit, 410 for a page | It is allowed once the snapshot is 30 s old. | **Right.** The contract says so. It counts from the first request, which is the lenient reading, so it would not notice if the 45 s below went back to 35. `SnapshotsTest` would. |
+| Audit, `firstQuotes` below `minQuotes` | It expects the number to be raised, not the purchase to be refused. | **Right, and as strict.** The contract names no refusal. The check demands that one quote is not enough, and that two are. |
+| Audit, the load, after four workflows had not ended in time | It obeys `Retry-After`, uses the quick compiler alone, and drops arrivals beyond 500 unfinished. | **The first two are right; dropping is weaker.** Those change no rule and no arrival. But in the three-node run, 1,171 of 4,121 purchases were dropped, unreported, and a backlog is what the failure was about. The "overloaded" runs had the full load and passed, but with more time, so they don't explain it. |
+| `SnapshotsTest` and the story `snapshot.txt` (8a77a8c) | Snapshots are kept for 45 s, not 35. | **Right, and stricter.** A cursor must now work after 40 s, not 30, which the old code would fail. It must still be gone 10 s later, and the story still expires 1 s after the limit. |
