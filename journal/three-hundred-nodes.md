@@ -55,12 +55,12 @@ candidate leads nothing, and every tie fell the same way. The tests had asked on
 - **Partial reachability.** We had assumed that a node is up or down for everyone, give or take a moment. This network
   leaves holes for a minute, and even a deliberate cut spreads over seconds: a third of the homes lost the control leader 2.2 s
   before the last did, and waited that much longer. Our first guess at the stalls was the new pings or the retiring of idle links. ICMP
-  probes from 15 nodes then lost the same machines that the farm listed. There are two remedies. A leader could hand over when many
+  probes from 15 nodes then lost the same machines that their monitor listed. There are two remedies. A leader could hand over when many
   seek it in vain, but one sick asker must not be able to move a lead. Or a replica could relay for whoever cannot reach its leader, which also
   helps workers. We would build the second. The simulation cuts links one by one too, but demands progress only after healing.
 - **An election that did not happen** for 12 s, once in the six times that the second run froze a leader. Followers have no link to each other
   until they need one, and hundreds of gateways dial them at the same moment. Two tries with such cold links elected within 1.2 s, so that is not
-  shown to be the cause. The nodes had logged nothing; a group that stays leaderless should say why.
+  shown to be the cause. The follower whose log we read had said nothing; a group that stays leaderless should say why.
 - **A zone that returns is filled through its first node.** After the healing, one node was a replica of the control group and of at
   least eight shards, until later moves evened that out. The planner should let the others arrive first.
 - **Thin batches.** 300 nodes need 12.8 ms of CPU for a purchase that three do in 1.9.

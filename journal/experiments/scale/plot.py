@@ -103,4 +103,4 @@ def cpu():
 scaling()
 cpu()
 timeline("churn", "5,000 purchases a second on 300 nodes", range(0, 301, 60), [10, 20, 50, 100, 200, 500, 1000])
-timeline("faults", "Silent losses at 5,000 a second", range(0, 181, 30), [10, 100, 1000, 10000])
+timeline("faults", "Silent losses at 5,000 a second", range(0, 181, 30), [10, 100, 1000, 10000, 100000])
