@@ -38,3 +38,4 @@
 | Pings grew with the load on the control leader, and with the cluster on every leader. | Counting segments on 27 machines | Two confirmations are out at most, and a node that owes answers is pinged only when silent. |
 | A leader or worker that only some nodes can reach stalls the others until that ends. | The fault runs on 300 machines | **Not fixed** (`docs/scale.md`). |
 | A shard with two live followers elected nobody for 12 s, once. | Freezing its leader on 300 machines | **Cause unknown** (`three-hundred-nodes.md`). |
+| A connection in the instant between binding the HTTP port and serving it is closed, and left a stack trace in the log. | The contract tests' search of the nodes' logs, on two cores and on a busy machine | Only the log: `EarlyBirds` drops that one warning. The connection is still closed, and the client asks again. |

@@ -83,8 +83,8 @@ No broken promise. Three things that cost time:
   with cuts this short, since a client that takes the nodes in turn comes back to the same one.
 - **A partial partition is not routed around.** Two leaders that can't reach each other both keep their majorities, and the
   commits that need both wait for the repair. This is not fixed, and [docs/promises.md](../docs/promises.md) says so.
-- A connection that arrives in the instant when the gateway begins to listen is closed by Vert.x, with a warning in the
-  log. It happened four times, and clients ask again. This is not fixed either.
+- A connection that arrives in the instant when the gateway begins to listen is closed by Vert.x. It happened four times,
+  and clients ask again. This is not fixed either, but its stack trace is kept out of the log.
 
 ## Not tested
 

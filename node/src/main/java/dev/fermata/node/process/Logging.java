@@ -89,6 +89,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     encoder.start();
     appender.setContext(context);
     appender.setEncoder(encoder);
+    appender.addFilter(new EarlyBirds());
     appender.start();
     var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();
