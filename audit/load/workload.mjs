@@ -5,8 +5,6 @@ import { CHANNELS, KEYS, OPENING, purchase, query, transaction } from './orders.
 const PURCHASES_PER_SECOND = 30;
 const TRANSACTIONS_PER_SECOND = 15;
 const READS_PER_SECOND_AND_NODE = 4;
-// Over ten seconds of arrivals. Beyond it they are dropped, or a slow machine would never clear its backlog.
-const MOST_UNFINISHED = 500;
 
 export class Workload {
   unfinished = new Set();
@@ -22,10 +20,9 @@ export class Workload {
   async start() {
     await this.#transact('opening', OPENING);
     for (const key of KEYS) await this.client.insist({ op: 'place', key }, 'GET', `/v1/placement?key=${key}`);
-    const hasRoom = () => this.unfinished.size < MOST_UNFINISHED;
     const transfer = (id) => this.#transact(id, transaction(this.dice, id, this.#recentReceipts));
-    this.#every(PURCHASES_PER_SECOND, (number) => hasRoom() && this.#buy(`po-${number}`));
-    this.#every(TRANSACTIONS_PER_SECOND, (number) => hasRoom() && transfer(`tx-${number}`));
+    this.#every(PURCHASES_PER_SECOND, (number) => this.#buy(`po-${number}`));
+    this.#every(TRANSACTIONS_PER_SECOND, (number) => transfer(`tx-${number}`));
     for (const node of this.client.nodes) this.#every(READS_PER_SECOND_AND_NODE, () => this.#read(node));
   }
 
