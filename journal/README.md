@@ -27,6 +27,7 @@ that was busy with other work; the pages say which.
 | --- | --- |
 | [The baseline](baseline.md) | The first version that worked |
 | [Making a purchase cheap](speed.md) | Each step, and what is left |
+| [Three hundred nodes](three-hundred-nodes.md) | What broke on the way |
 | [Peers](peers.md) | Restate and DBOS under our own driver |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines, and what still does |
 
@@ -35,6 +36,7 @@ that was busy with other work; the pages say which.
 | [The checker and the benchmarks](checker-and-bench.md) | Judging a cluster from outside |
 | [The simulation](simulation.md) | Every failure is a seed |
 | [Fault tests](fault-tests.md) | Real processes and real machines |
+| [The independent check](independent-check.md) | The promises, judged without reading the code |
 | [Planted bugs](planted-bugs.md) | Showing that the checks can fail |
 | [Bugs](bugs.md) | Every bug that a check found, and which check |
 | [Changed tests](changed-tests.md) | A second opinion on each test that was changed after it failed |

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+  private static final long STALE_LOAD_MILLIS = 50;
   private static final int MOST_APPEND_BYTES = 12 << 20;
 
   final String id;
@@ -291,18 +292,25 @@ final class Run {
     // The history has every answer that stood before this point.
     inbox.takeAnswers();
     inbox.takeWoken();
+    long heardOf = inbox.newest().getRevision();
     load.setWorkflow(id).setWorker(worker.router.self().getNode());
     worker.router.askHome(
         id,
         HomeRequest.newBuilder().setLoad(load),
-        then(response -> onLoaded(load, response.getLoaded())));
+        then(response -> onLoaded(load, heardOf, response.getLoaded())));
   }
 
-  private void onLoaded(Load.Builder load, Loaded loaded) {
+  private void onLoaded(Load.Builder load, long heardOf, Loaded loaded) {
     if (!loaded.hasHistory()) {
       if (!inbox.takeWoken()) {
         worker.forget(this);
       }
+      return;
+    }
+    if (loaded.getRevision() < heardOf) {
+      // A leader that has been deposed, and will know it soon.
+      Consumer<Boolean> later = then(_ -> {});
+      worker.loop.after(STALE_LOAD_MILLIS, () -> later.accept(true));
       return;
     }
     if (load.hasUntil() && loaded.getRevision() != revision) {
