@@ -39,3 +39,4 @@
 | A leader or worker that only some nodes can reach stalls the others until that ends. | The fault runs on 300 machines | **Not fixed** (`docs/scale.md`). |
 | A shard with two live followers elected nobody for 12 s, once. | Freezing its leader on 300 machines | **Cause unknown** (`three-hundred-nodes.md`). |
 | A connection in the instant between binding the HTTP port and serving it is closed, and left a stack trace in the log. | The contract tests' search of the nodes' logs, on two cores and on a busy machine | Only the log: `EarlyBirds` drops that one warning. The connection is still closed, and the client asks again. |
+| A worker that had heard of a newer revision loaded again and again, without a pause, from a deposed leader on its own thread. In a node that spins until the leader steps down; in the simulation time stood still. | A simulation seed between 220,001 and 230,000, which never ended | It waits 50 ms before it asks again. Those seeds now take that path 24 times, and end. |
