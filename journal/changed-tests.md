@@ -23,7 +23,7 @@ version was never committed, the one that stands was judged against the design a
 | Audit, the services' door | Calls are accepted and stamped on a thread of their own. | **Right, and as strict.** A truer time of arrival excuses no late repeat, and one that comes over 2 s after a confirmed reply still fails. That the old door caused the eleven is likely, not shown: their record is gone. |
 | Audit, 410 for a page | It is allowed once the snapshot is 30 s old. | **Right.** The contract says so. It counts from the first request, which is the lenient reading, so it would not notice if the 45 s below went back to 35. `SnapshotsTest` would. |
 | Audit, `firstQuotes` below `minQuotes` | It expects the number to be raised, not the purchase to be refused. | **Right, and as strict.** The contract names no refusal. The check demands that one quote is not enough, and that two are. |
-| Audit, the load, after four workflows had not ended in time | It obeys `Retry-After`, uses the quick compiler alone, and drops arrivals beyond 500 unfinished. | **The first two are right; dropping is weaker.** Those change no rule and no arrival. But in the three-node run, 1,171 of 4,121 purchases were dropped, unreported, and a backlog is what the failure was about. The "overloaded" runs had the full load and passed, but with more time, so they don't explain it. The cap has since been removed. |
+| Audit, the load, after four workflows had not ended in time | It obeys `Retry-After`, uses the quick compiler alone, and drops arrivals beyond 500 unfinished. | **The first two are right; dropping was weaker, and is undone.** Those two change no rule and no arrival. But in the three-node run, 1,171 of 4,121 purchases were dropped, unreported, and a backlog is what the failure was about. The "overloaded" runs had the full load and passed, but with more time, so they don't explain it. |
 | `SnapshotsTest` and the story `snapshot.txt` (8a77a8c) | Snapshots are kept for 45 s, not 35. | **Right, and stricter.** A cursor must now work after 40 s, not 30, which the old code would fail. It must still be gone 10 s later, and the story still expires 1 s after the limit. |
 | The mends of `ONE_STATE` and of chaos's load, above | Both put strictness back. | **Right**, on a third reading. |
 | The nodes' log filter `EarlyBirds` | It hides the stack trace of a connection that arrives just before the gateway serves. | **Right, and narrow**: one logger, one message, one exception. The tests' search of the logs is unchanged. The connection is still closed, which a client takes as unknown. |

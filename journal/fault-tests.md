@@ -72,6 +72,34 @@ refilled.
 - A backlog drains slowest where purchases fight for the last cent. After two machines were down together, at 500 a second,
   the market of plenty waited at most 13.6 s and the poor one 28 s.
 
+### Again, after the last big changes
+
+RocksDB's settings, the saves and a commit rule changed after those runs, so someone who had written none of it made
+[run 3](experiments/real-machines/run-3.md), once, at c8244d8. It had five machines of 2 cores, and 150 purchases a second
+for 603 s. The first 43 faults were drawn at random, about 5 s apart, and the last 7 followed a plan like run 2's.
+
+| | Run 3 |
+| --- | --- |
+| Power loss of one machine | 16: 7 with the marks deleted, and 1 with the disk wiped |
+| Power loss of all | 7: 4 with the marks deleted |
+| Partitions: full, partial, one-way | 20 |
+| Pauses | 6 |
+| Machines replaced by empty ones | 1 |
+| Commits | 79,331 |
+| Reads | 20,550 |
+| Calls, and repeats among them | 567,479; 2,840 |
+| **Violations** | **0** |
+
+All 50 faults were seen to hit. The nodes logged no warning, though the last two minutes of the destroyed machine's log
+went with it.
+
+- **It came back slowly.** After a power loss of all, the slowest purchase waited 14 to 27 s, against 5.3 to 7.3 s in run 1.
+  Most of those waits include the next fault, but one of 20 s does not. The machines had half the cores, and were 69 to 94%
+  busy when sampled. Whether that is the whole cause was not measured.
+- After a power loss of one it waited 0.8 to 1.8 s, except close to other faults: 3.4, 11 and 19 s.
+- 388 purchases ended with `too-few-quotes`, against 8 and 16 before. The checker accepted each, since a fault may lose a
+  once call or outlast a timeout. With faults this dense, those excuses cover most of the run.
+
 ## What it found
 
 No broken promise. Three things that cost time:
@@ -90,4 +118,5 @@ No broken promise. Three things that cost time:
 
 - Real machines with five replicas, a real reboot, or a disk that tears a block.
 - A cluster with TLS and tokens.
-- The real machines ran the code as it was before the 503 above.
+- On real machines, any change after c8244d8, such as the worker's wait for a leader that is behind (4057261).
+  Runs 1 and 2 were also before the 503 above.

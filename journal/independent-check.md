@@ -66,7 +66,8 @@ It failed, and the audit was changed in these ways. None of its records was kept
 - **The five-replica cluster still had four workflows running when time was up**, after more than a minute of 429s and some
   20 s after the rest had ended. Why is not known. The audit now starts nodes with the quick compiler alone, obeys `Retry-After`, and drops
   arrivals beyond 500 unfinished. The two "overloaded" runs undo all three, with the same seed and the same first five faults,
-  and allow more time. There every workflow ended, the last hundred within 7 s.
+  and allow more time. There every workflow ended, the last hundred within 7 s. Dropping arrivals made the load lighter, and
+  was undone in e4edd90; the runs above that are not "overloaded" had it, all but the first.
 - In the first contract run, `firstQuotes` below `minQuotes` was expected to be refused. The contract can as well mean that it
   is raised, which is what happens, and is now checked.
 
