@@ -15,6 +15,7 @@ that was busy with other work; the pages say which.
 | --- | --- |
 | [The commit protocol](commit-protocol.md) | Two replicated writes between an answer and its ack |
 | [Positions](positions.md) | One sequencer, on every commit's path |
+| [A lost coordinator](lost-coordinator.md) | Noticing a death, coming back from one, and cold nodes |
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
 | [Indexes on demand](indexes-on-demand.md) | Where tuples are kept |
 | [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |

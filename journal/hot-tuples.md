@@ -73,7 +73,7 @@ Without steering, turns rescue the queue from collapse, but make it a counter.
 ## On real processes
 
 Three nodes on 12 cores, on a machine with a load average of 45 to 80 from other work.
-[docs/scenarios.md](../docs/scenarios.md) has figures from a quiet one. Turns against backoff was
+[docs/scenarios.md](../docs/scenarios.md) has the latest figures. Turns against backoff was
 measured only in virtual time.
 
 **The counter.** A turn now comes with the claims that the shard knows to be false, and the worker

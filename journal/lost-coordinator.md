@@ -9,12 +9,12 @@ cost time is noticing the death, and what happens when the dead node comes back.
 
 All figures on this page are from real processes on 12 cores, on a 32-core machine with a load average of 40 to 85 from
 other work. Each is one run unless it says otherwise, and every run passed the checker.
-[docs/scenarios.md](../docs/scenarios.md) has figures from a quiet machine.
+[docs/scenarios.md](../docs/scenarios.md) has the latest figures.
 
 ## Noticing a kill
 
 The first runs of `bench lost-coordinator`, with no cores of their own, took up to 4.3 s, against a target of 3 s. We
-expected to find the 2,200 inherited commits behind that. With cores set aside, and no change that aimed at it, it took
+expected to find the 2,200 inherited commits behind that. With cores set aside, and only general work on CPU, it took
 1.7 s. Most of that was waiting: the links to the killed process were reset at once, and its followers still sat out
 600 ms of silence before they asked for votes.
 
@@ -30,13 +30,15 @@ follower's link a hundred times, and sees no election.
 | The same: all holds seen gone | 2.37 | 2.11 |
 | 1,000 purchases a second, two kills: answer-to-ack p99 of those affected | 0.86 | 0.30 |
 
-"Seen gone" includes 0.6 s for which `/v1/cluster` waits for the dead node's report. The second kill gains less. Three of
+"Seen gone" includes 0.6 s for which `/v1/cluster` waits for the dead node's report. The second kill gains less, and
+nothing in a later run (2.05 s). Three of
 the seven nodes are frozen until that moment, and we have not traced what they do on waking.
 
 A machine that loses power resets nothing, so a silent death still takes the timeout, and a client takes about as long to
 give up on its own connection. At 1,000 a second the p99 of the affected was 1.0 and 1.3 s in two runs. The slowest are
 purchases whose calls the dead node was sending: those are sent again only after 1.8 s, because a mistake repeats a call.
-We left the 600 ms alone. It meets the target, and no election without a fault was seen with it on this busy machine.
+We left the 600 ms alone, since no election without a fault was seen with it. The last run, ten deaths at 1,500 a second,
+then **missed the target of 2 s, with 2.15 s**. We have no timeline of that run.
 
 ## The return was worse than the death
 
@@ -54,7 +56,8 @@ A follower never runs a leader's code: the worker, the coordinator, the HTTP cli
 prove nothing about it, and it was handed a third of the cluster's work to do in the bytecode interpreter.
 
 It now gets one group, then two more, then four, 3 s apart, and the control group last. Over two returns each, the worst
-wait at a return went from 0.9 and 3.1 s to 1.4 and 1.1 s. That is too few to prove much, beyond that **a return still
+wait at a return went from 0.9 and 3.1 s to 1.4 and 1.1 s. The later nodes also had a better-sized JVM, so this
+proves little, beyond that **a return still
 costs more than a kill**. The cure would be compiled code at start-up, from the JDK's ahead-of-time cache or a rehearsal.
 We have tried neither.
 

@@ -35,8 +35,8 @@ as one more event. The same measure ends a slice, which keeps one workflow from 
 `bench long-history` kills the worker of a third of 200 workflows, each of 40,000 matches, and times how long it takes until all
 of them run again. Three nodes had 12 cores, on a machine with a load average of 40 to 55 from other work.
 
-Its first runs, with no cores of their own, took 3.6 to 6.7 s against a target of 2 s. **We guessed at replay, and it was the
-machine**: with cores set aside the same scenario took 1.42 and 1.58 s. Calling the election as soon as the killed node's links
+Its first runs, with no cores of their own, took 3.6 to 6.7 s against a target of 2 s. **It was not the replay**:
+with cores set aside, and only general work on CPU, the same scenario took 1.42 and 1.58 s. Calling the election as soon as the killed node's links
 break ([lost-coordinator.md](lost-coordinator.md)) then made it about 1 s. Ten times the history took 0.69 s.
 
 | A checkpoint every | Running again after, two runs | Most events replayed | The whole command took |
