@@ -71,3 +71,15 @@ order's tuple of 294 bytes takes 2.2 µs. That is paid with security off too.
 Run `./fermata bench` with and without `--tls`, and otherwise the same options. `--tls` secures the links between nodes,
 the driver's requests and the services' replies, and every request of the driver carries a token. Calls to the stubs
 stay plain either way.
+
+At `84fe0ec` and 1,000 purchases a second, with three nodes on 12 cores of a quiet 32-vCPU AMD EPYC virtual machine, two
+runs each, in turn ([the command and all figures](../docs/performance.md#with-tls)):
+
+| | CPU ms a purchase | Answer-to-ack p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Plain | 7.61, 6.78 | 8.67, 6.74 | 25.2, 22.5 |
+| `--tls` | 8.17, 7.85 | 9.62, 8.59 | 30.5, 36.8 |
+
+So it costs about a tenth more CPU and 1 to 2 ms at the median, though the two plain runs differ by as much. The p99 was
+higher both times, but three other plain runs of that commit ranged from 20.5 to 37.5 ms, so we can't put that down to
+TLS. Its effect on the highest sustained rate was not measured.
