@@ -84,7 +84,21 @@ final class Survey {
       if (withCensus && report.getLeading() && report.getGroup() != Groups.CONTROL) {
         askCensus(report.getGroup());
       }
+      if (withCensus) {
+        askAgainIfUnled(report.getGroup());
+      }
       endIfComplete();
+    }
+  }
+
+  /** A lead that changes hands between two reports is in neither. The next round will find it. */
+  private void askAgainIfUnled(int group) {
+    var replicas =
+        view.getGroups(group).getReplicasList().stream()
+            .map(node -> new Replica(group, node))
+            .toList();
+    if (leader(group) == null && replicas.stream().noneMatch(awaited::contains)) {
+      awaited.addAll(replicas);
     }
   }
 
