@@ -78,3 +78,14 @@ It failed, and the audit was changed in these ways. None of its records was kept
 - The moment at which a send is decided. A keyed repeat is allowed up to 2 s after a confirmed reply or a freeze. One that follows a direct
   answer or a 202 is allowed within 3 s of a fault or an election, and that is most of a run.
 - `no-funds` is judged against the dearest quote that was offered, since an abort does not say which one won.
+
+## After the last fixes
+
+With no arrivals dropped, and seed 21164:
+
+| Code | The five promises, with 3 and 5 replicas | The 47 checks of the contract |
+| --- | --- | --- |
+| bea85e2 | Kept | One failed: a group showed no leader just after `up` ([bugs](bugs.md)) |
+| The same, with the survey asking again | Kept | All passed |
+
+That failure was a race, so one passing run is weak evidence for its fix. Neither run was on real machines.

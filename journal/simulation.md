@@ -59,8 +59,14 @@ The bugs are in [bugs.md](bugs.md). Each batch ran on the fixes of the one befor
 | 12,000 | 1 | A voter dropped too soon, by the path that the first fix had left |
 | 8,000 (1 to 8,000, at 548b019) | 0 | |
 | 8,000 (8,001 to 16,000, at a4e4e2a) | 0 | |
+| 60,000 (from 100,001, at d6cf481) | 1 | A refused append whose repeat was accepted |
+| 30,000 (from 200,001, at 8a77a8c) | 1 | It never ended: a worker loaded from a deposed leader without a pause |
+| 80,000 (from 220,001, at 8a77a8c with that mended) | 0 | |
 
-None of them was in the commit protocol or the space, which had been modelled first. Most were where
+So seeds 200,001 to 300,000 have all passed, with 6.8 million commits: the first 20,000 before the last mend, and the
+rest after it.
+
+None of the failures was in two-phase commit or the space, which had been modelled first. Most were where
 failure detection meets ownership or membership, which had not.
 
 A seed costs about 0.15 s of CPU (8,000 in 1,189 s, warm-up included) and covers 16 virtual seconds

@@ -1,6 +1,6 @@
 # Making a purchase cheap
 
-**Problem.** The first version that worked cost 6.4 ms of CPU a purchase ([baseline](baseline.md)), and at 2,000 a
+**Problem.** The first version that worked cost 6.4 ms of CPU a purchase (at 500 a second on a busy machine: [baseline](baseline.md)), and at 2,000 a
 second on 12 cores its answer-to-ack ran to many seconds. The floor is a tenth of the peers' CPU at ten times their rate.
 **We did not reach it**: [docs/performance.md](../docs/performance.md) has the ratios. This page has the steps, and what
 is left.
@@ -57,6 +57,10 @@ One run each, so differences under about a third mean nothing (see below).
 Answer-to-ack comes before CPU, so the default is a lane a core and ZGC, which costs about a third more CPU than two
 lanes. The last row is a collapse: most new work was refused, 9,591 keyed calls were sent again, and it did not recover
 within the run, though every answer was right. We did not find its cause.
+
+**At a moderate load we now spend more CPU than the baseline did.** At 1,000 a second, three alternating runs each, p99
+fell from 46, 46 and 51 ms to 38, 21 and 29, and CPU rose from 5.6, 6.0 and 6.6 ms to 7.2, 7.4 and 7.3. The lanes and the
+collector are the likely reason; the checks of packets and the metrics were added in between too.
 
 ## A gain that was not one
 
