@@ -41,3 +41,4 @@
 | A connection in the instant between binding the HTTP port and serving it is closed, and left a stack trace in the log. | The contract tests' search of the nodes' logs, on two cores and on a busy machine | Only the log: `EarlyBirds` drops that one warning. The connection is still closed, and the client asks again. |
 | A worker that had heard of a newer revision loaded again and again, without a pause, from a deposed leader on its own thread. In a node that spins until the leader steps down; in the simulation time stood still. | A simulation seed between 220,001 and 230,000, which never ended | It waits 50 ms before it asks again. Those seeds now take that path 24 times, and end. |
 | Just after a start, `/v1/cluster` did not name a leader among three replicas for every group. The response was not kept; by the code, a lead that changed hands between two replicas' reports was in neither. | The independent check, at bea85e2 | A survey asks such a group again until its deadline. |
+| A late copy of a request to take over a lost owner's calls took those that the owner, only suspected, had been given since. Their heir had stopped listening, so if the connection then broke, a keyed call stayed unsent until its timeout. | Reading; then `ReclaimTest` showed it in three ways | A takeover names how many there have been, so it counts once. A broken connection no longer changes who was given a keyed call. |

@@ -71,9 +71,9 @@ public final class Caller {
   }
 
   /** Takes over the calls of a process that is gone. */
-  public void inherit(String workflow, Owner lost) {
+  public void inherit(String workflow, Owner lost, int handovers) {
     if (!lost.equals(router.self())) {
-      reclaim(Reclaim.newBuilder().setWorkflow(workflow).setLost(lost), 0);
+      reclaim(Reclaim.newBuilder().setWorkflow(workflow).setLost(lost).setHandovers(handovers), 0);
     }
   }
 

@@ -180,11 +180,10 @@ public final class Home {
   }
 
   private static HomeResponse reclaim(Workflow workflow, Reclaim reclaim) {
-    workflow.reclaim(reclaim);
     var sends =
         Sends.newBuilder()
             .setTrace(workflow.start().getTrace())
-            .addAllIntents(workflow.calls().givenBy(reclaim.getNonce()));
+            .addAllIntents(workflow.reclaim(reclaim));
     return HomeResponse.newBuilder().setSends(sends).build();
   }
 

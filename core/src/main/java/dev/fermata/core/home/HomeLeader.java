@@ -76,7 +76,7 @@ public final class HomeLeader implements Home.Listener {
             scheduler,
             alarms,
             vitals,
-            new Owners(crew, router.liveness(), loop),
+            new Owners(home.workflows, crew, router.liveness(), loop),
             new Watches(router, this::lookAgain),
             new Children(router, office));
   }

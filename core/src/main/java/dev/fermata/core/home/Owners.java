@@ -2,6 +2,7 @@ package dev.fermata.core.home;
 
 import dev.fermata.core.journal.CallTable;
 import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.journal.Workflows;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Liveness;
 import dev.fermata.core.schema.Owner;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Watches the processes that are sending calls, and has a worker reclaim those of a lost one. */
@@ -27,13 +29,15 @@ final class Owners implements Duty {
     }
   }
 
+  private final Workflows workflows;
   private final Crew crew;
   private final Liveness liveness;
   private final Loop loop;
   private final Map<Owner, Charge> charges = new LinkedHashMap<>();
   private final Map<String, List<Owner>> byWorkflow = new HashMap<>();
 
-  Owners(Crew crew, Liveness liveness, Loop loop) {
+  Owners(Workflows workflows, Crew crew, Liveness liveness, Loop loop) {
+    this.workflows = workflows;
     this.crew = crew;
     this.liveness = liveness;
     this.loop = loop;
@@ -72,7 +76,9 @@ final class Owners implements Duty {
     return charges.computeIfAbsent(owner, _ -> new Charge(loop.millis()));
   }
 
-  private void reclaim(String workflow, Owner lost) {
-    crew.send(crew.workerFor(workflow), Wake.newBuilder().setWorkflow(workflow).setLost(lost));
+  private void reclaim(String id, Owner lost) {
+    int handovers = Objects.requireNonNull(workflows.find(id)).handovers();
+    var wake = Wake.newBuilder().setWorkflow(id).setLost(lost).setHandovers(handovers);
+    crew.send(crew.workerFor(id), wake);
   }
 }

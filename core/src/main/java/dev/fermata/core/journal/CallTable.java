@@ -208,20 +208,30 @@ public final class CallTable {
         .forEach(entry -> close(entry, Answers.of(entry.call, Answer.Kind.TIMED_OUT)));
   }
 
-  /** Nobody can tell whether a lost request arrived, so only a keyed one may be sent again. */
-  void reclaim(Reclaim reclaim) {
+  void handOver(Reclaim reclaim) {
     for (var entry : List.copyOf(open)) {
-      boolean lost =
-          reclaim.getCall().isEmpty()
-              ? reclaim.getLost().equals(entry.owner)
-              : reclaim.getCall().equals(entry.call) && reclaim.getHeir().equals(entry.owner);
-      if (lost && entry.kind == Intent.Kind.KEYED) {
+      if (reclaim.getLost().equals(entry.owner) && survivesLoss(entry)) {
         entry.owner = reclaim.getHeir();
         entry.nonce = reclaim.getNonce();
-      } else if (lost) {
-        close(entry, Answers.of(entry.call, Answer.Kind.LOST));
       }
     }
+  }
+
+  /** A call's connection has broken. Returns the call, if this sender is to send it again. */
+  List<Intent> broke(ByteString call, Owner sender) {
+    var entry = entries.get(call);
+    return entry != null && sender.equals(entry.owner) && survivesLoss(entry)
+        ? List.of(Objects.requireNonNull(entry.intent))
+        : List.of();
+  }
+
+  /** Nobody can tell whether a lost request arrived, so only a keyed one may be sent again. */
+  private boolean survivesLoss(Entry entry) {
+    boolean survives = entry.kind == Intent.Kind.KEYED;
+    if (!survives) {
+      close(entry, Answers.of(entry.call, Answer.Kind.LOST));
+    }
+    return survives;
   }
 
   void read(History.Builder history) {

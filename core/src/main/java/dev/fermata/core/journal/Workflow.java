@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -244,8 +245,20 @@ public final class Workflow {
     calls.expire(time);
   }
 
-  public void reclaim(Reclaim reclaim) {
-    calls.reclaim(reclaim);
+  public int handovers() {
+    return record.getHandovers();
+  }
+
+  /** Returns the calls that the heir is to send. */
+  public List<Intent> reclaim(Reclaim reclaim) {
+    if (!reclaim.getCall().isEmpty()) {
+      return calls.broke(reclaim.getCall(), reclaim.getHeir());
+    }
+    if (reclaim.getHandovers() == handovers()) {
+      record.setHandovers(handovers() + 1);
+      calls.handOver(reclaim);
+    }
+    return calls.givenBy(reclaim.getNonce());
   }
 
   public void childrenStarted() {

@@ -70,7 +70,7 @@ public final class Worker {
     }
     var id = wake.getWorkflow();
     if (wake.hasLost()) {
-      caller.inherit(id, wake.getLost());
+      caller.inherit(id, wake.getLost(), wake.getHandovers());
     } else if (wake.getEnded()) {
       var run = runs.get(id);
       if (run != null) {

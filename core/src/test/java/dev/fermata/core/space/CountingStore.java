@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store that counts its work and, like RocksDB before a compaction, steps over deleted keys. */
-final class CountingStore implements Store {
+public final class CountingStore implements Store {
   private static final byte[] TOMBSTONE = new byte[0];
 
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);

@@ -18,7 +18,7 @@ public final class VirtualLoop implements Loop {
   private final Random random;
   private long now;
 
-  VirtualLoop(long seed) {
+  public VirtualLoop(long seed) {
     random = new Random(seed);
   }
 
