@@ -5,6 +5,7 @@ import dev.fermata.core.route.Groups;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.View;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +34,33 @@ public final class Customs {
       }
       return true;
     } catch (IllegalArgumentException malformed) {
-      if (loop.millis() >= nextComplaintAt) {
-        nextComplaintAt = loop.millis() + MILLIS_BETWEEN_COMPLAINTS;
-        LOG.warn("Dropped a malformed packet from {}: {}", node, malformed.getMessage());
-      }
+      complain(node, malformed.getMessage());
       return false;
+    }
+  }
+
+  /**
+   * A relay passes a packet on unread, and its receiver clears it. But what a node sends itself is
+   * trusted, and gossip is taken from strangers, so neither may come by a detour.
+   */
+  public boolean clearsDetour(String node, Packet packet, String self) {
+    if (!packet.hasDetour()) {
+      return true;
+    }
+    var detour = packet.getDetour();
+    var end = detour.hasTo() ? detour.getTo() : detour.getFrom();
+    boolean sound =
+        !end.isEmpty() && !end.contains(":") && !end.equals(self) && !packet.hasGossip();
+    if (!sound) {
+      complain(node, "it may not take a detour to or from '%s'".formatted(end));
+    }
+    return sound;
+  }
+
+  private void complain(String node, @Nullable String why) {
+    if (loop.millis() >= nextComplaintAt) {
+      nextComplaintAt = loop.millis() + MILLIS_BETWEEN_COMPLAINTS;
+      LOG.warn("Dropped a malformed packet from {}: {}", node, why);
     }
   }
 

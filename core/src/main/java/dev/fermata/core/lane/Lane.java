@@ -12,6 +12,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.program.Library;
+import dev.fermata.core.route.Detours;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.snapshot.Snapshots;
@@ -23,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * that loop.
  */
 public final class Lane implements Network.Receiver {
+  /** Followers have nothing to say to each other until their leader dies, and then it is urgent. */
+  private static final long KEEP_OPEN_MILLIS = 5_000;
+
   private final Commons commons;
   private final Customs customs;
   private final Logs logs;
+  private final Detours detours;
   private final Router router;
   private final Library library;
   private final Residents residents;
@@ -44,7 +49,9 @@ public final class Lane implements Network.Receiver {
     this.commons = commons;
     this.customs = new Customs(loop);
     this.logs = logs;
-    this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, network);
+    this.detours =
+        new Detours(commons.self().getNode(), index, loop, network, commons::view, new Arrivals());
+    this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, detours);
     this.library = new Library(router, loop, commons.programs());
     var positions = new Positions(router, loop);
     var snapshots = new Snapshots(router, loop, positions::next);
@@ -59,9 +66,10 @@ public final class Lane implements Network.Receiver {
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
 
     router.deliverOthersTo(packet -> dispatch(commons.self().getNode(), packet));
-    logs.connect(wireOver(network));
+    logs.connect(wireOver(detours));
     followView();
     loop.every(Steward.TICK_MILLIS, this::tick);
+    loop.every(KEEP_OPEN_MILLIS, () -> residents.fellows().forEach(detours::keepOpen));
   }
 
   private static Logs.Wire wireOver(Network network) {
@@ -103,24 +111,44 @@ public final class Lane implements Network.Receiver {
 
   @Override
   public void receive(String node, Packet packet) {
-    if (!passes(node, packet)) {
-      return;
-    }
-    // Gossip may come from another cluster's node of the same id, which is no sign of life in ours.
-    if (packet.hasGossip()) {
-      dispatch(node, packet);
-      return;
-    }
-    followView();
-    if (!router.receive(node, packet)) {
-      dispatch(node, packet);
+    if (customs.clearsDetour(node, packet, commons.self().getNode())) {
+      detours.receive(node, packet);
     }
   }
 
   @Override
   public void linkLost(String node) {
-    router.linkLost(node);
-    logs.linkLost(node);
+    detours.linkLost(node);
+  }
+
+  /** What is meant for this lane, by whichever way it came. */
+  private final class Arrivals implements Detours.User {
+    @Override
+    public void receive(String node, Packet packet) {
+      if (!passes(node, packet)) {
+        return;
+      }
+      // Gossip may come from another cluster's node of the same id, which is no sign of life here.
+      if (packet.hasGossip()) {
+        dispatch(node, packet);
+        return;
+      }
+      followView();
+      if (!router.receive(node, packet)) {
+        dispatch(node, packet);
+      }
+    }
+
+    @Override
+    public void linkLost(String node) {
+      router.linkLost(node);
+      logs.linkLost(node);
+    }
+
+    @Override
+    public void rerouted(String node) {
+      router.rerouted(node);
+    }
   }
 
   private boolean passes(String node, Packet packet) {

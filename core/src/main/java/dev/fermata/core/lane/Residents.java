@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -145,6 +146,13 @@ final class Residents {
   void tick() {
     boolean stopping = commons.isStopping();
     residents.values().forEach(resident -> resident.steward().tick(resident.log(), stopping));
+  }
+
+  /** The nodes with which this lane shares a group. */
+  Stream<String> fellows() {
+    return residents.keySet().stream()
+        .flatMap(group -> commons.view().getGroups(group).getReplicasList().stream())
+        .distinct();
   }
 
   void onProbe(String node, Packet packet) {

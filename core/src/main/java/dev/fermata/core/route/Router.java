@@ -195,6 +195,12 @@ public final class Router {
     strandAllAt(node);
   }
 
+  /** What was sent to the node may have been lost, but it does answer. */
+  public void rerouted(String node) {
+    linkLost(node);
+    liveness.heardFrom(node);
+  }
+
   void cancel(Asking ask) {
     asking.remove(ask.id);
     recall(ask);

@@ -5,6 +5,7 @@ import dev.fermata.proving.simulation.world.Computer;
 import dev.fermata.proving.simulation.world.Links;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Faults of the network. No packet is held up for longer than its fault lasts. */
@@ -28,13 +29,36 @@ final class Cuts {
     return cut(blow, (from, to, _) -> blow.victim.id.equals(deaf ? to : from));
   }
 
+  /** No detour helps, so that the protocols above them meet such a network too. */
   static boolean partial(Blow blow) {
     var foes = blow.dice.some(blow.fleet.all()).stream().map(computer -> computer.id).toList();
-    return cut(
-        blow,
+    Traffic direct =
         (from, to, _) ->
             (from.equals(blow.victim.id) && foes.contains(to))
-                || (to.equals(blow.victim.id) && foes.contains(from)));
+                || (to.equals(blow.victim.id) && foes.contains(from));
+    return cut(
+        blow,
+        (from, to, packet) ->
+            direct.includes(from, to, packet)
+                || direct.includes(packet.getDetour().getFrom(), to, packet));
+  }
+
+  /** No node has more than one hole, so any third node is a way around it. */
+  static boolean hole(Blow blow, Set<Computer> holed) {
+    var one = blow.victim;
+    var other = blow.dice.pick(blow.fleet.all());
+    if (blow.fleet.all().size() < 3 || one == other || holed.contains(one) || !holed.add(other)) {
+      return false;
+    }
+    holed.add(one);
+    boolean bothWays = blow.dice.chance(0.6);
+    blow.fleet.links.impose(
+        (from, to, _, delays) ->
+            (from.equals(one.id) && to.equals(other.id))
+                    || (bothWays && from.equals(other.id) && to.equals(one.id))
+                ? LOST
+                : delays);
+    return true;
   }
 
   static boolean mutiny(Blow blow) {

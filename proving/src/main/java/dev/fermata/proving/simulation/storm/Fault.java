@@ -20,6 +20,8 @@ public enum Fault {
   ONE_WAY,
   /** Some links are cut, so that nodes disagree about who is there. */
   PARTIAL,
+  /** One link breaks, in one direction or both, and never heals. */
+  HOLE,
   /** A leader loses touch with its followers, but with nobody else. */
   MUTINY,
   /** A leader sleeps through its replacement, and wakes where its followers cannot tell it. */

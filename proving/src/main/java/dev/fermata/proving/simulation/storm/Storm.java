@@ -10,6 +10,7 @@ import dev.fermata.proving.simulation.world.Path;
 import dev.fermata.proving.simulation.world.World;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class Storm {
   private final long meanGapMillis;
   private final Set<Runnable> endings = new LinkedHashSet<>();
   private final Map<Fault, Long> hits = new EnumMap<>(Fault.class);
+  private final Set<Computer> holed = new HashSet<>();
   private Loop.Timer nextFault = () -> {};
   private boolean over;
 
@@ -70,7 +72,7 @@ public final class Storm {
     next();
   }
 
-  /** Undoes every fault. Machines that are gone stay gone, and clocks stay wrong. */
+  /** Undoes every fault. Machines that are gone stay gone, clocks stay wrong and holes open. */
   public void end() {
     over = true;
     nextFault.cancel();
@@ -138,6 +140,7 @@ public final class Storm {
       case SPLIT -> Cuts.isolate(blow, dice.some(fleet.all()));
       case ONE_WAY -> Cuts.oneWay(blow);
       case PARTIAL -> Cuts.partial(blow);
+      case HOLE -> Cuts.hole(blow, holed);
       case MUTINY -> Cuts.mutiny(blow);
       case ZOMBIE -> Crashes.zombie(blow);
       case LOSS -> Cuts.lose(blow);
@@ -163,7 +166,8 @@ public final class Storm {
       case CRASH, POWER_CUT, BLACKOUT, OUTAGE, RESTART, FAILED_SYNC -> Event.Fault.Kind.CRASH;
       case WIPE, ROLLBACK, CORRUPTION, REPLACEMENT -> Event.Fault.Kind.CRASH;
       case PAUSE, STALL, SLOW_DISK, TRAP, MUTINY, ZOMBIE -> Event.Fault.Kind.FREEZE;
-      case ISOLATION, SPLIT, ONE_WAY, PARTIAL, LOSS, REORDERING, RESET -> Event.Fault.Kind.FREEZE;
+      case ISOLATION, SPLIT, ONE_WAY, PARTIAL, HOLE, LOSS, REORDERING, RESET ->
+          Event.Fault.Kind.FREEZE;
     };
   }
 

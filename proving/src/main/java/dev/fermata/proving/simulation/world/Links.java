@@ -58,6 +58,8 @@ public final class Links implements MemoryNetwork.Weather {
       world.reach(Path.INQUIRY, from);
     } else if (packet.getResponse().getSpace().getTurn().getGranted()) {
       world.reach(Path.TURN, from);
+    } else if (packet.hasRequest() && packet.getDetour().hasFrom()) {
+      world.reach(Path.DETOUR, from);
     }
   }
 }

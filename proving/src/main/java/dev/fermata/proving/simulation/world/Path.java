@@ -33,6 +33,7 @@ public enum Path {
   PURGE,
   OVERLOAD,
   NEXT_PAGE,
+  DETOUR,
   STATE_COPY,
   MOVE,
   LOST_MAJORITY,
