@@ -2,10 +2,7 @@ package dev.fermata.node.calls;
 
 import dev.fermata.core.port.Outside;
 import dev.fermata.node.loop.LaneLoop;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpVersion;
+import io.vertx.core.internal.VertxInternal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -13,24 +10,22 @@ import java.util.function.Consumer;
 /** Makes one lane's outside calls, on that lane's thread, with a pool for each service. */
 public final class HttpOutside implements Outside {
   private static final long SWEEP_MILLIS = 250;
-  private static final int CONNECT_MILLIS = 10_000;
 
   private record Service(String name, String baseUrl) {}
 
-  private final Vertx vertx;
+  private final Dialler dialler;
   private final LaneLoop loop;
   private final ServiceHeaders headers;
   private final int mostSockets;
   private final Map<Service, Pool> pools = new HashMap<>();
-  private final Map<HttpVersion, HttpClientAgent> clients = new HashMap<>();
 
   /**
    * Opens nothing until the first call.
    *
    * @param mostSockets for all services together; calls beyond that wait for a connection
    */
-  public HttpOutside(Vertx vertx, LaneLoop loop, ServiceHeaders headers, int mostSockets) {
-    this.vertx = vertx;
+  public HttpOutside(VertxInternal vertx, LaneLoop loop, ServiceHeaders headers, int mostSockets) {
+    this.dialler = new Dialler(vertx, loop);
     this.loop = loop;
     this.headers = headers;
     this.mostSockets = mostSockets;
@@ -51,9 +46,8 @@ public final class HttpOutside implements Outside {
 
   private Pool open(Service service) {
     var target = Target.parse(service.baseUrl());
-    var version = target.multiplexed() ? HttpVersion.HTTP_2 : HttpVersion.HTTP_1_1;
-    var client = clients.computeIfAbsent(version, this::client);
-    var pool = new Pool(target, headers.of(target), client, loop, this::spareSockets);
+    var heads = new Heads(target, headers.of(target));
+    var pool = new Pool(target, heads, dialler, loop, this::spareSockets);
     sweepLater(service, pool);
     return pool;
   }
@@ -68,17 +62,6 @@ public final class HttpOutside implements Outside {
             sweepLater(service, pool);
           }
         });
-  }
-
-  private HttpClientAgent client(HttpVersion version) {
-    return vertx.createHttpClient(
-        new HttpClientOptions()
-            .setProtocolVersion(version)
-            .setUseAlpn(version == HttpVersion.HTTP_2)
-            .setHttp2ClearTextUpgrade(false)
-            .setMaxChunkSize(64 << 10)
-            .setTcpKeepAlive(true)
-            .setConnectTimeout(CONNECT_MILLIS));
   }
 
   private int spareSockets() {

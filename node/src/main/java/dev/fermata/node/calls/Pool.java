@@ -1,14 +1,7 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.node.loop.Flushes;
 import dev.fermata.node.loop.LaneLoop;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpVersion;
-import io.vertx.core.http.RequestOptions;
+import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -17,43 +10,42 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's connections to one service. The line that was used last is used next, so that the
  * others fall idle and go.
  */
-final class Pool {
+final class Pool implements Dialler.Listener, Line.Keeper {
   private static final int MOST_WAITING = 100_000;
 
   /** More than this at once would overflow the backlog of a small server. */
   private static final int MOST_CONNECTING = 32;
 
   private final Target target;
-  private final List<ServiceHeaders.Header> credentials;
-  private final HttpClientAgent client;
+  private final Heads heads;
+  private final Dialler dialler;
   private final LaneLoop loop;
   private final IntSupplier spareSockets;
   private final Deque<Posting> waiting = new ArrayDeque<>();
   private final Set<Line> lines = new HashSet<>();
   private final SequencedSet<Line> withRoom = new LinkedHashSet<>();
-  private int connecting;
 
-  Pool(
-      Target target,
-      List<ServiceHeaders.Header> credentials,
-      HttpClientAgent client,
-      LaneLoop loop,
-      IntSupplier spareSockets) {
+  /** Connected, but not yet told by the server that it may send. They count as connecting. */
+  private final Set<Line> greeting = new HashSet<>();
+
+  private int dialling;
+  private boolean dispatchIsDue;
+
+  Pool(Target target, Heads heads, Dialler dialler, LaneLoop loop, IntSupplier spareSockets) {
     this.target = target;
-    this.credentials = credentials;
-    this.client = client;
+    this.heads = heads;
+    this.dialler = dialler;
     this.loop = loop;
     this.spareSockets = spareSockets;
   }
 
   int sockets() {
-    return lines.size() + connecting;
+    return lines.size() + dialling;
   }
 
   void send(Posting posting) {
@@ -71,102 +63,83 @@ final class Pool {
       if (line.isDone(loop.millis())) {
         hangUp(line);
       } else if (line.hasRoom()) {
-        begin(waiting.remove(), line);
+        line.send(waiting.remove());
       } else {
         withRoom.remove(line);
       }
     }
+    int connecting = dialling + greeting.size();
     int wanted = Math.min(waiting.size(), target.multiplexed() ? 1 : MOST_CONNECTING) - connecting;
     // Taking no more than it leaves, a service that hangs cannot starve the others of sockets.
     for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
-      connect();
+      dialling++;
+      dialler.dial(target, this);
     }
   }
 
-  private void connect() {
-    connecting++;
-    var options =
-        new HttpConnectOptions()
-            .setHost(target.host())
-            .setPort(target.port())
-            .setSsl(target.secure());
-    client.connect(options).onComplete(this::connected, this::refused);
+  /** Not at once: the rest of what a line is reading may show that it is closed. */
+  private void dispatchSoon() {
+    if (!waiting.isEmpty() && !dispatchIsDue) {
+      dispatchIsDue = true;
+      loop.soon(
+          () -> {
+            dispatchIsDue = false;
+            dispatch();
+          });
+    }
   }
 
-  private void connected(HttpClientConnection connection) {
-    connecting--;
-    var line = new Line(connection, loop.millis());
-    connection.exceptionHandler(_ -> line.broke());
-    if (connection.protocolVersion() == HttpVersion.HTTP_2) {
-      connection.goAwayHandler(_ -> line.spend());
-    }
-    connection.closeHandler(_ -> forget(line));
-    Flushes.gatherOn(connection);
+  @Override
+  public void connected(Channel channel, boolean multiplexed) {
+    dialling--;
+    var line =
+        multiplexed
+            ? new SharedLine(channel, loop, heads, this)
+            : new SerialLine(channel, loop, heads, this);
     lines.add(line);
-    withRoom.add(line);
-    dispatch();
+    greeting.add(line);
+    channel.pipeline().addLast(line);
+  }
+
+  @Override
+  public void refused(String why) {
+    dialling--;
+    failOne(why);
   }
 
   /** Each failure costs one call, so a service that is down empties the queue at its own pace. */
-  private void refused(Throwable failure) {
-    connecting--;
+  private void failOne(String why) {
     var posting = waiting.poll();
     if (posting != null) {
-      posting.fail("could not connect: " + failure.getMessage());
+      posting.fail("could not connect: " + why);
     }
-    loop.soon(this::dispatch);
+    dispatchSoon();
   }
 
-  private void begin(Posting posting, Line line) {
-    line.postings.add(posting);
-    var options =
-        new RequestOptions()
-            .setMethod(HttpMethod.POST)
-            .setURI(target.pathOf(posting.post.operation()));
-    for (var header : credentials) {
-      options.addHeader(header.name(), header.value());
-    }
-    line.connection
-        .request(options)
-        .onComplete(
-            request -> posting.send(request, response -> end(posting, line, response)),
-            failure -> {
-              line.spend();
-              posting.fail(String.valueOf(failure.getMessage()));
-              end(posting, line, null);
-            });
-  }
-
-  private void end(Posting posting, Line line, @Nullable HttpClientResponse response) {
-    if (!line.postings.remove(posting)) {
-      return;
-    }
-    if (response == null) {
-      line.broke();
-    } else {
-      line.answered(response, loop.millis());
-    }
-    if (line.isDone(loop.millis())) {
-      hangUp(line);
-    } else if (line.hasRoom()) {
+  @Override
+  public void changed(Line line) {
+    greeting.remove(line);
+    if (line.hasRoom()) {
       withRoom.addLast(line);
+    } else if (line.isDone(loop.millis())) {
+      hangUp(line);
     }
-    if (!waiting.isEmpty()) {
-      // Not at once: Vert.x has yet to finish with the response that has just ended.
-      loop.soon(this::dispatch);
+    dispatchSoon();
+  }
+
+  @Override
+  public void closed(Line line, String why) {
+    lines.remove(line);
+    withRoom.remove(line);
+    if (greeting.remove(line)) {
+      failOne(why);
     }
+    dispatchSoon();
   }
 
   private void hangUp(Line line) {
-    forget(line);
-    var _ = line.connection.close();
-  }
-
-  private void forget(Line line) {
-    line.spend();
-    lines.remove(line);
-    withRoom.remove(line);
-    line.postings.forEach(posting -> posting.fail("the connection was closed"));
+    line.hangUp();
+    closed(line, "the server did not greet in HTTP/2");
   }
 
   /** Gives up on what is overdue and closes what is idle. Says whether nothing is left. */
@@ -174,11 +147,7 @@ final class Pool {
     long now = loop.millis();
     waiting.removeIf(posting -> posting.expire(now));
     for (var line : List.copyOf(lines)) {
-      for (var posting : List.copyOf(line.postings)) {
-        if (posting.expire(now)) {
-          end(posting, line, null);
-        }
-      }
+      line.expire(now);
       if (line.isDone(now)) {
         hangUp(line);
       }

@@ -7,12 +7,9 @@ import dev.fermata.core.port.Outside.Post;
 import dev.fermata.core.port.Outside.Responded;
 import dev.fermata.core.port.Outside.Result;
 import dev.fermata.node.loop.LaneLoop;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpHeaders;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One post, from when it waits for a connection until its one result. */
 final class Posting {
@@ -21,13 +18,11 @@ final class Posting {
 
   private static final Responded TOO_LARGE =
       new Responded(502, ByteString.copyFromUtf8("the answer was larger than 1 MiB"));
-  private static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
 
   final Post post;
   private final LaneLoop loop;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
-  private @Nullable HttpClientRequest request;
   private ByteString answer = ByteString.EMPTY;
   private boolean over;
 
@@ -39,71 +34,30 @@ final class Posting {
         post.patienceMillis() == 0 ? Long.MAX_VALUE : loop.millis() + post.patienceMillis();
   }
 
-  /**
-   * Sends the request.
-   *
-   * @param ended is given the response once all of it has been read, or null if it never will be
-   */
-  void send(HttpClientRequest request, Consumer<@Nullable HttpClientResponse> ended) {
-    this.request = request;
-    // HTTP/2 wants these in lower case, and Vert.x sees to that.
-    request
-        .putHeader(HttpHeaders.CONTENT_TYPE, JSON)
-        .putHeader("Idempotency-Key", post.idempotencyKey())
-        .putHeader("Fermata-Workflow", Target.printable(post.workflow()))
-        .putHeader("Fermata-Reply-Token", post.replyToken());
-    if (!post.trace().isEmpty()) {
-      request.putHeader("traceparent", Target.printable(post.trace()));
+  /** Takes more of the answer, unless that makes it too large, and says whether it did. */
+  boolean take(ByteBuf chunk) {
+    if (answer.size() + chunk.readableBytes() > MOST_ANSWER_BYTES) {
+      finish(TOO_LARGE);
+      return false;
     }
-    Consumer<Throwable> broken =
-        failure -> {
-          ended.accept(null);
-          fail(String.valueOf(failure.getMessage()));
-        };
-    request.exceptionHandler(_ -> {});
-    request.response().onComplete(response -> read(response, ended, broken), broken::accept);
-    var _ = request.end(Buffer.buffer(post.body().toByteArray()));
+    answer = answer.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+    return true;
   }
 
-  private void read(
-      HttpClientResponse response,
-      Consumer<@Nullable HttpClientResponse> ended,
-      Consumer<Throwable> broken) {
-    response.exceptionHandler(broken::accept);
-    response.handler(
-        chunk -> {
-          if (answer.size() + chunk.length() > MOST_ANSWER_BYTES) {
-            abandon(TOO_LARGE);
-          } else {
-            answer = answer.concat(UnsafeByteOperations.unsafeWrap(chunk.getBytes()));
-          }
-        });
-    response.endHandler(
-        _ -> {
-          ended.accept(over ? null : response);
-          finish(new Responded(response.statusCode(), answer));
-        });
+  void answered(int status) {
+    finish(new Responded(status, answer));
   }
 
   /** Gives up if its patience has run out, and says whether it has. */
   boolean expire(long nowMillis) {
     if (nowMillis >= giveUpAtMillis) {
-      abandon(new Broken("no response within " + post.patienceMillis() + " ms"));
+      fail("no response within " + post.patienceMillis() + " ms");
     }
     return over;
   }
 
   void fail(String why) {
     finish(new Broken(why));
-  }
-
-  private void abandon(Result result) {
-    if (!over) {
-      finish(result);
-      if (request != null) {
-        var _ = request.cancel();
-      }
-    }
   }
 
   private void finish(Result result) {

@@ -50,6 +50,10 @@ public record Target(String host, int port, boolean secure, boolean multiplexed,
         && (path + "/").startsWith(other.path + "/");
   }
 
+  String authority() {
+    return port == (secure ? 443 : 80) ? host : host + ":" + port;
+  }
+
   String pathOf(String operation) {
     return path + "/" + printable(operation);
   }

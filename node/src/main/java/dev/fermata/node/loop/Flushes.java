@@ -6,7 +6,6 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.impl.HttpServerConnection;
-import io.vertx.core.http.impl.UnpooledHttpClientConnection;
 
 /**
  * Lets all that one turn says on an HTTP/2 connection share a write, where Vert.x would make a
@@ -26,8 +25,6 @@ public final class Flushes {
     }
     if (connection instanceof HttpServerConnection served) {
       gatherOn(served.channelHandlerContext());
-    } else if (connection instanceof UnpooledHttpClientConnection dialled) {
-      gatherOn(dialled.unwrap().channelHandlerContext());
     }
   }
 

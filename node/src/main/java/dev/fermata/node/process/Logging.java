@@ -33,8 +33,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     // MicroRaft warns of every election. What an operator needs of that, replication says itself.
     context.getLogger("io.microraft").setLevel(Level.ERROR);
-    // Vert.x warns whenever a connection that no pool owns is closed.
-    context.getLogger("io.vertx.core.http.impl.HttpClientConnection").setLevel(Level.ERROR);
     // It warns on a machine that has only loopback.
     context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     // It logs an error for each client that talks nonsense, which is no fault of the node's.

@@ -1,0 +1,140 @@
+package dev.fermata.node.calls;
+
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A line that speaks HTTP/1.1, and so carries one call at a time. */
+final class SerialLine extends Line {
+  private static final int MOST_CHUNK_BYTES = 64 << 10;
+  private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,6})");
+
+  private @Nullable Posting posting;
+  private int status;
+  private long trustedIdleMillis = -1;
+  private boolean spent;
+
+  SerialLine(Channel channel, LaneLoop loop, Heads heads, Keeper keeper) {
+    super(channel, loop, heads, keeper);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    var decoder =
+        new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(MOST_CHUNK_BYTES));
+    context.pipeline().addBefore(context.name(), null, decoder);
+    trustFor(TRUSTED_IDLE_MILLIS);
+  }
+
+  @Override
+  boolean hasRoom() {
+    return isIdle() && !isSpent();
+  }
+
+  @Override
+  boolean isSpent() {
+    return spent || !outbox.isOpen();
+  }
+
+  @Override
+  boolean isIdle() {
+    return posting == null;
+  }
+
+  @Override
+  void send(Posting next) {
+    posting = next;
+    outbox.buffer().writeBytes(heads.text(next.post));
+    outbox.add(next.post.body());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      if (posting != null
+          && message instanceof HttpObject part
+          && part.decoderResult().isSuccess()) {
+        read(posting, part);
+      } else {
+        breakOff("the response was not HTTP");
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void read(Posting current, HttpObject part) {
+    if (part instanceof HttpResponse response) {
+      status = response.status().code();
+      heed(response);
+    }
+    if (HttpStatusClass.INFORMATIONAL.contains(status)) {
+      return;
+    }
+    if (part instanceof HttpContent more && !current.take(more.content())) {
+      breakOff("the answer was too large");
+    } else if (part instanceof LastHttpContent) {
+      posting = null;
+      current.answered(status);
+      trustFor(trustedIdleMillis);
+    }
+  }
+
+  /** Takes note of how long the server means to keep the connection. */
+  private void heed(HttpResponse response) {
+    spent |=
+        response.protocolVersion().equals(HttpVersion.HTTP_1_0) || !HttpUtil.isKeepAlive(response);
+    if (trustedIdleMillis < 0) {
+      var timeout = TIMEOUT.matcher(response.headers().get("keep-alive", ""));
+      trustedIdleMillis =
+          timeout.find()
+              ? Math.min(Long.parseLong(timeout.group(1)) * 1000 / 2, MOST_IDLE_MILLIS)
+              : TRUSTED_IDLE_MILLIS;
+    }
+  }
+
+  @Override
+  void expire(long nowMillis) {
+    if (posting != null && posting.expire(nowMillis)) {
+      breakOff("the call was given up");
+    }
+  }
+
+  @Override
+  void hangUp() {
+    outbox.hangUp();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    breakOff(String.valueOf(failure.getMessage()));
+    super.exceptionCaught(context, failure);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    breakOff("the connection was closed");
+    super.channelInactive(context);
+  }
+
+  private void breakOff(String why) {
+    spent = true;
+    if (posting != null) {
+      posting.fail(why);
+      posting = null;
+    }
+    hangUp();
+  }
+}

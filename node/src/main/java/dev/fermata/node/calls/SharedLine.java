@@ -1,0 +1,110 @@
+package dev.fermata.node.calls;
+
+import dev.fermata.node.http.ClientSession;
+import dev.fermata.node.http.Numerals;
+import dev.fermata.node.http.Stream;
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Headers;
+
+/** A line that speaks HTTP/2, and so carries many calls at once. */
+final class SharedLine extends Line {
+  private static final int MOST_STREAMS = 10_000;
+
+  private final ClientSession session;
+
+  SharedLine(Channel channel, LaneLoop loop, Heads heads, Keeper keeper) {
+    super(channel, loop, heads, keeper);
+    // No call leaves before the server has said how many it takes, since one too many is lost.
+    this.session = new ClientSession(outbox, Heads::isUnindexed, this::heardFromServer);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.pipeline().addBefore(context.name(), null, session.start());
+  }
+
+  /** An HTTP/2 server says goodbye before it closes. */
+  private void heardFromServer() {
+    trustFor(MOST_IDLE_MILLIS);
+  }
+
+  @Override
+  boolean hasRoom() {
+    return session.hasRoom() && session.size() < MOST_STREAMS;
+  }
+
+  @Override
+  boolean isSpent() {
+    return session.isSpent();
+  }
+
+  @Override
+  boolean isIdle() {
+    return session.size() == 0;
+  }
+
+  @Override
+  void send(Posting posting) {
+    session.ask(new Call(posting), heads.fields(posting.post), posting.post.body());
+  }
+
+  @Override
+  void expire(long nowMillis) {
+    for (var stream : session.streams()) {
+      if (stream instanceof Call call && call.posting.expire(nowMillis)) {
+        call.cancel();
+      }
+    }
+  }
+
+  @Override
+  void hangUp() {
+    session.leave(Http2Error.NO_ERROR);
+  }
+
+  private final class Call extends Stream {
+    final Posting posting;
+    private int status;
+
+    Call(Posting posting) {
+      this.posting = posting;
+    }
+
+    @Override
+    protected boolean begin(Http2Headers headers) {
+      var text = headers.status();
+      status = text == null || text.length() != 3 ? -1 : (int) Numerals.parse(text);
+      return status >= 200;
+    }
+
+    @Override
+    protected void add(ByteBuf chunk) {
+      if (!posting.take(chunk)) {
+        cancel();
+      }
+    }
+
+    @Override
+    protected void end() {
+      posting.answered(status);
+      // The server may have answered without waiting for the whole request.
+      session.reset(this, Http2Error.CANCEL);
+      heardFromServer();
+    }
+
+    @Override
+    protected void broke(String why) {
+      posting.fail(why);
+      changed();
+    }
+
+    void cancel() {
+      session.reset(this, Http2Error.CANCEL);
+      changed();
+    }
+  }
+}

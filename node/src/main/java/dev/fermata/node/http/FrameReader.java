@@ -1,0 +1,50 @@
+package dev.fermata.node.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.Http2Exception;
+import java.util.List;
+
+/** A session's place in the pipeline, where Netty's reader turns bytes into its events. */
+final class FrameReader extends ByteToMessageDecoder {
+  private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader();
+  private final Session session;
+
+  FrameReader(Session session) {
+    this.session = session;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
+    try {
+      reader.readFrame(context, bytes, session);
+    } catch (Http2Exception.StreamException fault) {
+      session.refuse(fault.streamId(), fault);
+    } catch (Http2Exception fault) {
+      // From now on the reader skips whatever it is given.
+      session.breakAll(String.valueOf(fault.getMessage()));
+      session.leave(fault.error());
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      session.outflow.resume();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    session.breakAll("the connection was closed");
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    reader.close();
+    session.frames.close();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.fermata.node.http;
+
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
+import static io.netty.handler.codec.http2.Http2CodecUtil.SETTING_ENTRY_LENGTH;
+import static io.netty.handler.codec.http2.Http2Flags.ACK;
+import static io.netty.handler.codec.http2.Http2Flags.END_HEADERS;
+import static io.netty.handler.codec.http2.Http2Flags.END_STREAM;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder.SensitivityDetector;
+import io.netty.handler.codec.http2.Http2Settings;
+
+/** Lays HTTP/2 frames end to end. Netty's writer makes two buffers and three promises for each. */
+final class FrameWriter implements AutoCloseable {
+  /** The size that every peer must take, so there is no need to ask. */
+  static final int MOST_PAYLOAD_BYTES = DEFAULT_MAX_FRAME_SIZE;
+
+  private static final int NO_FLAGS = 0;
+  private static final int CONNECTION = 0;
+
+  private final Outbox outbox;
+  private final DefaultHttp2HeadersEncoder hpack;
+
+  FrameWriter(Outbox outbox, SensitivityDetector unindexed) {
+    this.outbox = outbox;
+    this.hpack = new DefaultHttp2HeadersEncoder(unindexed, true);
+  }
+
+  void limitHeaderTable(long bytes) throws Http2Exception {
+    hpack.maxHeaderTableSize(Math.min(bytes, DEFAULT_HEADER_TABLE_SIZE));
+  }
+
+  void headers(int stream, Http2Headers headers, boolean last) throws Http2Exception {
+    int flags = last ? END_STREAM : NO_FLAGS;
+    int start = outbox.buffer().writerIndex();
+    var out = begin(Http2FrameTypes.HEADERS, flags | END_HEADERS, stream, 0);
+    hpack.encodeHeaders(stream, headers, out);
+    int length = out.writerIndex() - start - FRAME_HEADER_LENGTH;
+    if (length <= MOST_PAYLOAD_BYTES) {
+      out.setMedium(start, length);
+    } else {
+      var block = ByteBufUtil.getBytes(out, start + FRAME_HEADER_LENGTH, length);
+      out.writerIndex(start);
+      inPieces(stream, flags, block);
+    }
+  }
+
+  private void inPieces(int stream, int firstFlags, byte[] block) {
+    for (int at = 0; at < block.length; at += MOST_PAYLOAD_BYTES) {
+      int length = Math.min(block.length - at, MOST_PAYLOAD_BYTES);
+      byte type = at == 0 ? Http2FrameTypes.HEADERS : Http2FrameTypes.CONTINUATION;
+      int flags = at == 0 ? firstFlags : at + length == block.length ? END_HEADERS : NO_FLAGS;
+      begin(type, flags, stream, length).writeBytes(block, at, length);
+    }
+  }
+
+  void data(int stream, ByteString bytes, boolean last) {
+    begin(Http2FrameTypes.DATA, last ? END_STREAM : NO_FLAGS, stream, bytes.size());
+    outbox.add(bytes);
+  }
+
+  void reset(int stream, Http2Error why) {
+    begin(Http2FrameTypes.RST_STREAM, NO_FLAGS, stream, Integer.BYTES).writeInt((int) why.code());
+  }
+
+  void settings(Http2Settings settings) {
+    int length = settings.size() * SETTING_ENTRY_LENGTH;
+    var out = begin(Http2FrameTypes.SETTINGS, NO_FLAGS, CONNECTION, length);
+    settings.forEach((key, value) -> out.writeChar(key).writeInt(value.intValue()));
+  }
+
+  void settingsAck() {
+    begin(Http2FrameTypes.SETTINGS, ACK, CONNECTION, 0);
+  }
+
+  void pingAck(long data) {
+    begin(Http2FrameTypes.PING, ACK, CONNECTION, Long.BYTES).writeLong(data);
+  }
+
+  void widenWindow(int bytes) {
+    begin(Http2FrameTypes.WINDOW_UPDATE, NO_FLAGS, CONNECTION, Integer.BYTES).writeInt(bytes);
+  }
+
+  void goAway(int lastStream, Http2Error why) {
+    begin(Http2FrameTypes.GO_AWAY, NO_FLAGS, CONNECTION, 2 * Integer.BYTES)
+        .writeInt(lastStream)
+        .writeInt((int) why.code());
+  }
+
+  private ByteBuf begin(byte type, int flags, int stream, int length) {
+    return outbox.buffer().writeInt(length << Byte.SIZE | type).writeByte(flags).writeInt(stream);
+  }
+
+  @Override
+  public void close() {
+    hpack.close();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.fermata.node.http;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.WriteBufferWaterMark;
+import org.jspecify.annotations.Nullable;
+
+/** All that one turn says on a connection, which leaves in one write when the turn ends. */
+public final class Outbox {
+  private static final int USUAL_BYTES = 8 << 10;
+  private static final WriteBufferWaterMark FULL = new WriteBufferWaterMark(512 << 10, 1 << 20);
+
+  /** Bodies wait for room, but nothing else does: a peer that never reads could fill the memory. */
+  private static final long MOST_BACKLOG_BYTES = 32 << 20;
+
+  /** How long the last words may wait for a reader. */
+  private static final long PARTING_MILLIS = 10_000;
+
+  private final Channel channel;
+  private final LaneLoop loop;
+  private final Runnable write = this::write;
+  private @Nullable ByteBuf gathered;
+  private boolean parting;
+
+  public Outbox(Channel channel, LaneLoop loop) {
+    this.channel = channel;
+    this.loop = loop;
+    channel.config().setWriteBufferWaterMark(FULL);
+  }
+
+  /** Where to say something. It is good until the current task ends. */
+  public ByteBuf buffer() {
+    if (gathered == null) {
+      gathered = channel.alloc().ioBuffer(USUAL_BYTES);
+      loop.last(write);
+    }
+    return gathered;
+  }
+
+  public void add(ByteString bytes) {
+    if (!bytes.isEmpty()) {
+      buffer().writeBytes(bytes.asReadOnlyByteBuffer());
+    }
+  }
+
+  /** Whether more may be said now. If not, the channel tells when it has become writable again. */
+  boolean hasRoom() {
+    if (gathered != null && gathered.readableBytes() > FULL.high()) {
+      var full = gathered;
+      gathered = null;
+      var _ = channel.write(full, channel.voidPromise());
+    }
+    return channel.isWritable();
+  }
+
+  public boolean isOpen() {
+    return !parting && channel.isActive();
+  }
+
+  /** Closes the connection at once. */
+  public void hangUp() {
+    var _ = channel.close();
+  }
+
+  /** Closes the connection once all that was said has left. */
+  public void part() {
+    if (parting) {
+      return;
+    }
+    parting = true;
+    write();
+    var deadline = loop.after(PARTING_MILLIS, this::hangUp);
+    var _ = channel.closeFuture().addListener(_ -> deadline.cancel());
+    var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void write() {
+    var bytes = gathered;
+    gathered = null;
+    if (channel.bytesBeforeWritable() > MOST_BACKLOG_BYTES) {
+      hangUp();
+    }
+    if (bytes != null) {
+      // A failure goes to the pipeline, whose last handler hangs up.
+      var _ = channel.write(bytes, channel.voidPromise());
+    }
+    channel.flush();
+  }
+}

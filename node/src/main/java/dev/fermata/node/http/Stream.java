@@ -1,0 +1,34 @@
+package dev.fermata.node.http;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http2.Http2Headers;
+
+/** One request and its response in a {@link Session}. A subclass hears the other end's half. */
+public abstract class Stream {
+  int id;
+
+  /** What the other end has granted less what was sent, on top of its initial window. */
+  long credit;
+
+  ByteString unsent = ByteString.EMPTY;
+  boolean saidAll;
+
+  /** How much of the declared length is still to come; negative if none was declared. */
+  long owedBytes = -1;
+
+  boolean begun;
+  boolean heardAll;
+
+  /** The message begins. False if it is malformed, which breaks the stream. */
+  protected abstract boolean begin(Http2Headers headers);
+
+  /** More of its body, which is good only during this call. */
+  protected abstract void add(ByteBuf chunk);
+
+  /** It has arrived whole. */
+  protected abstract void end();
+
+  /** Nothing more will be heard or sent, before or after {@link #end}. */
+  protected abstract void broke(String why);
+}

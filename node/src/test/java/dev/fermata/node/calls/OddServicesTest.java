@@ -1,0 +1,177 @@
+package dev.fermata.node.calls;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Outside.Broken;
+import dev.fermata.core.port.Outside.Post;
+import dev.fermata.core.port.Outside.Responded;
+import dev.fermata.core.port.Outside.Result;
+import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.loop.Threads;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls to servers that are stingy, curt or wrong, within or beyond what HTTP allows. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OddServicesTest {
+  private static final ByteString BODY = ByteString.copyFromUtf8("{}");
+  private static final Responded ECHO = new Responded(200, BODY);
+
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Threads threads = new Threads(1, failures::add);
+  private final LaneLoop loop = threads.loops().getFirst();
+  private final HttpOutside outside =
+      new HttpOutside(threads.vertx(), loop, ServiceHeaders.NONE, 8);
+  private final Vertx service = Vertx.vertx();
+
+  @AfterEach
+  void close() {
+    assertThat(failures).isEmpty();
+    threads.close();
+    service.close().await();
+  }
+
+  private String serve(Http2Settings settings, Handler<HttpServerRequest> handler) {
+    var server = service.createHttpServer(new HttpServerOptions().setInitialSettings(settings));
+    server.exceptionHandler(_ -> {}).requestHandler(handler);
+    return "h2c://127.0.0.1:" + server.listen(0, "127.0.0.1").await().actualPort();
+  }
+
+  /** A server that says this to whatever comes, and hangs up. */
+  private String parrot(String scheme, String words) {
+    var server = service.createNetServer();
+    server.connectHandler(
+        socket ->
+            socket
+                .exceptionHandler(_ -> {})
+                .handler(_ -> socket.end(Buffer.buffer(words.getBytes(ISO_8859_1)))));
+    return scheme + "://127.0.0.1:" + server.listen(0, "127.0.0.1").await().actualPort();
+  }
+
+  private static void echo(HttpServerRequest request) {
+    request.body().onSuccess(request.response()::end);
+  }
+
+  private CompletableFuture<Result> call(String url, String operation, ByteString body) {
+    var post = new Post("odd", url, operation, "po-1", "key", "token", "", body, 0);
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, once -> assertThat(result.complete(once)).isTrue()));
+    return result;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 65_535, 1 << 30})
+  void largeBodiesShareAnyWindow(int window) {
+    var url = serve(new Http2Settings().setInitialWindowSize(window), OddServicesTest::echo);
+    var bodies =
+        IntStream.range(0, 40)
+            .mapToObj(i -> ByteString.copyFromUtf8((i + ",").repeat(i * i * 200)))
+            .toList();
+    var calls = bodies.stream().map(body -> call(url, "echo", body)).toList();
+    assertThat(calls.stream().map(CompletableFuture::join).toList())
+        .isEqualTo(bodies.stream().map(body -> new Responded(200, body)).toList());
+  }
+
+  @Test
+  void noCallIsLostToAServerWithFewStreamsAndNoHeaderTable() {
+    var stingy = new Http2Settings().setMaxConcurrentStreams(2).setHeaderTableSize(0);
+    var url = serve(stingy, OddServicesTest::echo);
+    var calls = IntStream.range(0, 500).mapToObj(_ -> call(url, "echo", BODY)).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  @Test
+  void aServerThatGoesAwayAnswersWhatItTookAndIsAskedNothingTwice() {
+    var held = new CopyOnWriteArrayList<HttpServerRequest>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              held.add(request);
+              if (held.size() == 2) {
+                request.connection().goAway(0, (int) held.getFirst().streamId());
+                held.getFirst().response().end("{}");
+              } else if (held.size() > 2) {
+                echo(request);
+              }
+            });
+    var taken = call(url, "echo", BODY);
+    var dropped = call(url, "echo", BODY);
+    assertThat(taken.join()).isEqualTo(ECHO);
+    assertThat(dropped.join()).isInstanceOf(Broken.class);
+    assertThat(call(url, "echo", BODY).join()).isEqualTo(ECHO);
+    assertThat(held).hasSize(3);
+    assertThat(held.getLast().connection()).isNotSameAs(held.getFirst().connection());
+  }
+
+  @Test
+  void whatGoesWrongOnOneStreamLeavesTheOthersAlone() {
+    var connections = new AtomicInteger();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              connections.addAndGet(request.streamId() <= 1 ? 1 : 0);
+              var response = request.response();
+              switch (request.path()) {
+                case "/refuse" -> response.reset(7);
+                case "/short" -> response.putHeader("content-length", "9").end("{}");
+                case "/wordy" -> response.putHeader("words", "w".repeat(9_000)).end("{}");
+                case "/early" -> response.end("{}");
+                case "/hints" -> response.writeContinue().onSuccess(_ -> response.end("{}"));
+                case "/trailers" -> response.putTrailer("sum", "1").end("{}");
+                default -> echo(request);
+              }
+            });
+    for (var operation : List.of("refuse", "short", "wordy")) {
+      assertThat(call(url, operation, BODY).join()).as(operation).isInstanceOf(Broken.class);
+    }
+    assertThat(call(url, "early", ByteString.copyFrom(new byte[1 << 20])).join()).isEqualTo(ECHO);
+    for (var operation : List.of("hints", "trailers", "echo")) {
+      assertThat(call(url, operation, BODY).join()).as(operation).isEqualTo(ECHO);
+    }
+    assertThat(connections).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.0 200 OK\r\n\r\n{}",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{\r\n1\r\n}\r\n0\r\n\r\n",
+        "HTTP/1.1 103 Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}",
+        "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}HTTP/1.1 408 Timeout\r\n\r\n"
+      })
+  void everyWayToEndABodyIsUnderstood(String response) {
+    assertThat(call(parrot("http", response), "any", BODY).join()).isEqualTo(ECHO);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "hello\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Le",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n",
+        "HTTP/1.1 101 Switching\r\nUpgrade: other\r\n\r\n{}"
+      })
+  void halfAResponseIsNoAnswer(String response) {
+    assertThat(call(parrot("http", response), "any", BODY).join()).isInstanceOf(Broken.class);
+    assertThat(call(parrot("h2c", response), "any", BODY).join()).isInstanceOf(Broken.class);
+  }
+}
