@@ -57,7 +57,9 @@ public final class Lane implements Network.Receiver {
     var snapshots = new Snapshots(router, loop, positions::next);
     var admission = new Admission(loop);
     this.residents = new Residents(commons, index, loop, admission, router, logs, positions);
-    this.worker = new Worker(router, loop, outside, library::load, snapshots);
+    this.worker =
+        new Worker(
+            router, loop, outside, library::load, snapshots, commons.settings().hunchAfter());
     this.desk =
         new Desk(router, loop, admission, library::load, snapshots, new Refresher(router)::refresh);
     this.errands = new Errands(commons, index, router, loop);

@@ -15,6 +15,7 @@ import java.util.function.Function;
  * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
  * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
  * @param loader turns a JAR into a program
+ * @param hunchAfter how many looks in a row must have found enough before a worker guesses the next
  */
 public record Settings(
     NodeInfo self,
@@ -22,8 +23,12 @@ public record Settings(
     Lanes lanes,
     long rebuildAfterMillis,
     Shard.Settings shard,
-    Function<ByteString, Loading> loader) {
+    Function<ByteString, Loading> loader,
+    int hunchAfter) {
   public static final long REBUILD_AFTER_MILLIS = 20_000;
+
+  /** A wrong hunch costs about as much as ten right ones save. */
+  public static final int HUNCH_AFTER = 32;
 
   public Settings {
     if (self.getId().isEmpty() || self.getId().contains(":")) {
@@ -34,18 +39,22 @@ public record Settings(
 
   public static Settings of(NodeInfo self, List<String> seeds, Lanes lanes) {
     return new Settings(
-        self, seeds, lanes, REBUILD_AFTER_MILLIS, Shard.Settings.DEFAULT, Loading::of);
+        self, seeds, lanes, REBUILD_AFTER_MILLIS, Shard.Settings.DEFAULT, Loading::of, HUNCH_AFTER);
   }
 
   public Settings withRebuildAfterMillis(long millis) {
-    return new Settings(self, seeds, lanes, millis, shard, loader);
+    return new Settings(self, seeds, lanes, millis, shard, loader, hunchAfter);
   }
 
   public Settings withShard(Shard.Settings other) {
-    return new Settings(self, seeds, lanes, rebuildAfterMillis, other, loader);
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, other, loader, hunchAfter);
   }
 
   public Settings withLoader(Function<ByteString, Loading> other) {
-    return new Settings(self, seeds, lanes, rebuildAfterMillis, shard, other);
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, shard, other, hunchAfter);
+  }
+
+  public Settings withHunchAfter(int looks) {
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, shard, loader, looks);
   }
 }

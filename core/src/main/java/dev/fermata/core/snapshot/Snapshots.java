@@ -3,10 +3,12 @@ package dev.fermata.core.snapshot;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.SpaceRequest;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -50,6 +52,31 @@ public final class Snapshots {
             new Checking(
                     new Shards(router, loop), position, claims, stale, () -> check(claims, stale))
                 .start());
+  }
+
+  /**
+   * The same, for whoever need not know the position. Claims on one shard seldom need one at all:
+   * if they are true whichever of its holds commit, they are true at the latest position of all.
+   */
+  public void verify(List<Claim> claims, Consumer<List<Claim>> stale) {
+    Runnable atPosition = () -> check(claims, (_, found) -> stale.accept(found));
+    var shards = new Shards(router, loop);
+    if (claims.stream().map(claim -> shards.of(claim.getPattern())).distinct().count() != 1) {
+      atPosition.run();
+      return;
+    }
+    router.askSpace(
+        shards.of(claims.getFirst().getPattern()),
+        SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims)),
+        0,
+        response -> {
+          var checked = response.getChecked();
+          if (checked.getHeldUp()) {
+            atPosition.run();
+          } else {
+            stale.accept(checked.getStaleList().stream().map(claims::get).toList());
+          }
+        });
   }
 
   /** Reads at most {@code limit} rows: of a new snapshot, or of the one that gave {@code after}. */

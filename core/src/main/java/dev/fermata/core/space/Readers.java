@@ -74,6 +74,10 @@ final class Readers {
   }
 
   void check(Check check, Consumer<Checked> reply) {
+    if (!check.hasPosition()) {
+      reply.accept(checkNow(check));
+      return;
+    }
     start(
         mark -> tryCheck(check, mark, reply),
         () -> reply.accept(Checked.newBuilder().setHeldUp(true).build()));
@@ -126,6 +130,21 @@ final class Readers {
       reply.accept(Pager.page(space, read));
     }
     return awaited;
+  }
+
+  /** Without a position nobody can tell which holds count, so a claim must be sure either way. */
+  private Checked checkNow(Check check) {
+    var checked = Checked.newBuilder();
+    for (int i = 0; i < check.getClaimsCount(); i++) {
+      var claimed = Bounds.of(check.getClaims(i));
+      var possible = space.holds.possible(check.getClaims(i).getPattern());
+      if (claimed.includesNone(possible)) {
+        checked.addStale(i);
+      } else if (!claimed.includesAll(possible)) {
+        return Checked.newBuilder().setHeldUp(true).build();
+      }
+    }
+    return checked.build();
   }
 
   private long tryCheck(Check check, long mark, Consumer<Checked> reply) {

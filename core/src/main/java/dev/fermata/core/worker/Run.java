@@ -2,7 +2,6 @@ package dev.fermata.core.worker;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.journal.Answers;
-import dev.fermata.core.route.Asking;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Blocked;
@@ -15,7 +14,6 @@ import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Seen;
-import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
@@ -46,6 +44,7 @@ final class Run {
 
   private final Worker worker;
   private final Contest contest;
+  private final Looks looks;
 
   /** The answers that the execution has had since the last append. */
   private final Map<ByteString, Seen> seen = new LinkedHashMap<>();
@@ -54,7 +53,6 @@ final class Run {
   private Append.Builder next = Append.newBuilder();
 
   private @Nullable Execution execution;
-  private @Nullable Asking looking;
   private String trace = "";
   private long revision;
   private boolean busy;
@@ -71,14 +69,13 @@ final class Run {
     this.id = id;
     this.worker = worker;
     this.contest = new Contest(id, worker.router);
+    this.looks = new Looks(worker.router, worker.hunches);
   }
 
   void stop() {
     stopped = true;
     contest.leave();
-    if (looking != null) {
-      looking.cancel();
-    }
+    looks.stop();
   }
 
   void advance() {
@@ -139,10 +136,13 @@ final class Run {
   }
 
   private void look(Execution execution, Find find) {
-    int shard = worker.router.shardOf(find.getPattern().getChannel().getKey());
-    var request = SpaceRequest.newBuilder().setFind(find);
-    looking =
-        worker.router.askSpace(shard, request, 0, then(found -> execution.found(found.getFound())));
+    var hunch = looks.guess(find);
+    if (hunch == null) {
+      looks.ask(find, then(execution::found));
+    } else {
+      execution.found(hunch);
+      proceed(execution);
+    }
   }
 
   private void await(Execution execution, List<Claim> blockedOn) {
@@ -183,9 +183,9 @@ final class Run {
   /** What the shard has already found false needs no check, which would keep its line waiting. */
   private void takeTurn(Execution execution, List<Claim> stale) {
     if (stale.isEmpty()) {
-      check(execution, _ -> {});
+      verify(execution, () -> {});
     } else {
-      rewind(execution, execution.firstEventBehind(stale));
+      rewind(execution, stale);
     }
   }
 
@@ -208,33 +208,44 @@ final class Run {
           how.accept(next.setProgress(execution.drain()));
           append(next);
         };
-    if (always || execution.needsCheck()) {
-      check(execution, _ -> append.run());
+    if (always || execution.needsCheck() || looks.restOnHunch()) {
+      verify(execution, append);
     } else {
       append.run();
     }
   }
 
   /** Checks every claim against one snapshot, and rewinds if any is false. */
-  private void check(Execution execution, Consumer<Position> ifTrue) {
-    record Result(Position position, List<Claim> stale) {}
-    Consumer<Result> checked =
-        then(
-            result -> {
-              doubtful = false;
-              if (result.stale.isEmpty()) {
-                execution.checked();
-                ifTrue.accept(result.position);
-              } else {
-                rewind(execution, execution.firstEventBehind(result.stale));
-              }
-            });
-    worker.snapshots.check(
-        execution.claims(), (position, stale) -> checked.accept(new Result(position, stale)));
+  private void verify(Execution execution, Runnable ifTrue) {
+    worker.snapshots.verify(execution.claims(), then(stale -> judge(execution, stale, ifTrue)));
   }
 
-  private void rewind(Execution from, long event) {
-    next.setRewinds(next.getRewinds() + 1);
+  /** The same, for an ending that needs the snapshot's position. */
+  private void check(Execution execution, Consumer<Position> ifTrue) {
+    Consumer<Runnable> resume = then(Runnable::run);
+    worker.snapshots.check(
+        execution.claims(),
+        (position, stale) ->
+            resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))));
+  }
+
+  private void judge(Execution execution, List<Claim> stale, Runnable ifTrue) {
+    doubtful = false;
+    if (stale.isEmpty()) {
+      looks.confirmed();
+      execution.checked();
+      ifTrue.run();
+    } else {
+      rewind(execution, stale);
+    }
+  }
+
+  /** A hunch that was wrong is no conflict: the workflow never saw what it is giving up. */
+  private void rewind(Execution from, List<Claim> stale) {
+    long event = from.firstEventBehind(stale);
+    if (!looks.refuted(stale)) {
+      next.setRewinds(next.getRewinds() + 1);
+    }
     contest.takeConflict();
     execution = from.rewind(event);
     if (execution == null) {

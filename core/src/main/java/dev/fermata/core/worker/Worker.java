@@ -36,6 +36,7 @@ public final class Worker {
   final Caller caller;
   final BiConsumer<ByteString, Consumer<Program>> library;
   final Snapshots snapshots;
+  final Hunches hunches;
 
   private final Map<String, Run> runs = new HashMap<>();
 
@@ -55,12 +56,14 @@ public final class Worker {
       Loop loop,
       Outside outside,
       BiConsumer<ByteString, Consumer<Program>> library,
-      Snapshots snapshots) {
+      Snapshots snapshots,
+      int hunchAfter) {
     this.router = router;
     this.loop = loop;
     this.caller = new Caller(router, loop, outside);
     this.library = library;
     this.snapshots = snapshots;
+    this.hunches = new Hunches(hunchAfter);
     loop.every(TICK_MILLIS, this::tick);
   }
 

@@ -167,6 +167,25 @@ class SnapshotsTest {
   }
 
   @Test
+  void claimsOnOneShardAreVerifiedAtOnceUnlessAHoldCouldTipThem() {
+    rig.commitNow(openAccounts());
+    var decide = rig.hold(Terms.delta("money/a1", "{}", -4));
+    var answers = new ArrayList<String>();
+    for (int least : List.of(6, 7, 11)) {
+      rig.snapshots.verify(
+          List.of(Terms.atLeast(least, Terms.pattern("money/a1", "{}"))),
+          stale -> answers.add(least + (stale.isEmpty() ? " holds" : " is stale")));
+    }
+    rig.loop.runFor(100);
+    assertThat(answers).containsExactlyInAnyOrder("6 holds", "11 is stale");
+
+    decide.run();
+    rig.loop.runFor(100);
+    // The hold took its position after the check did.
+    assertThat(answers).hasSize(3).endsWith("7 holds");
+  }
+
+  @Test
   void aReadAndACheckOutlastAHoldWhoseHomeIsSilentForAWhile() {
     rig.commitNow(openAccounts());
     var decide = rig.hold(Terms.delta("money/a1", "{}", -10));

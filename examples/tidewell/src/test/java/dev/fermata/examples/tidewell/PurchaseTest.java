@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.api.Copies;
+import dev.fermata.core.lane.Settings;
 import dev.fermata.examples.tidewell.Books.Order;
 import dev.fermata.examples.tidewell.Books.Reservation;
 import dev.fermata.examples.tidewell.Books.Unit;
@@ -154,6 +155,32 @@ class PurchaseTest {
   }
 
   @Test
+  void aWrongHunchAboutStockAsksNobodyAndIsNoRewind() {
+    sellUntilThereAreHunches();
+    cluster.take(STOCK.at("i9"), new Unit(), 5);
+    int asked = suppliers.requests().size();
+
+    var purchase = start(1, 0, 0);
+
+    assertThat(purchase.abortReason()).isEqualTo("sold-out");
+    assertThat(purchase.status().getRewinds()).isZero();
+    assertThat(suppliers.requests()).hasSize(asked);
+  }
+
+  @Test
+  void aWrongHunchAboutFundsCommitsNothingAndIsNoRewind() {
+    sellUntilThereAreHunches();
+    everyoneAgrees(10_001);
+
+    var purchase = start(1, 0, 0);
+
+    assertThat(purchase.abortReason()).isEqualTo("no-funds");
+    assertThat(purchase.status().getRewinds()).isZero();
+    assertThat(cluster.count(STOCK.at("i7"))).isEqualTo(5);
+    assertThat(cluster.count(ESCROW.at("b3"))).isEqualTo(10_000);
+  }
+
+  @Test
   void abortsWithoutCreditAndDoesNotWaitForTheOthers() {
     bureau.answer(_ -> new Rating("c", false));
     assertThat(start(1, 0, 0).abortReason()).isEqualTo("no-credit");
@@ -220,6 +247,18 @@ class PurchaseTest {
     return cluster.start(
         "purchase",
         new Request("b3", LINES, SUPPLIERS, minQuotes, firstQuotes, 30_000, DAY, rounds, 1_000));
+  }
+
+  /** Leaves stock and escrow as they were. */
+  private void sellUntilThereAreHunches() {
+    int sales = Settings.HUNCH_AFTER + 1;
+    cluster.put(STOCK.at("i7"), new Unit(), 2L * sales);
+    cluster.put(STOCK.at("i9"), new Unit(), sales);
+    cluster.put(ESCROW.at("b3"), new Unit(), sales);
+    everyoneAgrees(1);
+    for (int i = 0; i < sales; i++) {
+      start(1, 0, 0).committed();
+    }
   }
 
   private void everyoneAgrees(long amount) {

@@ -62,6 +62,7 @@ public final class Computer {
         Settings.of(info, fleet.addresses(), shape.lanes(dice))
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
             .withShard(new Shard.Settings(shape.homes()))
+            .withHunchAfter(shape.hunchAfter())
             .withLoader(fleet::load);
     long originMillis = dice.random().nextLong(LATEST_ORIGIN_MILLIS);
     process =

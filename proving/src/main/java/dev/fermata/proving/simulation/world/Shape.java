@@ -1,6 +1,7 @@
 package dev.fermata.proving.simulation.world;
 
 import dev.fermata.core.home.Policy;
+import dev.fermata.core.lane.Settings;
 import dev.fermata.core.route.Lanes;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +43,11 @@ public record Shape(
   /** How many disks may be lost at a time. */
   public int minority() {
     return replicas / 2;
+  }
+
+  /** In most runs, workers guess far more readily than they would in earnest. */
+  int hunchAfter() {
+    return List.of(0, 1, Settings.HUNCH_AFTER).get((shards + stores) % 3);
   }
 
   Lanes lanes(Dice dice) {
