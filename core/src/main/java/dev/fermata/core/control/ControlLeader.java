@@ -7,6 +7,7 @@ import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.Mandate;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
@@ -51,7 +52,7 @@ final class ControlLeader implements Server {
     Consumer<ControlResponse> reply =
         response -> respond.accept(Response.newBuilder().setControl(response).build());
     switch (request.getKindCase()) {
-      case POSITIONS -> log.confirm(() -> reply.accept(positions(request.getPositions())));
+      case POSITIONS -> onPositions(request, reply);
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
       case MOVED -> edits.add(new Asked(request, reply));
@@ -63,12 +64,31 @@ final class ControlLeader implements Server {
     }
   }
 
+  private void onPositions(ControlRequest request, Consumer<ControlResponse> reply) {
+    if (request.getWitnessed()) {
+      reply.accept(positions(request.getPositions()));
+    } else {
+      log.confirm(() -> reply.accept(positions(request.getPositions())));
+    }
+  }
+
   private ControlResponse positions(int count) {
     // A restored cluster counts its terms on from its backup's, so that its positions sort later.
     long era = view.getOrigin().getPosition().getTerm();
     var first = Position.newBuilder().setTerm(era + term).setCounter(nextCounter);
     nextCounter += count;
-    return ControlResponse.newBuilder().setFirst(first).build();
+    return ControlResponse.newBuilder().setFirst(first).setMandate(mandate()).build();
+  }
+
+  private Mandate.Builder mandate() {
+    var report = log.report();
+    var mandate = Mandate.newBuilder().setTerm(term);
+    for (var voter : report.voters()) {
+      if (!voter.equals(report.leader())) {
+        mandate.addFollowers(voter);
+      }
+    }
+    return mandate;
   }
 
   private ControlResponse viewUnless(long known) {
@@ -109,7 +129,12 @@ final class ControlLeader implements Server {
     roll.enterInto(draft);
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
-    new Planner(draft, roll).plan();
+    var planner = new Planner(draft, roll);
+    if (roll.expectsMoreNodes()) {
+      planner.repair();
+    } else {
+      planner.plan();
+    }
 
     Runnable answerAll = () -> replies.forEach(Runnable::run);
     if (draft.isChanged()) {

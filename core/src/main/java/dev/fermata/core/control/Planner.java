@@ -36,16 +36,25 @@ final class Planner {
   }
 
   void plan() {
-    int groups = draft.groups().size();
-    for (int group = 0; group < groups && mayMove(); group++) {
-      rebuild(group);
-    }
-    for (int group = 0; group < groups && mayMove(); group++) {
+    rebuildAll();
+    for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
       if (!draft.group(group).getMoving() && hasMajority(draft.group(group))) {
         improve(group);
       }
     }
     Leads.spread(draft);
+  }
+
+  /** Only what cannot wait. */
+  void repair() {
+    rebuildAll();
+    Leads.spread(draft);
+  }
+
+  private void rebuildAll() {
+    for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
+      rebuild(group);
+    }
   }
 
   /** A move that waits for a dead node copies nothing, and must not keep others waiting. */

@@ -22,6 +22,7 @@ final class Roll implements Planner.Reach {
 
   private static final int TICKS_OF_HOLD = (int) (HOLD_MILLIS / TICK_MILLIS);
   private static final int TICKS_UNTIL_DOWN = 25;
+  private static final int TICKS_BETWEEN_ARRIVALS = 30;
 
   private static final class Entry {
     /** What it says of itself; null until it has been heard in this term. */
@@ -49,6 +50,7 @@ final class Roll implements Planner.Reach {
   private final List<Spreading> spreading = new ArrayList<>();
   private final long ticksUntilLost;
   private boolean hasNews;
+  private int ticksToAwaitArrivals;
 
   Roll(View view, long rebuildAfterMillis) {
     this.ticksUntilLost = Math.max(TICKS_UNTIL_DOWN, rebuildAfterMillis / TICK_MILLIS);
@@ -68,6 +70,10 @@ final class Roll implements Planner.Reach {
 
   /** Notes a heartbeat, and holds its answer. Answering twice does no harm. */
   void hear(Heartbeat heartbeat, Runnable answer) {
+    var known = entries.get(heartbeat.getNode().getId());
+    if (known == null || known.silentTicks >= ticksUntilLost) {
+      ticksToAwaitArrivals = TICKS_BETWEEN_ARRIVALS;
+    }
     var entry = entries.computeIfAbsent(heartbeat.getNode().getId(), _ -> new Entry());
     hasNews |=
         !entry.isUp()
@@ -78,6 +84,14 @@ final class Roll implements Planner.Reach {
     entry.version = heartbeat.getVersion();
     entry.silentTicks = 0;
     entry.answer = answer;
+  }
+
+  /**
+   * A node that is new or was lost has just come. If a whole zone is on its way, planning now would
+   * give that one node the zone's share of every group.
+   */
+  boolean expectsMoreNodes() {
+    return ticksToAwaitArrivals > 0;
   }
 
   void answerAll() {
@@ -91,7 +105,8 @@ final class Roll implements Planner.Reach {
 
   /** Says whether anything has changed that the planner looks at. */
   boolean tick() {
-    boolean changed = hasNews;
+    boolean changed = hasNews || ticksToAwaitArrivals == 1;
+    ticksToAwaitArrivals = Math.max(0, ticksToAwaitArrivals - 1);
     hasNews = false;
     long oldestVersion = Long.MAX_VALUE;
     for (var entry : entries.values()) {

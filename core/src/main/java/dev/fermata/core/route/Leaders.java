@@ -43,6 +43,11 @@ final class Leaders {
     return log == null ? null : log.leader();
   }
 
+  Log.@Nullable Report reportHere(int group) {
+    var log = replicasHere.get(group);
+    return log == null ? null : log.report();
+  }
+
   /** Null if there is no guess, or the node guessed is silent. */
   @Nullable String guess(int group) {
     var guess = guesses.get(group);

@@ -41,6 +41,7 @@ public final class Router {
   private final Network network;
   private final Liveness liveness;
   private final Leaders leaders;
+  private final Polls polls;
   private final Map<Integer, Hosted> hosted = new HashMap<>();
   private final Map<Long, Asking> asking = new LinkedHashMap<>();
 
@@ -61,6 +62,7 @@ public final class Router {
     this.network = network;
     this.liveness = new Liveness(self, lane, loop, network);
     this.leaders = new Leaders(liveness);
+    this.polls = new Polls(lane, loop, leaders, this::send);
     // A response to an earlier start of this node must match no request of this one.
     this.nextId = loop.random().nextLong();
     loop.every(Liveness.TICK_MILLIS, this::tick);
@@ -72,6 +74,10 @@ public final class Router {
 
   public Liveness liveness() {
     return liveness;
+  }
+
+  public Polls polls() {
+    return polls;
   }
 
   /** The newest view that this lane has; one with no groups until the node has joined. */
@@ -181,6 +187,8 @@ public final class Router {
       case REDIRECT -> onRedirect(node, packet);
       case SEEK -> onSeek(node, packet);
       case LEADING -> onLeading(node, packet.getLeading());
+      case POLL -> polls.onPoll(node, packet);
+      case TERM -> polls.onTerm(node, packet);
       case PING -> liveness.onPing(node, packet);
       case PONG -> liveness.onPong(node, packet.getPong());
       default -> {

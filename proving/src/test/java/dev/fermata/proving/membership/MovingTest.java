@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.lane.Overview;
 import dev.fermata.core.route.Outcome;
+import dev.fermata.testkit.memory.MemoryNode;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,18 @@ class MovingTest {
     fleet.awaitThat("it has a share", () -> !Views.groupsOn(fleet.view(), victim).isEmpty());
     fleet.awaitRest();
     load.verify();
+  }
+
+  @Test
+  void aZoneThatComesNodeByNodeIsNotFilledThroughItsFirst() {
+    var fleet = Fleet.founded(1, 6, 12, 3);
+    for (var id : List.of("n7", "n8", "n9")) {
+      fleet.add(MemoryNode.info(id).toBuilder().setZone("new").build(), Fleet.peers("n1"));
+      fleet.scheduler.runFor(2_000);
+      assertThat(Views.groupsOn(fleet.view(), "n7")).isEmpty();
+    }
+    fleet.awaitThat("they have a share", () -> !Views.groupsOn(fleet.view(), "n7").isEmpty());
+    fleet.awaitRest();
   }
 
   @Test

@@ -10,6 +10,7 @@ final class ScriptedLog<C, R> implements Log<C, R> {
   final List<List<String>> targets = new ArrayList<>();
   final List<Runnable> confirmations = new ArrayList<>();
   List<String> voters = List.of("a", "b", "x");
+  boolean proven = true;
 
   @Override
   public void moveTo(List<String> target) {
@@ -23,7 +24,7 @@ final class ScriptedLog<C, R> implements Log<C, R> {
 
   @Override
   public Report report() {
-    return new Report(7, leader(), voters, List.of(), true, 0, "");
+    return new Report(7, leader(), voters, List.of(), proven, 0, "");
   }
 
   @Override

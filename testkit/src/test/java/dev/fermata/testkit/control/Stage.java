@@ -6,6 +6,7 @@ import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Response;
 import dev.fermata.testkit.memory.MemoryLoop;
 import dev.fermata.testkit.memory.MemoryNetwork;
@@ -18,13 +19,22 @@ import java.util.function.Consumer;
 final class Stage {
   record Asked(ControlRequest request, Consumer<Response> reply) {}
 
+  record Sent(String node, Packet packet) {}
+
   final Scheduler scheduler = new Scheduler(1);
   final MemoryLoop loop = scheduler.newLoop();
   final Router router;
   final List<Asked> asked = new ArrayList<>();
+  final List<Sent> sent = new ArrayList<>();
 
   Stage() {
-    var socket = new MemoryNetwork(scheduler).plugIn("a", "a:1", Lanes.ONE, () -> "");
+    var network = new MemoryNetwork(scheduler);
+    network.setWeather(
+        (_, to, packet) -> {
+          sent.add(new Sent(to, packet));
+          return new long[0];
+        });
+    var socket = network.plugIn("a", "a:1", Lanes.ONE, () -> "");
     router = new Router(Owner.newBuilder().setNode("a").build(), Lanes.ONE, 0, loop, socket);
     router.host(
         Groups.CONTROL, (request, reply) -> asked.add(new Asked(request.getControl(), reply)));

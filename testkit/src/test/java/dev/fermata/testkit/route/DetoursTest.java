@@ -1,0 +1,146 @@
+package dev.fermata.testkit.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.route.Detours;
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Ping;
+import dev.fermata.core.schema.View;
+import dev.fermata.testkit.memory.MemoryNetwork;
+import dev.fermata.testkit.memory.Scheduler;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node a pings b ten times a second, and c and d stand by. A link is named by its two ends. */
+class DetoursTest {
+  private static final List<String> NAMES = List.of("a", "b", "c", "d");
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final List<Node> nodes = NAMES.stream().map(Node::new).toList();
+  private final Node a = nodes.getFirst();
+  private final Set<String> broken = new HashSet<>();
+  private final Set<String> used = new HashSet<>();
+  private String relay = "";
+  private int scouts;
+
+  private final class Node implements Detours.User {
+    final Detours detours;
+    int pongs;
+    int lostLinks;
+    int reroutings;
+
+    Node(String name) {
+      var view = View.newBuilder();
+      NAMES.forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id)));
+      var loop = scheduler.newLoop();
+      var socket = network.plugIn(name, name + ":1", Lanes.ONE, () -> "");
+      detours = new Detours(name, 0, loop, socket, view::build, this);
+      socket.listen(0, loop, detours);
+    }
+
+    @Override
+    public void receive(String node, Packet packet) {
+      if (packet.hasPing()) {
+        detours.send(node, Packet.newBuilder().setPong(packet.getPing()).build());
+      } else if (node.equals("b")) {
+        pongs++;
+      }
+    }
+
+    @Override
+    public void linkLost(String node) {
+      lostLinks++;
+    }
+
+    @Override
+    public void rerouted(String node) {
+      reroutings++;
+    }
+  }
+
+  @BeforeEach
+  void keepPinging() {
+    network.setWeather(
+        (from, to, packet) -> {
+          used.add(from + to);
+          scouts += packet.hasScout() ? 1 : 0;
+          relay = packet.hasPing() && packet.getDetour().hasTo() ? to : relay;
+          return broken.contains(from + to) ? new long[0] : new long[] {1_000};
+        });
+    var ping = Packet.newBuilder().setPing(Ping.getDefaultInstance()).build();
+    scheduler.newLoop().every(100, () -> a.detours.send("b", ping));
+    scheduler.runFor(1_010);
+  }
+
+  @Test
+  void aSoundLinkCostsNothing() {
+    scheduler.runFor(10_000);
+    assertThat(scouts).isZero();
+    assertThat(used).containsExactlyInAnyOrder("ab", "ba");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ab", "ba", "ab ba"})
+  void aHoleIsMendedInHalfASecondAndStaysSo(String links) {
+    broken.addAll(List.of(links.split(" ")));
+    assertThat(pongsIn(500)).isPositive();
+    assertThat(pongsIn(60_000)).isEqualTo(600);
+    assertThat(a.reroutings).isOne();
+  }
+
+  @Test
+  void aRelayThatFailsIsReplaced() {
+    broken.add("ab");
+    scheduler.runFor(1_000);
+    broken.add(relay + "b");
+    scheduler.runFor(2_000);
+    assertThat(pongsIn(1_000)).isEqualTo(10);
+  }
+
+  @Test
+  void bothEndsReturnToALinkThatHasHealed() {
+    broken.add("ab");
+    scheduler.runFor(1_000);
+    broken.clear();
+    scheduler.runFor(500);
+    used.clear();
+    assertThat(pongsIn(1_000)).isEqualTo(10);
+    assertThat(used).containsExactlyInAnyOrder("ab", "ba");
+  }
+
+  @Test
+  void aFailedCallMeansNothingWhileADetourWorks() {
+    broken.add("ab");
+    scheduler.runFor(1_000);
+    a.detours.linkLost("b");
+    assertThat(a.lostLinks).isZero();
+
+    broken.addAll(List.of("cb", "db"));
+    scheduler.runFor(1_000);
+    a.detours.linkLost("b");
+    assertThat(a.lostLinks).isOne();
+  }
+
+  @Test
+  void aDeadNodeIsSoughtOnlyNowAndThen() {
+    broken.addAll(List.of("ab", "cb", "db"));
+    scheduler.runFor(3_000);
+    scouts = 0;
+    scheduler.runFor(10_000);
+    assertThat(scouts).isBetween(10, 50);
+  }
+
+  private int pongsIn(long millis) {
+    int before = a.pongs;
+    scheduler.runFor(millis);
+    return a.pongs - before;
+  }
+}
