@@ -5,95 +5,120 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Store;
 import dev.fermata.replication.schema.Entry;
-import dev.fermata.replication.schema.Members;
-import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.StateHead;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Feeds committed entries to one machine, and has it save now and then. */
+/** Moves one state along the log: through a machine that saves now and then, or by whole diffs. */
 final class Applier<C, R> {
   /** This much applied or written since the last save brings the next one forward. */
-  private static final long SAVE_BYTES = 4 << 20;
+  static final long SAVE_BYTES = 4 << 20;
 
-  private static final long CONGESTED_BYTES = 32 << 20;
-
-  final Machine<C, R> machine;
   final StateStore store;
+  final boolean savesAlike;
 
   private final Host host;
   private final Parser<C> commands;
-  private long index;
-  private int term;
-  private Members members;
+  private final Function<Store, Machine<C, R>> machines;
+
+  /** Null from the taking of a diff until it is needed again. */
+  private @Nullable Machine<C, R> machine;
+
+  private Place place;
   private long bytesSinceSave;
   private long saveAt;
 
-  Applier(Host host, Parser<C> commands, Machine<C, R> machine, StateStore store, Point applied) {
+  Applier(
+      Host host,
+      int group,
+      StateHead head,
+      Parser<C> commands,
+      Function<Store, Machine<C, R>> machines) {
     this.host = host;
     this.commands = commands;
-    this.machine = machine;
-    this.store = store;
-    index = applied.getIndex();
-    term = applied.getTerm();
-    members = applied.getMembers();
+    this.machines = machines;
+    store = new StateStore(host, group, head);
+    place = Place.of(head.getApplied());
+    machine = machines.apply(store);
+    savesAlike = machine.savesAlike();
+  }
+
+  Machine<C, R> machine() {
+    if (machine == null) {
+      machine = machines.apply(store);
+    }
+    return machine;
+  }
+
+  Place place() {
+    return place;
   }
 
   long index() {
-    return index;
-  }
-
-  Point point() {
-    return Point.newBuilder().setIndex(index).setTerm(term).setMembers(members).build();
+    return place.index();
   }
 
   void apply(Entry entry) {
-    advance(entry);
+    Machine<C, R> running = advance(entry);
     for (ByteString command : entry.getCommandsList()) {
-      machine.apply(parse(command));
+      running.apply(parse(command));
     }
   }
 
   /** Applies an entry that this leader made of these proposals, and answers them. */
   void apply(Entry entry, List<Proposals.Proposal<C, R>> proposals) {
-    advance(entry);
+    Machine<C, R> running = advance(entry);
     for (var proposal : proposals) {
-      proposal.applied().accept(machine.apply(proposal.command()));
+      proposal.applied().accept(running.apply(proposal.command()));
     }
   }
 
-  private void advance(Entry entry) {
+  private Machine<C, R> advance(Entry entry) {
     if (bytesSinceSave == 0) {
       // Chance keeps the groups of a loop from all saving in the same turn.
       long period = host.settings.saveMillis();
       saveAt = host.now() + host.loop.random().nextLong(period * 3 / 4, period * 5 / 4);
     }
     bytesSinceSave += entry.getSerializedSize();
-    index++;
-    term = entry.getTerm();
-    if (entry.hasMembers()) {
-      members = entry.getMembers();
-    }
+    place = place.after(entry);
+    return machine();
   }
 
   private C parse(ByteString command) {
     try {
       return commands.parseFrom(command);
     } catch (InvalidProtocolBufferException e) {
-      throw new Invariants.Broken("entry %d holds no command: %s".formatted(index, e));
+      throw new Invariants.Broken("entry %d holds no command: %s".formatted(index(), e));
     }
   }
 
-  /** So much is waiting for the disk that no more entries should be made or taken. */
-  boolean isCongested(DurableLog log) {
-    return Math.max(log.unsyncedBytes(), store.unsavedBytes()) > CONGESTED_BYTES;
+  boolean hasUnsaved() {
+    return bytesSinceSave > 0;
   }
 
-  void saveIfDue(DurableLog log) {
+  boolean isSaveDue() {
     boolean large = Math.max(bytesSinceSave, store.unsavedBytes()) >= SAVE_BYTES;
-    if (bytesSinceSave > 0 && !store.isSaving() && (large || host.now() >= saveAt)) {
-      bytesSinceSave = 0;
-      machine.save();
-      store.save(point(), log);
-    }
+    return hasUnsaved() && !store.isSaving() && (large || host.now() >= saveAt);
+  }
+
+  void save(DurableLog log, StateStore.@Nullable Audience audience, Runnable saved) {
+    bytesSinceSave = 0;
+    machine().save();
+    store.save(place.point(), log, savesAlike ? audience : null, saved);
+  }
+
+  /** Jumps from a state that is saved to the end of a diff. The machine would be out of date. */
+  void take(Diffs.Unpacked diff, Place end, DurableLog log, Runnable saved) {
+    machine = null;
+    place = end;
+    store.take(diff, end.point(), log, saved);
+  }
+
+  /** A diff is on its way to the disk, and until it is there no machine can be built. */
+  boolean isTaking() {
+    return machine == null && store.isSaving();
   }
 }

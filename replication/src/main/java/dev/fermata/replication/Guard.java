@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Guard implements Engine.Listener {
   /** The replica, as far as its guard needs it. */
   interface Owner {
+    /** How far it has followed the commit index. Its state may trail that. */
     Point applied();
 
     /** The leader's log no longer reaches back to this replica. */
@@ -33,6 +34,9 @@ final class Guard implements Engine.Listener {
 
     /** An entry that the log should have could not be read. */
     void onUnreadable(long index);
+
+    /** So much is waiting for the disk that no more entries should be made or taken. */
+    boolean isCongested();
 
     /** The present leadership, if any. A guard that was replaced still has its old one. */
     @Nullable Leadership leadership();
@@ -90,7 +94,7 @@ final class Guard implements Engine.Listener {
         elections.holdBack(0);
         engine.deliver(Translation.takeOver(from, term, envelope.getTakeOver()));
       }
-      case FETCH, CHUNK, BODY_NOT_SET -> {}
+      case FETCH, CHUNK, DIFF, BODY_NOT_SET -> {}
     }
     handling = Envelope.getDefaultInstance();
   }

@@ -60,8 +60,7 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   private Applier<C, R> applierOn(StateHead head) {
-    var store = new StateStore(host, group, head);
-    return new Applier<>(host, commands, machines.apply(this, store), store, head.getApplied());
+    return new Applier<>(host, group, head, commands, store -> machines.apply(this, store));
   }
 
   /** Null until it has started, and once it has retired. */
@@ -87,6 +86,11 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
   public long backlogBytes() {
     Tenure<C, R> tenure = tenure();
     return tenure == null ? 0 : tenure.backlogBytes();
+  }
+
+  @Override
+  public long quietMillis() {
+    return replica == null ? 0 : replica.quietMillis();
   }
 
   @Override

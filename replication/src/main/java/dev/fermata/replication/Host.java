@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.replication.disk.Disk;
@@ -41,8 +42,11 @@ final class Host {
   }
 
   void send(String node, int group, Envelope envelope, boolean bulk) {
-    requireNonNull(wire, "connect comes before open")
-        .send(node, group, envelope.toByteString(), bulk);
+    send(node, group, envelope.toByteString(), bulk);
+  }
+
+  void send(String node, int group, ByteString envelope, boolean bulk) {
+    requireNonNull(wire, "connect comes before open").send(node, group, envelope, bulk);
   }
 
   /**

@@ -287,6 +287,13 @@ final class Leadership {
     return values[values.length - engine.majority()];
   }
 
+  /** The followers that are up, and have the log as far as this index. */
+  Stream<String> holdersOf(long index) {
+    return followers.values().stream()
+        .filter(follower -> follower.isUp(host.now()) && follower.heldIndex >= index)
+        .map(follower -> follower.name);
+  }
+
   /** The index above which some follower that is catching up still needs the log. */
   long wantedAbove() {
     return followers.values().stream()

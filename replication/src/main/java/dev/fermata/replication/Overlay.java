@@ -1,15 +1,12 @@
 package dev.fermata.replication;
 
 import dev.fermata.core.port.Store;
-import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes that are held in memory, seen on top of an ordered map. */
@@ -43,15 +40,9 @@ final class Overlay implements Disk.Reader {
     return bytes;
   }
 
-  List<Change> changes(UnaryOperator<byte[]> placeOf) {
-    var changes = new ArrayList<Change>(writes.size() + 1);
-    writes.forEach(
-        (key, value) ->
-            changes.add(
-                value == DELETED
-                    ? new Change.Delete(placeOf.apply(key))
-                    : new Change.Put(placeOf.apply(key), value)));
-    return changes;
+  /** Visits the writes by key, with null for a deletion. Suits any thread, once they have ended. */
+  void forEach(BiConsumer<byte[], byte @Nullable []> visitor) {
+    writes.forEach((key, value) -> visitor.accept(key, value == DELETED ? null : value));
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
@@ -17,6 +18,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   /** How long the other founders leave the first election to the first of them. */
   private static final long HEAD_START_MILLIS = 1500;
 
+  private static final long CONGESTED_BYTES = 32 << 20;
+
   private final Host host;
   private final int group;
   private final Function<StateHead, Applier<C, R>> appliers;
@@ -24,9 +27,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final String damage;
   private final CopySender sender;
   private Applier<C, R> applier;
+  private Arrears arrears;
   private Guard guard;
   private @Nullable CopyReceiver receiver;
   private @Nullable Tenure<C, R> tenure;
+  private long lastCommandAtMillis;
 
   /** While a copy is being installed, and for good after closing. */
   private boolean stopped;
@@ -45,6 +50,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.appliers = appliers;
     sender = new CopySender(host, group);
     log = recovery.replay(applier::apply, this::onDurable);
+    arrears = new Arrears(host, applier, log, this::resume);
+    lastCommandAtMillis = host.loop.millis();
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
     if (recovery.founds() && !guard.engine.voters().getFirst().equals(host.self)) {
@@ -62,8 +69,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       sender.onFetch(from, envelope.getFetch());
     } else if (envelope.hasChunk() && receiver != null) {
       receiver.onChunk(envelope.getChunk());
-    } else if (!stopped
-        && (envelope.getAppend().getEntriesCount() == 0 || !applier.isCongested(log))) {
+    } else if (envelope.hasDiff()) {
+      arrears.onDiff(envelope.getDiff());
+    } else if (!stopped && (envelope.getAppend().getEntriesCount() == 0 || !isCongested())) {
       guard.receive(from, envelope);
       settle();
     }
@@ -83,7 +91,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         restartEngine();
       }
       log.tick();
-      applier.saveIfDue(log);
+      if (applier.isSaveDue()) {
+        applier.save(log, tenure == null ? null : tenure::share, this::resume);
+      }
       guard.tick();
       settle();
       if (tenure != null) {
@@ -107,46 +117,69 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  /** Lets the machine catch up with whatever MicroRaft has just decided. */
+  private void resume() {
+    if (!stopped) {
+      settle();
+    }
+  }
+
+  /** Lets the state catch up with whatever MicroRaft has just decided. */
   private void settle() {
     guard.engine.settle();
     Leadership leadership = leadership();
     if (tenure != null && tenure.leadership != leadership) {
       follow();
     }
-    while (!stopped && applier.index() < guard.engine.commit()) {
-      long index = applier.index() + 1;
-      log.setCommit(index);
-      if (tenure == null) {
-        applier.apply(log.recent().get(index));
-      } else {
-        tenure.apply(index, log.recent().get(index));
-      }
+    while (!stopped && arrears.last() < guard.engine.commit()) {
+      commit(arrears.last() + 1);
+    }
+    if (!stopped) {
+      // Without a leader it may be elected, and the votes take about as long as this does.
+      arrears.work(leadership != null || leader() == null);
     }
     if (leadership != null && !stopped) {
       lead(leadership);
     }
   }
 
+  private void commit(long index) {
+    Entry entry = log.recent().get(index);
+    log.setCommit(index);
+    if (entry.getCommandsCount() > 0) {
+      lastCommandAtMillis = host.loop.millis();
+    }
+    if (tenure == null) {
+      arrears.add(entry);
+    } else {
+      tenure.apply(index, entry);
+    }
+  }
+
   private void lead(Leadership leadership) {
     if (tenure != null) {
       tenure.carryOn();
-    } else if (applier.index() >= leadership.firstIndex && log.isTermDurable()) {
+    } else if (applier.index() >= leadership.firstIndex
+        && arrears.isPaid()
+        && log.isTermDurable()) {
       tenure = new Tenure<>(guard, leadership, applier);
-      applier.machine.lead(leadership.term);
+      applier.machine().lead(leadership.term);
     }
   }
 
   private void follow() {
     if (tenure != null) {
       tenure = null;
-      applier.machine.follow();
+      applier.machine().follow();
     }
   }
 
   /** Null unless the machine has been told that it leads. */
   @Nullable Tenure<C, R> tenure() {
     return tenure;
+  }
+
+  long quietMillis() {
+    return host.loop.millis() - lastCommandAtMillis;
   }
 
   @Nullable String leader() {
@@ -161,7 +194,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         List.copyOf(members.getVotersList()),
         List.copyOf(members.getLearnersList()),
         log.durableStanding() == Standing.PROVEN,
-        applier.index(),
+        arrears.last(),
         waitingFor());
   }
 
@@ -205,7 +238,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   @Override
   public Point applied() {
-    return applier.point();
+    return arrears.end().point();
+  }
+
+  @Override
+  public boolean isCongested() {
+    long unwritten = Math.max(applier.store.unsavedBytes(), arrears.bytes());
+    return Math.max(log.unsyncedBytes(), unwritten) > CONGESTED_BYTES;
   }
 
   @Override
@@ -231,13 +270,14 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     long index = copy.getApplied().getIndex();
     boolean inLog =
         log.recent().has(index) && log.recent().get(index).getTerm() == copy.getApplied().getTerm();
-    if (receiver == null || index <= applier.index() || inLog || leadership() != null) {
+    if (receiver == null || index <= arrears.last() || inLog || leadership() != null) {
       abandonCopy();
       return;
     }
     receiver.finish();
     receiver = null;
     stopped = true;
+    applier.store.close();
     List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Seal.seal(copy)));
     log.whenDurable(
         () -> host.disk.writeState(switchOver, () -> host.disk.flushState(() -> restartOn(copy))));
@@ -250,6 +290,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     host.disk.writeState(List.of(applier.store.erasure()), () -> {});
     log.restartAfter(copy.getApplied());
     applier = appliers.apply(copy);
+    arrears = new Arrears(host, applier, log, this::resume);
+    lastCommandAtMillis = host.loop.millis();
     stopped = closed;
     restartEngine();
   }
@@ -270,6 +312,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     closed = true;
     stopped = true;
     log.close();
+    applier.store.close();
     sender.close();
     abandonCopy();
     host.loop.soon(this::follow);

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
@@ -7,6 +8,7 @@ import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.StateHead;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,23 @@ final class StateStore implements Store {
   /** Every replica is born with this index committed, so it always has a place to tell a leader. */
   static final long GENESIS = 1;
 
+  /** Followers work out a larger save for themselves. It would clog their links. */
+  private static final long MAX_DIFF_BYTES = 8 << 20;
+
+  /** Who is sent what a leader saves. */
+  interface Audience {
+    void share(long from, ByteString diff);
+  }
+
+  private record Packed(List<Change> changes, @Nullable ByteString diff) {}
+
   private final Host host;
   private final int group;
   private final long generation;
   private final Disk.Reader onDisk = new OnDisk();
   private Overlay unsaved = new Overlay(onDisk);
   private boolean saving;
+  private boolean closed;
   private long savedIndex;
   private long flushedIndex;
 
@@ -90,20 +103,61 @@ final class StateStore implements Store {
     flushedIndex = Math.max(flushedIndex, index);
   }
 
-  /** Waits for the log first, so that a state found ahead of its log is a sign of damage. */
-  void save(Point applied, DurableLog log) {
-    List<Change> changes = unsaved.changes(this::placeOf);
-    var head = StateHead.newBuilder().setGeneration(generation).setApplied(applied).build();
-    changes.add(new Change.Put(Keys.head(group), Seal.seal(head)));
-    unsaved = new Overlay(unsaved);
+  /** Saves the writes so far as the state at this point. No other save may be under way. */
+  void save(Point applied, DurableLog log, @Nullable Audience audience, Runnable saved) {
+    Overlay writes = unsaved;
+    long from = savedIndex;
+    boolean shared = audience != null && writes.bytes() <= MAX_DIFF_BYTES;
+    unsaved = new Overlay(writes);
     saving = true;
-    log.whenDurable(() -> host.disk.writeState(changes, () -> onSaved(applied.getIndex())));
+    host.loop.offload(
+        () -> new Packed(changesOf(writes), shared ? Diffs.pack(from, applied, writes) : null),
+        packed -> {
+          if (audience != null && packed.diff != null) {
+            audience.share(from, packed.diff);
+          }
+          write(packed.changes, applied, log, saved);
+        });
   }
 
-  private void onSaved(long index) {
-    unsaved.restOn(onDisk);
-    saving = false;
-    savedIndex = index;
+  /** Saves what a leader has written since this state's point. Nothing may be read meanwhile. */
+  void take(Diffs.Unpacked diff, Point applied, DurableLog log, Runnable saved) {
+    unsaved = new Overlay(onDisk);
+    saving = true;
+    write(diff.changes(), applied, log, saved);
+  }
+
+  private List<Change> changesOf(Overlay writes) {
+    var changes = new ArrayList<Change>();
+    writes.forEach(
+        (key, value) ->
+            changes.add(
+                value == null
+                    ? new Change.Delete(placeOf(key))
+                    : new Change.Put(placeOf(key), value)));
+    return changes;
+  }
+
+  /** Waits for the log first, so that a state found ahead of its log is a sign of damage. */
+  private void write(List<Change> changes, Point applied, DurableLog log, Runnable saved) {
+    if (closed) {
+      return;
+    }
+    var head = StateHead.newBuilder().setGeneration(generation).setApplied(applied).build();
+    changes.add(new Change.Put(Keys.head(group), Seal.seal(head)));
+    Runnable readable =
+        () -> {
+          unsaved.restOn(onDisk);
+          saving = false;
+          savedIndex = applied.getIndex();
+          saved.run();
+        };
+    log.whenDurable(() -> host.disk.writeState(changes, readable));
+  }
+
+  /** A save that is still being packed must not land after the switch to a copy, or an erasure. */
+  void close() {
+    closed = true;
   }
 
   /** Deletes what a crash in the middle of a copy has left under other generations. */
@@ -128,7 +182,7 @@ final class StateStore implements Store {
     return Keys.delete(group, generation, generation + 1);
   }
 
-  private byte[] placeOf(byte[] key) {
+  byte[] placeOf(byte[] key) {
     return Keys.of(group, generation, key);
   }
 

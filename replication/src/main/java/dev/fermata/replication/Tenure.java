@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fermata.replication.schema.Entry;
 import java.util.function.Consumer;
@@ -8,6 +9,9 @@ import java.util.function.Consumer;
  * A leadership that its machine has been told of: takes its requests, and sends them in batches.
  */
 final class Tenure<C extends MessageLite, R> {
+  /** Too little to delay an append, so an idle group needs no second connection. */
+  private static final int SMALL_DIFF_BYTES = 16 << 10;
+
   final Leadership leadership;
 
   private final Guard guard;
@@ -36,6 +40,13 @@ final class Tenure<C extends MessageLite, R> {
   void reshape(Consumer<Reshaper> request) {
     request.accept(leadership.reshaper);
     pumpSoon();
+  }
+
+  /** Sends a diff to the followers whose logs are near enough to have a use for it. */
+  void share(long from, ByteString diff) {
+    Host host = guard.host;
+    boolean bulk = diff.size() > SMALL_DIFF_BYTES;
+    leadership.holdersOf(from).forEach(follower -> host.send(follower, guard.group, diff, bulk));
   }
 
   long backlogBytes() {
@@ -79,7 +90,7 @@ final class Tenure<C extends MessageLite, R> {
     if (isAllCommitted()
         && !leadership.reshaper.act()
         && proposals.hasWaiting()
-        && !applier.isCongested(guard.log)) {
+        && !guard.owner.isCongested()) {
       int maxBytes = guard.host.settings.batchBytes();
       guard.engine.append(proposals.nextEntry(guard.log.last() + 1, maxBytes));
     }

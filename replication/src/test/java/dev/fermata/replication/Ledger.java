@@ -14,13 +14,15 @@ import java.util.Arrays;
  */
 final class Ledger implements Machine<BytesValue, Long> {
   private static final byte[] TOTALS = {0};
+  private static final byte BOOKMARKS = 2;
 
   final Log<BytesValue, Long> log;
-  long count;
   long leadingTerm;
 
   private final World world;
   private final Store store;
+  private long count;
+  private long savedCount;
   private long hash;
   private long lastTerm;
   private long lastNumber;
@@ -38,6 +40,33 @@ final class Ledger implements Machine<BytesValue, Long> {
       lastTerm = totals.getLong();
       lastNumber = totals.getLong();
     }
+    savedCount = count;
+  }
+
+  /** How many commands its replica's state has, which may have gone on without this machine. */
+  long count() {
+    byte[] saved = store.get(TOTALS);
+    if (saved == null || !savesAlike()) {
+      return count;
+    }
+    var totals = ByteBuffer.wrap(saved);
+    long stored = totals.getLong();
+    world.onApplied(stored, totals.getLong());
+    store.scan(
+        bookmark(0),
+        bookmark(Long.MAX_VALUE),
+        (key, _) -> {
+          if (!Arrays.equals(key, bookmark(stored))) {
+            world.fail("a diff was taken on the wrong base");
+          }
+          return true;
+        });
+    return Math.max(count, stored);
+  }
+
+  /** Each save moves it, so a diff deletes only the one that its own base has. */
+  private static byte[] bookmark(long count) {
+    return ByteBuffer.allocate(9).put(BOOKMARKS).putLong(count).array();
   }
 
   /** Proposes to store this many bytes under a key, or with none to delete it. */
@@ -70,6 +99,7 @@ final class Ledger implements Machine<BytesValue, Long> {
     } else {
       store.delete(key(key));
     }
+    world.count("applied");
     world.onApplied(++count, hash);
     return count;
   }
@@ -87,6 +117,16 @@ final class Ledger implements Machine<BytesValue, Long> {
   public void save() {
     var totals = ByteBuffer.allocate(32).putLong(count).putLong(hash);
     store.put(TOTALS, totals.putLong(lastTerm).putLong(lastNumber).array());
+    if (savesAlike()) {
+      store.delete(bookmark(savedCount));
+      store.put(bookmark(count), TOTALS);
+      savedCount = count;
+    }
+  }
+
+  @Override
+  public boolean savesAlike() {
+    return world.savesAlike;
   }
 
   @Override

@@ -22,7 +22,12 @@ final class Script extends World {
   Runnable delivery;
 
   Script(int size, Settings settings) {
+    this(size, settings, false);
+  }
+
+  Script(int size, Settings settings, boolean savesAlike) {
     super(1, size, 6 - size, settings);
+    this.savesAlike = savesAlike;
     for (Server server : servers) {
       server.holdsGroup = founders.contains(server.name);
       server.start(true);
@@ -92,7 +97,7 @@ final class Script extends World {
 
   private static boolean isWhole(Server server, long goal, String voters) {
     return server.isProven()
-        && server.ledger.count >= goal
+        && server.ledger.count() >= goal
         && server.report().voters().stream().sorted().toList().equals(names(voters));
   }
 

@@ -123,7 +123,7 @@ final class Server {
 
   @Override
   public String toString() {
-    return name + " " + (ledger == null ? "down" : "count=" + ledger.count + " " + report());
+    return name + " " + (ledger == null ? "down" : "count=" + ledger.count() + " " + report());
   }
 
   /** Lets the replicas' clock run slow, since no safety may depend on it. */

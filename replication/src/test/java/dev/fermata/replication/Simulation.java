@@ -102,7 +102,9 @@ final class Simulation extends World {
   private boolean isWhole(long goal) {
     return highestAcked >= goal
         && hasArrived()
-        && wanted.stream().map(this::server).allMatch(s -> s.isProven() && s.ledger.count >= goal);
+        && wanted.stream()
+            .map(this::server)
+            .allMatch(s -> s.isProven() && s.ledger.count() >= goal);
   }
 
   private boolean hasArrived() {

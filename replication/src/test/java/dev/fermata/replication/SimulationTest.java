@@ -22,10 +22,20 @@ class SimulationTest {
   @ParameterizedTest(name = "{0} replicas, {1}")
   @CsvSource({"1, NONE", "3, DISKS", "3, MEMBERS", "3, BOTH", "5, DISKS", "5, MEMBERS", "5, BOTH"})
   void nothingIsLostAndTheGroupHeals(int size, Faults faults) {
+    runSeeds(size, faults, false);
+  }
+
+  @ParameterizedTest(name = "{0} replicas, {1}")
+  @CsvSource({"3, DISKS", "3, BOTH", "5, BOTH"})
+  void norWhenFollowersTakeDiffs(int size, Faults faults) {
+    runSeeds(size, faults, true);
+  }
+
+  private static void runSeeds(int size, Faults faults, boolean savesAlike) {
     List<Outcome> outcomes =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
             .parallel()
-            .mapToObj(seed -> run(seed, size, faults, Settings.TINY))
+            .mapToObj(seed -> run(seed, size, faults, savesAlike))
             .toList();
 
     var figures = new TreeMap<String, Long>();
@@ -40,15 +50,21 @@ class SimulationTest {
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 5; seed++) {
-      assertThat(run(seed, 3, Faults.BOTH, Settings.TINY))
-          .isEqualTo(run(seed, 3, Faults.BOTH, Settings.TINY));
+      for (boolean savesAlike : List.of(false, true)) {
+        assertThat(run(seed, 3, Faults.BOTH, savesAlike))
+            .isEqualTo(run(seed, 3, Faults.BOTH, savesAlike));
+      }
     }
   }
 
   /** Each MicroRaft node adds a thread group to its caller's, which is slow once there are many. */
-  static Outcome run(long seed, int size, Faults faults, Settings settings) {
+  private static Outcome run(long seed, int size, Faults faults, boolean savesAlike) {
     return CompletableFuture.supplyAsync(
-            () -> new Simulation(seed, size, faults, settings).run(),
+            () -> {
+              var simulation = new Simulation(seed, size, faults, Settings.TINY);
+              simulation.savesAlike = savesAlike;
+              return simulation.run();
+            },
             task -> new Thread(new ThreadGroup("seed " + seed), task).start())
         .join();
   }

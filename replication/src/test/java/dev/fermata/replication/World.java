@@ -30,6 +30,9 @@ abstract class World {
   long highestSeen;
   long digest;
 
+  /** Whether the machines built from now on let followers take diffs. */
+  boolean savesAlike;
+
   private final Map<Long, Long> hashAtCount = new HashMap<>();
   private final Map<Integer, Long> startOfLeader = new HashMap<>();
   private final Set<Long> termsLed = new HashSet<>();

@@ -69,6 +69,11 @@ public final class Steward {
       }
 
       @Override
+      public boolean savesAlike() {
+        return machine.savesAlike();
+      }
+
+      @Override
       public void lead(long number) {
         term = new Term();
         term.eager = eagerTicks > 0;

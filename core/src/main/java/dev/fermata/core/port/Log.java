@@ -19,6 +19,7 @@ public interface Log<C, R> {
    * @param leader null if it knows of none
    * @param voters the committed voting members
    * @param learners members that are still catching up
+   * @param appliedIndex how far it knows the log to be committed; a follower's state may trail that
    * @param waitingFor why this replica cannot serve yet, in words for an operator; empty if it can
    */
   record Report(
@@ -43,6 +44,12 @@ public interface Log<C, R> {
    * The bytes that are proposed and not yet applied: the sign of a slow disk or a lost majority.
    */
   long backlogBytes();
+
+  /**
+   * For how long this replica has known of no further committed command, which is never longer than
+   * the last one has existed. A machine cannot tell, since it may be given its commands late.
+   */
+  long quietMillis();
 
   /** The node that this replica takes for the leader. Cheap, unlike {@link #report}. */
   @Nullable String leader();

@@ -10,7 +10,7 @@ import java.util.function.BiFunction;
 public interface Logs {
   /** How replicas reach those of other nodes. Messages may be lost, repeated or reordered. */
   interface Wire {
-    /** Sends a message; a bulk one is part of a copy of state, and must not delay the others. */
+    /** Sends a message; a bulk one carries state, and must not delay the others. */
     void send(String node, int group, ByteString message, boolean bulk);
   }
 
@@ -23,7 +23,7 @@ public interface Logs {
    * @param founders the group's first voters, the same list for the whole of its life
    * @param founding true only in the explicit step that founds the cluster. Otherwise a replica
    *     with an empty disk waits to be filled by a leader, and a group of them stays without one
-   * @param machines builds the state machine, now and after each copy of another replica's state
+   * @param machines builds the state machine, now and whenever its store has changed beneath it
    */
   <C extends MessageLite, R> Log<C, R> open(
       int group,

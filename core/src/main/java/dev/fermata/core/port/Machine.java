@@ -2,7 +2,7 @@ package dev.fermata.core.port;
 
 /**
  * The state machine of one replica. It is built from its {@link Store}, and built again when that
- * is replaced by another replica's copy.
+ * has been changed beneath it, by another replica's copy or by what the leader has saved.
  *
  * @param <C> its commands
  * @param <R> what applying one tells the proposer
@@ -16,6 +16,15 @@ public interface Machine<C, R> {
    * times a second while they come, so what lives for less than that may never be written at all.
    */
   void save();
+
+  /**
+   * Whether what the store holds after a {@link #save} depends on the commands alone, and not on
+   * when the machine was built, read or saved before. If so, followers need not run it: they take
+   * what their leader saves, and build one only to be elected or to bridge a gap.
+   */
+  default boolean savesAlike() {
+    return false;
+  }
 
   /** This replica is proven, leads in this term, and has applied every entry of earlier terms. */
   void lead(long term);

@@ -133,6 +133,11 @@ public final class Shard implements Machine<Command, Object> {
   }
 
   @Override
+  public boolean savesAlike() {
+    return true;
+  }
+
+  @Override
   public void lead(long term) {
     if (router.view().getRestoring()) {
       Runnable open =

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Shard time, which is what deadlines are in. Each command carries it. A new leader goes on from
- * the last command's time plus what its own monotonic clock has counted since it applied that
+ * the last command's time plus what its own monotonic clock has counted since it heard of that
  * command, which is never more than has really passed. So no jump of a wall clock and no failover
  * makes a timer early, and the time for which all replicas were down makes it late.
  */
@@ -17,7 +17,6 @@ final class ShardClock {
   private final Store store;
   private final Loop loop;
   private long applied;
-  private long appliedAtMillis;
 
   ShardClock(Store store, Loop loop) {
     this.store = store;
@@ -29,7 +28,6 @@ final class ShardClock {
   /** Takes the time of a command that is being applied. */
   long advanceTo(long time) {
     applied = Math.max(applied, time);
-    appliedAtMillis = loop.millis();
     return applied;
   }
 
@@ -38,8 +36,8 @@ final class ShardClock {
   }
 
   /** The clock that a leader who starts now stamps its commands with. */
-  LongSupplier lead() {
-    long offset = applied - appliedAtMillis;
+  LongSupplier lead(long millisSinceLastCommand) {
+    long offset = applied + millisSinceLastCommand - loop.millis();
     return () -> loop.millis() + offset;
   }
 

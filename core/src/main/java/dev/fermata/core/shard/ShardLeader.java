@@ -32,7 +32,8 @@ final class ShardLeader implements Server {
 
   ShardLeader(Shard shard, long termNumber) {
     this.shard = shard;
-    term = new Term(shard.log, shard.loop, shard.admission, shard.clock.lead());
+    term =
+        new Term(shard.log, shard.loop, shard.admission, shard.clock.lead(shard.log.quietMillis()));
     space = new SpaceLeader(shard.space, shard.loop, shard.router, term);
     shelf = new ShelfLeader(shard.shelf, term);
     home =

@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.DeltaSegment;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.SegmentSummary;
 import dev.fermata.core.space.channel.Tables;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
@@ -18,17 +19,20 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deltas of the last half minute, with which a snapshot undoes what came after its position.
  *
- * <p>They go to the store in segments, one write for each save. Nearly every snapshot is only
- * milliseconds old, so just the last two segments stay in memory, and a summary of the others.
+ * <p>They go to the store in segments, which are cut by shard time so that all replicas have the
+ * same. Nearly every snapshot is only milliseconds old, so just the last two segments stay in
+ * memory, and a summary of the others.
  */
 final class RecentDeltas {
   /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
   static final long KEEP_MILLIS = 45_000;
 
+  private static final long SEGMENT_MILLIS = 125;
   private static final int MOST_SEGMENT_BYTES = 1 << 20;
 
   /**
@@ -37,16 +41,30 @@ final class RecentDeltas {
    */
   private record Entry(AppliedCommit commit, Position highest) {}
 
-  /** The summary of a stored segment, with the sorted hashes of its channels and their names. */
-  private record Segment(long number, long time, Position highest, int[] hashes) {}
+  /** A stored segment. */
+  private static final class Segment {
+    final long number;
+    final SegmentSummary summary;
+
+    /** The sorted hashes of its channels and their names, once a snapshot has had to read it. */
+    int @Nullable [] hashes;
+
+    Segment(long number, SegmentSummary summary) {
+      this.number = number;
+      this.summary = summary;
+    }
+  }
 
   private final Store store;
   private final Deque<Segment> segments = new ArrayDeque<>();
+
+  /** Empty if the last segment was stored before this was built. */
   private List<Entry> lastStored = List.of();
+
   private List<Entry> open = new ArrayList<>();
   private int openBytes;
   private long openTime;
-  private long nextNumber;
+  private boolean openChanged;
   private Position horizon;
   private Position highest;
 
@@ -55,17 +73,20 @@ final class RecentDeltas {
     var record = store.get(Tables.HORIZON.bytes());
     horizon =
         record == null ? Position.getDefaultInstance() : Stored.parse(Position.parser(), record);
-    highest = horizon;
     store.scan(
-        Tables.RECENT.bytes(),
-        Tables.RECENT.end(),
+        Tables.SUMMARIES.bytes(),
+        Tables.SUMMARIES.end(),
         (key, bytes) -> {
-          var segment = Stored.parse(DeltaSegment.parser(), bytes);
-          nextNumber = Tables.RECENT.rest(key).number();
-          segment.getCommitsList().forEach(this::append);
-          close(segment.getTime());
-          return true;
+          var summary = Stored.parse(SegmentSummary.parser(), bytes);
+          return segments.add(new Segment(Tables.SUMMARIES.rest(key).number(), summary));
         });
+    highest = segments.isEmpty() ? horizon : segments.getLast().summary.getHighest();
+    var growing = store.get(Tables.OPEN_SEGMENT.bytes());
+    if (growing != null) {
+      var segment = Stored.parse(DeltaSegment.parser(), growing);
+      segment.getCommitsList().forEach(this::append);
+      openTime = segment.getTime();
+    }
   }
 
   void add(Position position, List<Delta> deltas, long time) {
@@ -74,8 +95,9 @@ final class RecentDeltas {
     }
     append(AppliedCommit.newBuilder().setPosition(position).addAllDeltas(deltas).build());
     openTime = time;
+    openChanged = true;
     if (openBytes > MOST_SEGMENT_BYTES) {
-      save();
+      close();
     }
   }
 
@@ -97,22 +119,25 @@ final class RecentDeltas {
   }
 
   void trim(long time) {
-    while (!segments.isEmpty() && segments.getFirst().time() + KEEP_MILLIS < time) {
+    if (!open.isEmpty() && time / SEGMENT_MILLIS != openTime / SEGMENT_MILLIS) {
+      close();
+    }
+    while (!segments.isEmpty() && segments.getFirst().summary.getTime() + KEEP_MILLIS < time) {
       var segment = segments.removeFirst();
-      horizon = segment.highest();
-      store.delete(Tables.RECENT.and(segment.number()).bytes());
+      horizon = segment.summary.getHighest();
+      store.delete(Tables.RECENT.and(segment.number).bytes());
+      store.delete(Tables.SUMMARIES.and(segment.number).bytes());
       store.put(Tables.HORIZON.bytes(), horizon.toByteArray());
     }
   }
 
   void save() {
-    if (open.isEmpty()) {
-      return;
+    if (openChanged && open.isEmpty()) {
+      store.delete(Tables.OPEN_SEGMENT.bytes());
+    } else if (openChanged) {
+      store.put(Tables.OPEN_SEGMENT.bytes(), openRecord());
     }
-    var segment = DeltaSegment.newBuilder().setTime(openTime);
-    open.forEach(entry -> segment.addCommits(entry.commit()));
-    store.put(Tables.RECENT.and(nextNumber).bytes(), segment.build().toByteArray());
-    close(openTime);
+    openChanged = false;
   }
 
   private void above(Position position, Predicate<int[]> mayMatter, Consumer<Delta> visitor) {
@@ -124,16 +149,31 @@ final class RecentDeltas {
         };
     walkBack(open, position, ifAbove);
     for (var segment : segments.reversed()) {
-      if (!SerialOrder.isBefore(position, segment.highest())) {
+      if (!SerialOrder.isBefore(position, segment.summary.getHighest())) {
         return;
       }
-      if (segment == segments.getLast()) {
+      if (segment == segments.getLast() && !lastStored.isEmpty()) {
         walkBack(lastStored, position, ifAbove);
-      } else if (mayMatter.test(segment.hashes())) {
-        var record = store.get(Tables.RECENT.and(segment.number()).bytes());
-        Stored.parse(DeltaSegment.parser(), record).getCommitsList().forEach(ifAbove);
+      } else if (segment.hashes == null || mayMatter.test(segment.hashes)) {
+        read(segment).forEach(ifAbove);
       }
     }
+  }
+
+  private List<AppliedCommit> read(Segment segment) {
+    var record = store.get(Tables.RECENT.and(segment.number).bytes());
+    var commits = Stored.parse(DeltaSegment.parser(), record).getCommitsList();
+    if (segment.hashes == null) {
+      segment.hashes =
+          commits.stream()
+              .flatMap(commit -> commit.getDeltasList().stream())
+              .map(Delta::getChannel)
+              .flatMapToInt(channel -> IntStream.of(hash(channel), channel.getName().hashCode()))
+              .sorted()
+              .distinct()
+              .toArray();
+    }
+    return commits;
   }
 
   private static void walkBack(List<Entry> entries, Position to, Consumer<AppliedCommit> visitor) {
@@ -150,18 +190,22 @@ final class RecentDeltas {
     openBytes += commit.getSerializedSize();
   }
 
-  private void close(long time) {
-    var hashes = IntStream.builder();
-    for (var entry : open) {
-      for (var delta : entry.commit().getDeltasList()) {
-        hashes.add(hash(delta.getChannel())).add(delta.getChannel().getName().hashCode());
-      }
-    }
-    segments.add(
-        new Segment(nextNumber++, time, highest, hashes.build().sorted().distinct().toArray()));
+  private void close() {
+    long number = segments.isEmpty() ? 0 : segments.getLast().number + 1;
+    var summary = SegmentSummary.newBuilder().setTime(openTime).setHighest(highest).build();
+    store.put(Tables.RECENT.and(number).bytes(), openRecord());
+    store.put(Tables.SUMMARIES.and(number).bytes(), summary.toByteArray());
+    segments.add(new Segment(number, summary));
     lastStored = open;
     open = new ArrayList<>();
     openBytes = 0;
+    openChanged = true;
+  }
+
+  private byte[] openRecord() {
+    var segment = DeltaSegment.newBuilder().setTime(openTime);
+    open.forEach(entry -> segment.addCommits(entry.commit()));
+    return segment.build().toByteArray();
   }
 
   private static int hash(ChannelId channel) {

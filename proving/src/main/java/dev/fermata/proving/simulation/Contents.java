@@ -13,14 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** What a replica stores, without what each arranges for itself. Reads check those parts. */
+/** What a replica stores, without the one hint that reads move. */
 record Contents(Map<ByteString, ByteString> records) {
-  /** Deltas are cut into segments when a replica saves. */
-  private static final List<Key> LOCAL = List.of(Tables.RECENT, Tables.HORIZON);
-
   static Contents of(Resident<?, ?> replica) {
     var records = new LinkedHashMap<>(replica.contents());
-    records.keySet().removeIf(key -> LOCAL.stream().anyMatch(table -> isIn(table, key)));
     var ages = records.keySet().stream().filter(key -> isIn(Tables.AGES, key)).toList();
     records.replaceAll(
         (key, value) -> isIn(Tables.CHANNELS, key) ? withoutTrueHint(key, value, ages) : value);

@@ -107,9 +107,10 @@ final class Inquest {
   }
 
   private void compareReplicas(int group) {
-    var replicas = fleet.replicasOf(group);
-    var contents =
-        replicas.stream().map(c -> Contents.of(c.resident(group).orElseThrow())).toList();
+    var replicas = new ArrayList<Resident<?, ?>>();
+    fleet.replicasOf(group).forEach(c -> replicas.add(c.resident(group).orElseThrow()));
+    replicas.getFirst().witness().ifPresent(replicas::add);
+    var contents = replicas.stream().map(Contents::of).toList();
     for (int i = 1; i < replicas.size(); i++) {
       var differences = contents.getFirst().differences(contents.get(i));
       if (!differences.isEmpty()) {

@@ -23,6 +23,7 @@ final class SoloLog<C, R> implements Log<C, R> {
   private long term = 1;
   private boolean leading;
   private long appliedIndex;
+  private long appliedAtMillis;
   private boolean saveIsDue;
 
   SoloLog(String node, Loop loop, BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
@@ -30,6 +31,7 @@ final class SoloLog<C, R> implements Log<C, R> {
     this.loop = loop;
     this.machines = machines;
     this.machine = machines.apply(this, store);
+    this.appliedAtMillis = loop.millis();
     inThisTerm(this::lead);
   }
 
@@ -61,6 +63,7 @@ final class SoloLog<C, R> implements Log<C, R> {
     inThisTerm(
         () -> {
           appliedIndex++;
+          appliedAtMillis = loop.millis();
           saveLater();
           applied.accept(machine.apply(command));
         });
@@ -87,6 +90,11 @@ final class SoloLog<C, R> implements Log<C, R> {
   @Override
   public long backlogBytes() {
     return 0;
+  }
+
+  @Override
+  public long quietMillis() {
+    return loop.millis() - appliedAtMillis;
   }
 
   @Override

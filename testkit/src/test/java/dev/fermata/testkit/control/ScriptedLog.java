@@ -38,6 +38,11 @@ final class ScriptedLog<C, R> implements Log<C, R> {
   }
 
   @Override
+  public long quietMillis() {
+    return 0;
+  }
+
+  @Override
   public void propose(C command, Consumer<R> applied) {}
 
   @Override

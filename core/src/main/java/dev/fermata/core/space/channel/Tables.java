@@ -32,6 +32,12 @@ public final class Tables {
   /** The highest {@code Position} whose deltas have been trimmed. */
   public static final Key HORIZON = Key.of(0x23);
 
+  /** Segment's number: its {@code SegmentSummary}. */
+  public static final Key SUMMARIES = Key.of(0x24);
+
+  /** The {@code DeltaSegment} that is still growing. */
+  public static final Key OPEN_SEGMENT = Key.of(0x25);
+
   private Tables() {}
 
   static Key within(Key table, ChannelId channel) {

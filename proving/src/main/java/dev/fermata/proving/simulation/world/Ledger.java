@@ -29,6 +29,10 @@ public final class Ledger {
     return linesOf(group).size();
   }
 
+  List<Object> commands(int group) {
+    return linesOf(group).stream().map(Line::command).toList();
+  }
+
   void applied(String node, int group, int index, Object command, Object result) {
     var known = linesOf(group);
     if (index == known.size()) {

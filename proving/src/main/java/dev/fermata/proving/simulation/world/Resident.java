@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
+import dev.fermata.testkit.memory.MemoryStore;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 
 /** A replica's machine, under watch. It reports to the ledger, and is otherwise left alone. */
 public final class Resident<C, R> implements Machine<C, R> {
@@ -18,20 +21,32 @@ public final class Resident<C, R> implements Machine<C, R> {
   private final Ledger ledger;
   private final Log<C, R> log;
   private final Store store;
+  private final BiFunction<Log<C, R>, Store, Machine<C, R>> machines;
   private final Machine<C, R> machine;
   private int applied;
   private boolean leading;
 
   Resident(
-      String node, int group, Ledger ledger, Log<C, R> log, Store store, Machine<C, R> machine) {
+      String node,
+      int group,
+      Ledger ledger,
+      Log<C, R> log,
+      Store store,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
     this.node = node;
     this.group = group;
     this.ledger = ledger;
     this.log = log;
     this.store = store;
-    this.machine = machine;
+    this.machines = machines;
+    this.machine = machines.apply(log, store);
+    this.applied = saved();
+  }
+
+  /** More than this machine has applied, once its replica has gone on by its leader's diffs. */
+  private int saved() {
     var count = store.get(COUNT);
-    this.applied = count == null ? 0 : ByteBuffer.wrap(count).getInt();
+    return count == null ? 0 : ByteBuffer.wrap(count).getInt();
   }
 
   @Override
@@ -45,6 +60,11 @@ public final class Resident<C, R> implements Machine<C, R> {
   public void save() {
     machine.save();
     store.put(COUNT, ByteBuffer.allocate(Integer.BYTES).putInt(applied).array());
+  }
+
+  @Override
+  public boolean savesAlike() {
+    return machine.savesAlike();
   }
 
   @Override
@@ -65,7 +85,7 @@ public final class Resident<C, R> implements Machine<C, R> {
   }
 
   public boolean isCurrent() {
-    return applied == ledger.length(group);
+    return Math.max(applied, saved()) == ledger.length(group);
   }
 
   public Log.Report report() {
@@ -74,7 +94,9 @@ public final class Resident<C, R> implements Machine<C, R> {
 
   /** All that it would store if it saved now. Only for a run that is over. */
   public Map<ByteString, ByteString> contents() {
-    save();
+    if (applied >= saved()) {
+      save();
+    }
     var contents = new LinkedHashMap<ByteString, ByteString>();
     store.scan(
         new byte[0],
@@ -83,7 +105,27 @@ public final class Resident<C, R> implements Machine<C, R> {
     return contents;
   }
 
-  boolean belongsTo(Log<?, ?> other) {
-    return log == other;
+  /**
+   * Where followers only take what their leader saves, nothing checks the leader. So this is a
+   * second machine, which has applied all of the group's commands and has never saved.
+   */
+  @SuppressWarnings("unchecked") // The ledger has them from this group's own machines.
+  public Optional<Resident<C, R>> witness() {
+    if (!savesAlike()) {
+      return Optional.empty();
+    }
+    var witness = new Resident<>("a witness", group, ledger, log, new MemoryStore(), machines);
+    ledger.commands(group).forEach(command -> witness.apply((C) command));
+    return Optional.of(witness);
+  }
+
+  /** Whether the same replica has since had its store replaced by this one. */
+  boolean isReplacedBy(Log<?, ?> otherLog, Store otherStore) {
+    return log == otherLog && store != otherStore;
+  }
+
+  @Override
+  public String toString() {
+    return node;
   }
 }

@@ -32,10 +32,9 @@ record WatchedLogs(String node, Logs real, Ledger ledger, Map<Integer, Resident<
         founding,
         commands,
         (log, store) -> {
-          var resident =
-              new Resident<>(node, group, ledger, log, store, machines.apply(log, store));
+          var resident = new Resident<>(node, group, ledger, log, store, machines);
           var earlier = residents.put(group, resident);
-          if (earlier != null && earlier.belongsTo(log)) {
+          if (earlier != null && earlier.isReplacedBy(log, store)) {
             ledger.copied(node, group);
           }
           return resident;

@@ -1,0 +1,56 @@
+package dev.fermata.replication;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Diff;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Point;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Packs a leader's save for its followers, and unpacks it. Both are work for another thread. */
+final class Diffs {
+  /** A diff as a follower's disk takes it. */
+  record Unpacked(long from, long to, int toTerm, List<Change> changes) {}
+
+  private Diffs() {}
+
+  /** The whole message. */
+  static ByteString pack(long from, Point to, Overlay writes) {
+    var diff = Diff.newBuilder().setFrom(from).setTo(to.getIndex()).setToTerm(to.getTerm());
+    writes.forEach(
+        (key, value) -> {
+          if (value == null) {
+            diff.addDeleted(unsafeWrap(key));
+          } else {
+            diff.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
+          }
+        });
+    return Envelope.newBuilder()
+        .setDiff(unsafeWrap(Seal.seal(diff.build())))
+        .build()
+        .toByteString();
+  }
+
+  /** Null if it is damaged. */
+  static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> placeOf) {
+    Diff diff = Seal.open(sealed.toByteArray(), Diff.parser());
+    if (diff == null) {
+      return null;
+    }
+    var changes = new ArrayList<Change>(diff.getKeysCount() + diff.getDeletedCount() + 1);
+    for (int i = 0; i < diff.getKeysCount(); i++) {
+      byte[] key = placeOf.apply(diff.getKeys(i).toByteArray());
+      changes.add(new Change.Put(key, diff.getValues(i).toByteArray()));
+    }
+    for (ByteString key : diff.getDeletedList()) {
+      changes.add(new Change.Delete(placeOf.apply(key.toByteArray())));
+    }
+    return new Unpacked(diff.getFrom(), diff.getTo(), diff.getToTerm(), changes);
+  }
+}
