@@ -11,18 +11,29 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Guards votes and pre-votes. A candidate's are held back from MicroRaft until they may count. */
 final class Elections {
+  /** A lost message must not cost a whole round, since the rounds grow ever longer. */
+  private static final long REPEAT_MILLIS = 75;
+
   private final Guard guard;
   private final Host host;
   private final DurableLog log;
   private final Engine engine;
   private final Map<String, Envelope> granted = new LinkedHashMap<>();
+  private final Set<String> unanswered = new LinkedHashSet<>();
   private @Nullable RaftMessage campaign;
+  private long askedAt;
+
+  /** The start that this replica last voted for. It alone may be given that vote again. */
+  private long askerOfVote;
+
   private long campaignRound;
   private long standsFrom;
   private boolean refused;
@@ -47,14 +58,13 @@ final class Elections {
   /** Sends the library's request for a vote or a pre-vote. All voters get the same object. */
   void ask(String voter, RaftMessage request) {
     if (request != campaign) {
-      campaign = request;
-      campaignRound = guard.post.round();
-      granted.clear();
-      refused = false;
+      begin(request);
     }
     if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
       return;
     }
+    unanswered.add(voter);
+    askedAt = host.now();
     var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
     var envelope = guard.post.envelope(request.getTerm());
     if (request instanceof VoteRequest vote) {
@@ -65,10 +75,37 @@ final class Elections {
     guard.post.sendWhenDurable(voter, envelope);
   }
 
+  /** A pre-vote binds nobody, so slow answers to the last round may as well count in the next. */
+  private void begin(RaftMessage request) {
+    boolean again =
+        request instanceof PreVoteRequest
+            && campaign instanceof PreVoteRequest last
+            && last.getTerm() == request.getTerm();
+    campaignRound = again ? Math.min(campaignRound, guard.post.round()) : guard.post.round();
+    campaign = request;
+    granted.clear();
+    unanswered.clear();
+    refused = false;
+  }
+
+  void tick() {
+    var request = campaign;
+    if (request == null) {
+      return;
+    }
+    int from = request.getTerm() - (request instanceof PreVoteRequest ? 1 : 0);
+    if (engine.leader() != null || from != log.term()) {
+      campaign = null;
+    } else if (host.now() - askedAt >= REPEAT_MILLIS && log.isTermDurable()) {
+      List.copyOf(unanswered).forEach(voter -> ask(voter, request));
+    }
+  }
+
   void onRequest(String candidate, Envelope request) {
     boolean binding = request.hasVoteRequest();
     int term = request.getTerm();
-    if (binding && term == log.term() && !log.vote().isEmpty() && host.enforces(Rule.VOTE_ONCE)) {
+    boolean voted = binding && term == log.term() && !log.vote().isEmpty();
+    if (voted && request.getStart() != askerOfVote && host.enforces(Rule.VOTE_ONCE)) {
       return;
     }
     Candidacy candidacy = binding ? request.getVoteRequest() : request.getPreVoteRequest();
@@ -121,6 +158,7 @@ final class Elections {
       envelope.setStanding(Standing.UNPROVEN);
     }
     if (answer instanceof VoteResponse vote) {
+      askerOfVote = vote.isGranted() ? request.getStart() : askerOfVote;
       envelope.setVote(Vote.newBuilder().setGranted(vote.isGranted()));
     } else {
       envelope.setPreVote(Vote.newBuilder().setGranted(((PreVoteResponse) answer).isGranted()));
@@ -129,6 +167,9 @@ final class Elections {
   }
 
   void onVote(String voter, Envelope vote) {
+    if (vote.getAnswersRound() > campaignRound) {
+      unanswered.remove(voter);
+    }
     if (vote.getVote().getGranted() || vote.getPreVote().getGranted()) {
       onGranted(voter, vote);
     } else if (vote.hasVote()) {

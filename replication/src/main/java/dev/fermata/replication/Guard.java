@@ -101,6 +101,7 @@ final class Guard implements Engine.Listener {
 
   void tick() {
     engine.tick();
+    elections.tick();
     Leadership leading = leadership();
     if (leading != null) {
       leading.tick();

@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class Residents {
   private static final Logger LOG = LoggerFactory.getLogger(Residents.class);
 
+  private static final int TICKS_UNTIL_EXPLAINING = 30;
+
   private record Resident(Log<?, ?> log, Steward steward) {}
 
   private final Commons commons;
@@ -44,6 +46,7 @@ final class Residents {
   private final Logs logs;
   private final Positions positions;
   private final Map<Integer, Resident> residents = new TreeMap<>();
+  private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
   private boolean hasSeenAView;
 
   Residents(
@@ -138,6 +141,7 @@ final class Residents {
     var resident = residents.remove(group);
     if (resident != null) {
       LOG.info("Group {} has moved away; deleting what this node has of it", group);
+      leaderlessTicks.remove(group);
       router.replicaClosed(group);
       resident.log().retire();
     }
@@ -146,6 +150,15 @@ final class Residents {
   void tick() {
     boolean stopping = commons.isStopping();
     residents.values().forEach(resident -> resident.steward().tick(resident.log(), stopping));
+    residents.forEach((group, resident) -> explainIfLeaderless(group, resident.log()));
+  }
+
+  private void explainIfLeaderless(int group, Log<?, ?> log) {
+    if (log.leader() != null) {
+      leaderlessTicks.remove(group);
+    } else if (leaderlessTicks.merge(group, 1, Integer::sum) == TICKS_UNTIL_EXPLAINING) {
+      LOG.info("Group {} has had no leader here for 3 s: {}", group, log.report().waitingFor());
+    }
   }
 
   /** The nodes with which this lane shares a group. */
