@@ -14,8 +14,13 @@ import java.util.function.Consumer;
 public final class BackupLeader {
   /** The shard, as a backup uses it. */
   public interface Host {
-    /** Brings the store up to date, and gives the shard time of what it then holds. */
-    long save();
+    /**
+     * Brings the store up to date, and gives the shard time of what it then holds. Until the end,
+     * whoever is granted a hold takes a position only afterwards.
+     */
+    long begin();
+
+    void end();
 
     /** Calls back once all that has been proposed so far is applied. */
     void flush(Runnable applied);
@@ -69,13 +74,16 @@ public final class BackupLeader {
   }
 
   public void close() {
-    images.sitting = null;
+    if (images.sitting != null) {
+      images.sitting = null;
+      host.end();
+    }
   }
 
   private BackupResponse open(long backup) {
     var sitting = images.sitting;
     if (sitting == null) {
-      sitting = new Sitting(backup, loop.random().nextLong(), host.save(), images.store);
+      sitting = new Sitting(backup, loop.random().nextLong(), host.begin(), images.store);
       images.sitting = sitting;
       askedAt = loop.millis();
     }

@@ -1,5 +1,6 @@
 package dev.fermata.core.commit;
 
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
@@ -10,7 +11,6 @@ import dev.fermata.core.schema.Decisions;
 import dev.fermata.core.schema.Forget;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Inquiry;
-import dev.fermata.core.schema.Position;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,7 @@ public final class Coordinator {
   private final long term;
   private final Attempts attempts;
   private final Router router;
-  private final Consumer<Consumer<Position>> positions;
+  private final Sequencer positions;
   private final Consumer<HomeCommand> propose;
   private final Map<AttemptId, Drive> drives = new LinkedHashMap<>();
   private final Map<Integer, Settling> settling = new LinkedHashMap<>();
@@ -53,7 +53,7 @@ public final class Coordinator {
       long term,
       Attempts attempts,
       Router router,
-      Consumer<Consumer<Position>> positions,
+      Sequencer positions,
       Consumer<HomeCommand> propose) {
     this.home = home;
     this.term = term;

@@ -1,5 +1,6 @@
 package dev.fermata.core.commit;
 
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Asking;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
@@ -11,12 +12,15 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one attempt from its prepares to the decision that the home should log. */
 final class Voting {
@@ -25,10 +29,19 @@ final class Voting {
 
   private final Attempt attempt;
   private final Router router;
-  private final Consumer<Consumer<Position>> positions;
+  private final Sequencer positions;
   private final Consumer<Decide> conclude;
   private final Map<Integer, Asking> asked = new LinkedHashMap<>();
   private final List<Part> unasked;
+
+  /** The position that was fetched while it prepared, once that has come. */
+  private @Nullable Position early;
+
+  private boolean fetchesEarly;
+
+  /** What that must be above; null if some shard could not say. */
+  private @Nullable Position footprint = Position.getDefaultInstance();
+
   private boolean mayHold;
   private long holdingSince;
   private boolean over;
@@ -38,7 +51,7 @@ final class Voting {
       Attempt attempt,
       boolean inherited,
       Router router,
-      Consumer<Consumer<Position>> positions,
+      Sequencer positions,
       Consumer<Decide> conclude) {
     this.attempt = attempt;
     this.mayHold = inherited;
@@ -61,9 +74,12 @@ final class Voting {
               .setPart(part);
       var request = SpaceRequest.newBuilder().setPrepare(prepare);
       int shard = part.getShard();
-      asked.put(
-          shard,
-          router.askSpace(shard, request, 0, response -> onVerdict(shard, response.getVerdict())));
+      asked.put(shard, router.askSpace(shard, request, 0, response -> onVote(shard, response)));
+    }
+    // Requests for positions cannot be called off, so none must pile up in vain.
+    if (unasked.isEmpty() && !router.isLeaderless(Groups.CONTROL)) {
+      fetchesEarly = true;
+      positions.next(this::onEarly);
     }
   }
 
@@ -89,18 +105,37 @@ final class Voting {
     asked.clear();
   }
 
-  private void onVerdict(int shard, Verdict verdict) {
+  private void onVote(int shard, SpaceResponse vote) {
     asked.remove(shard);
-    if (verdict != Verdict.GRANTED) {
-      abort(shard, verdict);
+    if (vote.getVerdict() != Verdict.GRANTED) {
+      abort(shard, vote.getVerdict());
       return;
     }
     mayHold = true;
+    footprint =
+        footprint != null && vote.hasFootprint()
+            ? SerialOrder.later(footprint, vote.getFootprint())
+            : null;
     if (asked.isEmpty() && !unasked.isEmpty()) {
       prepare();
-    } else if (asked.isEmpty()) {
-      // Only now: a reader that misses one of the holds must get a lower position than this.
-      positions.accept(this::commit);
+    } else if (asked.isEmpty() && (early != null || !fetchesEarly)) {
+      takePosition();
+    }
+  }
+
+  private void onEarly(Position position) {
+    early = position;
+    if (asked.isEmpty() && !over) {
+      takePosition();
+    }
+  }
+
+  /** All holds are granted. Whoever has missed one of them must come before this commit. */
+  private void takePosition() {
+    if (early != null && footprint != null && SerialOrder.isBefore(footprint, early)) {
+      commit(early);
+    } else {
+      positions.next(this::commit);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import static java.util.function.Predicate.not;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Asking;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * takes one round trip, and costs the leader one packet each way. If the witnesses fail it, it asks
  * again and has the leader confirm its own lead, which takes two.
  */
-public final class Positions {
+public final class Positions implements Sequencer {
   /** With one, a latecomer would wait out another's round trip before beginning its own. */
   static final int MOST_IN_FLIGHT = 16;
 
@@ -44,10 +45,8 @@ public final class Positions {
     this.witnesses = new Witnesses(router.self().getNode(), loop);
   }
 
-  /**
-   * Calls back with a position that nobody else gets, and that is above every one which anybody had
-   * got before this call. It waits for as long as the control group has no leader.
-   */
+  /** Waits for as long as the control group has no leader. */
+  @Override
   public void next(Consumer<Position> then) {
     gathering.add(then);
     if (gathering.size() == 1) {

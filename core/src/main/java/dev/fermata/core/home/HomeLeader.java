@@ -5,6 +5,7 @@ import dev.fermata.core.journal.Extracts;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Agenda;
 import dev.fermata.core.schema.Answer;
@@ -21,7 +22,6 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Start;
@@ -59,7 +59,7 @@ public final class HomeLeader implements Home.Listener {
       Router router,
       Loop loop,
       Monitor monitor,
-      Consumer<Consumer<Position>> positions) {
+      Sequencer positions) {
     this.home = home;
     this.office = office;
     this.policy = policy;

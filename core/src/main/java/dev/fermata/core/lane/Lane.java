@@ -54,7 +54,7 @@ public final class Lane implements Network.Receiver {
     this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, detours);
     this.library = new Library(router, loop, commons.programs());
     var positions = new Positions(router, loop);
-    var snapshots = new Snapshots(router, loop, positions::next);
+    var snapshots = new Snapshots(router, loop, positions);
     var admission = new Admission(loop);
     this.residents = new Residents(commons, index, loop, admission, router, logs, positions);
     this.worker =

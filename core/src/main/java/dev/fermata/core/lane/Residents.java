@@ -122,7 +122,7 @@ final class Residents {
 
   private Shard shard(int shard, Log<Command, Object> log, Store store) {
     return new Shard(
-        shard, log, store, router, loop, admission, positions::next, commons.settings().shard());
+        shard, log, store, router, loop, admission, positions, commons.settings().shard());
   }
 
   private <C extends MessageLite, R> void open(

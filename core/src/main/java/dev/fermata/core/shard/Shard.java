@@ -10,6 +10,7 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.program.Shelf;
@@ -17,9 +18,7 @@ import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Piece;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.space.Space;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. While its replica leads, it also has a {@link ShardLeader}. */
@@ -44,7 +43,7 @@ public final class Shard implements Machine<Command, Object> {
   final Router router;
   final Loop loop;
   final Admission admission;
-  final Consumer<Consumer<Position>> positions;
+  final Sequencer positions;
   final Settings settings;
   final ShardClock clock;
   final Shelf shelf;
@@ -66,7 +65,7 @@ public final class Shard implements Machine<Command, Object> {
       Router router,
       Loop loop,
       Admission admission,
-      Consumer<Consumer<Position>> positions,
+      Sequencer positions,
       Settings settings) {
     this.number = number;
     this.log = log;

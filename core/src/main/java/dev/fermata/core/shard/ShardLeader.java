@@ -34,7 +34,7 @@ final class ShardLeader implements Server {
     this.shard = shard;
     term =
         new Term(shard.log, shard.loop, shard.admission, shard.clock.lead(shard.log.quietMillis()));
-    space = new SpaceLeader(shard.space, shard.loop, shard.router, term);
+    space = new SpaceLeader(shard.space, shard.loop, shard.router, shard.positions, term);
     shelf = new ShelfLeader(shard.shelf, term);
     home =
         new HomeLeader(
@@ -47,7 +47,7 @@ final class ShardLeader implements Server {
             shard.loop,
             shard.settings.monitor(),
             shard.positions);
-    backup = new BackupLeader(shard.images, new Sitter(shard, term), shard.loop);
+    backup = new BackupLeader(shard.images, new Sitter(shard, term, space), shard.loop);
     home.open();
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
   }

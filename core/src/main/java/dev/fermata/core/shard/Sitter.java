@@ -1,15 +1,22 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
+import dev.fermata.core.space.SpaceLeader;
 import java.util.HashSet;
 import java.util.function.BooleanSupplier;
 
 /** A shard and its leader's term, as they sit for a backup. */
-record Sitter(Shard shard, Term term) implements BackupLeader.Host {
+record Sitter(Shard shard, Term term, SpaceLeader space) implements BackupLeader.Host {
   @Override
-  public long save() {
+  public long begin() {
+    space.backupBegins();
     shard.save();
     return shard.clock.applied();
+  }
+
+  @Override
+  public void end() {
+    space.backupEnds();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fermata.core.snapshot;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Position;
@@ -48,7 +49,7 @@ final class Paging {
 
   private final Shards shards;
   private final Loop loop;
-  private final Snapshots.Sequencer sequencer;
+  private final Sequencer sequencer;
   private final List<Query> queries;
   private final int limit;
   private final Consumer<Outcome<Snapshots.Reading>> then;
@@ -66,7 +67,7 @@ final class Paging {
   Paging(
       Shards shards,
       Loop loop,
-      Snapshots.Sequencer sequencer,
+      Sequencer sequencer,
       List<Query> queries,
       int limit,
       Consumer<Outcome<Snapshots.Reading>> then) {

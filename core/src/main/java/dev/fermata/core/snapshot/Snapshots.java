@@ -1,6 +1,7 @@
 package dev.fermata.core.snapshot;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Check;
@@ -16,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks at the whole space as it is at one position: after the commits below it, and no others. */
 public final class Snapshots {
-  /** Hands out a position that is above all those given before the call. It may take for ever. */
-  public interface Sequencer {
-    void next(Consumer<Position> then);
-  }
-
   /**
    * One page of a read.
    *

@@ -23,8 +23,8 @@ import java.util.function.Consumer;
 /**
  * Answers checks and reads at a position, on a leader that has been confirmed since they arrived.
  *
- * <p>A commit takes its position after its holds are granted. So whatever belongs in the snapshot
- * is by now applied or held, and later holds can be ignored. A reader waits for the overlapping
+ * <p>A hold that is granted later commits above the reader's {@link Footprints footprint}. So
+ * whatever belongs in the snapshot is by now applied or held. A reader waits for the overlapping
  * holds that are there already, and never makes a writer wait.
  */
 final class Readers {
@@ -65,12 +65,14 @@ final class Readers {
 
   private final Space space;
   private final Agenda agenda;
+  private final Footprints footprints;
   private final Map<Long, Set<Waiting>> byHold = new HashMap<>();
   private int waiting;
 
-  Readers(Space space, Agenda agenda) {
+  Readers(Space space, Agenda agenda, Footprints footprints) {
     this.space = space;
     this.agenda = agenda;
+    this.footprints = footprints;
   }
 
   void check(Check check, Consumer<Checked> reply) {
@@ -78,12 +80,14 @@ final class Readers {
       reply.accept(checkNow(check));
       return;
     }
+    footprints.checked(check);
     start(
         mark -> tryCheck(check, mark, reply),
         () -> reply.accept(Checked.newBuilder().setHeldUp(true).build()));
   }
 
   void read(Read read, Consumer<Page> reply) {
+    footprints.read(read);
     start(
         mark -> tryRead(read, mark, reply),
         () -> reply.accept(Page.newBuilder().setHeldUp(true).build()));

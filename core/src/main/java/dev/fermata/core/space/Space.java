@@ -3,6 +3,7 @@ package dev.fermata.core.space;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
@@ -20,6 +21,8 @@ public final class Space {
   /** Hears of holds from inside {@link #apply}, and so should only take notes. */
   interface Observer {
     default void granted() {}
+
+    default void committed(Hold hold, Position position) {}
 
     default void released(Hold hold, boolean committed) {}
   }
@@ -114,6 +117,7 @@ public final class Space {
       if (hold != null) {
         if (decision.hasPosition()) {
           recent.add(decision.getPosition(), hold.prepare().getPart().getDeltasList(), shardTime);
+          observer.committed(hold, decision.getPosition());
         }
         release(hold, decision.hasPosition());
       }

@@ -1,7 +1,9 @@
 package dev.fermata.core.space;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
@@ -29,6 +31,7 @@ public final class SpaceLeader {
   private final Agenda agenda;
   private final Indexer indexer;
   private final Finder finder;
+  private final Footprints footprints;
   private final Readers readers;
   private final Watchers watchers;
   private final Inquiries inquiries;
@@ -36,7 +39,7 @@ public final class SpaceLeader {
   private final Deque<Release> releases = new ArrayDeque<>();
   private boolean closed;
 
-  public SpaceLeader(Space space, Loop loop, Router router, Host host) {
+  public SpaceLeader(Space space, Loop loop, Router router, Sequencer sequencer, Host host) {
     var events = new Events();
     this.space = space;
     this.loop = loop;
@@ -44,7 +47,8 @@ public final class SpaceLeader {
     this.agenda = new Agenda(loop);
     this.indexer = new Indexer(space.channels, host);
     this.finder = new Finder(space, agenda);
-    this.readers = new Readers(space, agenda);
+    this.footprints = new Footprints(sequencer);
+    this.readers = new Readers(space, agenda, footprints);
     this.watchers = new Watchers(space, agenda);
     this.inquiries = new Inquiries(space.holds, agenda, router, events);
     this.turns = new Turns(space, agenda, inquiries::isStuck);
@@ -53,6 +57,15 @@ public final class SpaceLeader {
 
   public void serve(SpaceRequest request, Consumer<SpaceResponse> reply) {
     indexer.whenReadyFor(request, () -> answer(request, reply));
+  }
+
+  /** A backup reads everything, at a position that is not known when it begins. */
+  public void backupBegins() {
+    footprints.blur();
+  }
+
+  public void backupEnds() {
+    footprints.renew();
   }
 
   /** Drops every open request; their askers go on to the next leader. */
@@ -82,7 +95,7 @@ public final class SpaceLeader {
       case TURN ->
           turns.request(request.getTurn(), it -> reply.accept(response.setTurn(it).build()));
       case PREPARE ->
-          prepare(request.getPrepare(), it -> reply.accept(response.setVerdict(it).build()));
+          prepare(request.getPrepare(), it -> reply.accept(vote(request.getPrepare(), it)));
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
       case KIND_NOT_SET -> reply.accept(response.build());
     }
@@ -103,6 +116,13 @@ public final class SpaceLeader {
     } else {
       judged.accept(Verdict.BUSY);
     }
+  }
+
+  private SpaceResponse vote(Prepare prepare, Verdict verdict) {
+    var vote = SpaceResponse.newBuilder().setVerdict(verdict);
+    var hold = space.holds.get(prepare.getAttempt());
+    var footprint = hold == null ? null : footprints.under(hold);
+    return (footprint == null ? vote : vote.setFootprint(footprint)).build();
   }
 
   private void settle(Settle settle, Runnable applied) {
@@ -128,6 +148,11 @@ public final class SpaceLeader {
     @Override
     public void granted() {
       inquiries.keepWatch();
+    }
+
+    @Override
+    public void committed(Hold hold, Position position) {
+      footprints.committed(hold, position);
     }
 
     @Override

@@ -60,7 +60,7 @@ public final class Rig {
       this.group = Groups.ofShard(shard);
       this.store = store;
       this.space = new Space(store);
-      this.leader = new SpaceLeader(space, loop, router, this);
+      this.leader = new SpaceLeader(space, loop, router, Rig.this::nextPosition, this);
       router.host(group, this::serve);
     }
 

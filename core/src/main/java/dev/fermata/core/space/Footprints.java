@@ -1,0 +1,89 @@
+package dev.fermata.core.space;
+
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest positions at which channels were read, checked or committed to. A commit fetches its
+ * position while it prepares, and may keep it if it is above the footprints on all that it holds:
+ * then nobody who missed the holds comes after it. See journal/fewer-hops.md.
+ *
+ * <p>Channels that hash alike share a footprint, which at worst costs a commit a second position.
+ */
+final class Footprints {
+  private static final int SLOTS = 1_024;
+
+  private final Sequencer sequencer;
+  private final Position[] latest = new Position[SLOTS];
+
+  /** Is above whatever has left no footprint here; null while that is not known. */
+  private @Nullable Position ground;
+
+  private long blurs;
+
+  /** What earlier leaders have answered is unknown, but lies below any position fetched now. */
+  Footprints(Sequencer sequencer) {
+    this.sequencer = sequencer;
+    Arrays.fill(latest, Position.getDefaultInstance());
+    renew();
+  }
+
+  /** From now on the space is read in ways that leave no footprints. */
+  void blur() {
+    blurs++;
+    ground = null;
+  }
+
+  /** All reading that left no footprints is over. */
+  void renew() {
+    long asOf = blurs;
+    sequencer.next(position -> ground = asOf == blurs ? position : ground);
+  }
+
+  void read(Read read) {
+    var channel = read.getQuery().getPattern().getChannel();
+    tread(read.getQuery().getEveryKey() ? ofEveryKey(channel) : of(channel), read.getPosition());
+  }
+
+  void checked(Check check) {
+    for (var claim : check.getClaimsList()) {
+      tread(of(claim.getPattern().getChannel()), check.getPosition());
+    }
+  }
+
+  void committed(Hold hold, Position position) {
+    for (var stake : hold.stakes()) {
+      tread(of(stake.channel()), position);
+    }
+  }
+
+  /** The latest footprint on a hold's channels, or null if only a new position is sure to do. */
+  @Nullable Position under(Hold hold) {
+    var under = ground;
+    if (under != null) {
+      for (var stake : hold.stakes()) {
+        under = SerialOrder.later(under, latest[of(stake.channel())]);
+        under = SerialOrder.later(under, latest[ofEveryKey(stake.channel())]);
+      }
+    }
+    return under;
+  }
+
+  private void tread(int slot, Position position) {
+    latest[slot] = SerialOrder.later(latest[slot], position);
+  }
+
+  private static int of(ChannelId channel) {
+    return Math.floorMod(31 * channel.getName().hashCode() + channel.getKey().hashCode(), SLOTS);
+  }
+
+  private static int ofEveryKey(ChannelId channel) {
+    return Math.floorMod(channel.getName().hashCode(), SLOTS);
+  }
+}
