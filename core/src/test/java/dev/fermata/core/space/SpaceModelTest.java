@@ -226,7 +226,7 @@ class SpaceModelTest {
       var claim = claimNear(model.at(snapshot.position()));
       var check = Check.newBuilder().setPosition(snapshot.position()).addClaims(claim).build();
       var answers = new ArrayList<Checked>();
-      new Readers(eitherReplica(), agenda()).check(check, answers::add);
+      new Readers(eitherReplica(), agenda(), new Footprints(_ -> {})).check(check, answers::add);
       if (!answers.isEmpty() && !hasExpired(snapshot, answers.getFirst().getExpired())) {
         settleBelow(snapshot);
         long count = NaiveSpace.count(model.at(snapshot.position()), claim.getPattern());
