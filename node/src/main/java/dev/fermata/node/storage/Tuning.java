@@ -27,6 +27,8 @@ final class Tuning implements AutoCloseable {
   final Options log =
       common()
           .setCompressionType(CompressionType.NO_COMPRESSION)
+          // Writing over an old file changes no metadata, so a sync is one write instead of three.
+          .setRecycleLogFileNum(3)
           .setLevel0FileNumCompactionTrigger(16)
           .setLevel0SlowdownWritesTrigger(64)
           .setLevel0StopWritesTrigger(96)
