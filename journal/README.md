@@ -19,6 +19,7 @@ that was busy with other work; the pages say which.
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
 | [Indexes on demand](indexes-on-demand.md) | Where tuples are kept |
 | [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |
+| [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |
 | [Old disks](old-disks.md) | Why a disk cannot show that it is current |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |

@@ -28,3 +28,4 @@ version was never committed, the one that stands was judged against the design a
 | The mends of `ONE_STATE` and of chaos's load, above | Both put strictness back. | **Right**, on a third reading. |
 | The nodes' log filter `EarlyBirds` | It hides the stack trace of a connection that arrives just before the gateway serves. | **Right, and narrow**: one logger, one message, one exception. The tests' search of the logs is unchanged. The connection is still closed, which a client takes as unknown. |
 | The integration tests' default timeout | 10 minutes, not 3. | **Right.** No test had failed on it, and it is not a limit of any fault test's own. |
+| The simulation's `ONE_STATE` and `ONE_LOG`, when followers stopped applying | No test had failed. A follower counts as current by what its store holds. The recent deltas are now compared too, and each shard's whole log is applied again by a machine that never saves, whose results and bytes must match. | Awaits a second opinion. |

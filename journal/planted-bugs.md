@@ -4,13 +4,14 @@ A check that has never failed may be unable to. Each patch in [proving/planted](
 one real mistake. `proving/planted/run` applies it to a scratch copy of the files that it touches,
 compiles those, and runs seeds from 1 upward until one fails.
 
-The simulation catches 20 of 21. The seed is the first that failed at commit 548b019, so it says
+The simulation catches 22 of 23. The seed is the first that failed when the patch was last changed, so it says
 roughly how many it takes; any change to the code deals the cards anew.
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
 | `abort-on-unchecked-view` | A workflow aborts on what it observed, though that is no longer so. | `SERIAL_ORDER` | 4 |
 | `ack-before-fsync` | A follower acknowledges entries that its disk does not have yet. | `ONE_LOG` | 12 |
+| `diff-on-later-base` | A follower takes a diff although it has saved a state in the middle of it. | `ONE_STATE` | 1 |
 | `grant-ignores-other-claims` | A hold is granted though it could make the claims of an earlier one false. | `SERIAL_ORDER` | 290 |
 | `last-decision-stands` | A later decision replaces an earlier one. | `INVARIANT` | 2 |
 | `log-trimmed-before-flush` | The log is trimmed up to what is applied, though the state has not been flushed. | `FINISHES` | 17 |
@@ -21,8 +22,9 @@ roughly how many it takes; any change to the code deals the cards anew.
 | `read-sees-later-commits` | A read forgets to undo the commits above its position. | `SERIAL_ORDER` | 1 |
 | `read-skips-holds` | A read does not wait for the holds that overlap it. | `SERIAL_ORDER` | 1 |
 | `resent-once-call` | A once call whose owner was lost is sent again. | `SENT_ONCE` | 1 |
-| `timers-by-wall-clock` | Shard time follows the wall clock. | `FINISHES` | 2 |
-| `timers-fire-early` | A new leader counts the time since its replica started as not yet logged. | `TRUE_RESULT` | 14 |
+| `saves-differ` | A save ends the segment of recent deltas, so the stored bytes depend on when it came. | `ONE_STATE` | 1 |
+| `timers-by-wall-clock` | Shard time follows the wall clock. | `ONE_OUTCOME` | 33 |
+| `timers-fire-early` | A new leader counts the time since its replica started as not yet logged. | `TRUE_RESULT` | 18 |
 | `trusted-old-disk` | A replica believes whatever disk it starts on. | `ONE_LOG` | 8 |
 | `unconfirmed-sequencer` | Positions are handed out without confirming the lead. | `HONEST_ANSWERS` | 16 |
 | `unconfirmed-shard-leader` | A shard answers a read without confirming that it still leads. | `SERIAL_ORDER` | 30 |

@@ -26,6 +26,8 @@ final class Database implements Disk.Reader, AutoCloseable {
     T run() throws RocksDBException;
   }
 
+  private static final int SMALL_CHANGE_BYTES = 96;
+
   private final Path folder;
   private final RocksDB db;
   private final WriteOptions writing;
@@ -102,7 +104,7 @@ final class Database implements Disk.Reader, AutoCloseable {
   void write(List<Change> changes) {
     call(
         () -> {
-          try (var batch = new WriteBatch()) {
+          try (var batch = new WriteBatch(sizeOf(changes))) {
             for (Change change : changes) {
               switch (change) {
                 case Change.Put(var key, var value) -> batch.put(key, value);
@@ -114,6 +116,15 @@ final class Database implements Disk.Reader, AutoCloseable {
             return true;
           }
         });
+  }
+
+  /** Roughly. A batch that has to grow copies itself again and again. */
+  private static int sizeOf(List<Change> changes) {
+    long bytes = 0;
+    for (Change change : changes) {
+      bytes += SMALL_CHANGE_BYTES + (change instanceof Change.Put put ? put.value().length : 0);
+    }
+    return (int) Math.min(bytes, Integer.MAX_VALUE);
   }
 
   void flush() {
