@@ -3,11 +3,12 @@ package dev.fermata.node.gateway;
 import static dev.fermata.node.security.Role.ADMIN;
 import static dev.fermata.node.security.Role.ANYONE;
 import static dev.fermata.node.security.Role.READ;
-import static io.vertx.core.http.HttpMethod.DELETE;
-import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.lane.Admin;
@@ -15,7 +16,6 @@ import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
-import io.vertx.core.buffer.Buffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -62,7 +62,7 @@ final class AdminRoutes {
         });
   }
 
-  private static Buffer healthy() {
+  private static ByteString healthy() {
     return Documents.object(json -> json.writeStringField("status", "ok"));
   }
 
@@ -103,8 +103,7 @@ final class AdminRoutes {
       admin.backup(
           BackupRequest.parseFrom(exchange.body()),
           exchange.whenDone(
-              it ->
-                  exchange.answer(200, "application/x-protobuf", Buffer.buffer(it.toByteArray()))));
+              it -> exchange.answer(200, "application/x-protobuf", it.toByteString())));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("The body must be a BackupRequest of backup.proto.", e);
     }

@@ -1,10 +1,10 @@
 package dev.fermata.node.gateway;
 
 import static dev.fermata.node.security.Role.ANYONE;
-import static io.vertx.core.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.GET;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.node.console.Asset;
-import io.vertx.core.buffer.Buffer;
 import java.util.List;
 
 /** The static files. They say nothing about the cluster. */
@@ -36,6 +36,6 @@ final class ConsoleRoutes {
     exchange.addHeader("content-security-policy", Asset.POLICY);
     exchange.addHeader("x-content-type-options", "nosniff");
     exchange.addHeader("cache-control", "no-cache");
-    exchange.answer(200, asset.type(), Buffer.buffer(asset.content()));
+    exchange.answer(200, asset.type(), ByteString.copyFrom(asset.content()));
   }
 }

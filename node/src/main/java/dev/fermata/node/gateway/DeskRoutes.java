@@ -3,11 +3,12 @@ package dev.fermata.node.gateway;
 import static dev.fermata.node.security.Role.ANYONE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
-import static io.vertx.core.http.HttpMethod.DELETE;
-import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.Query;
@@ -16,7 +17,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
-import io.vertx.core.buffer.Buffer;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,6 +25,9 @@ import java.util.function.Consumer;
 final class DeskRoutes {
   private static final int USUAL_ROWS = 1_000;
   private static final int MOST_ROWS = 10_000;
+  private static final AsciiString TRACE = AsciiString.cached("traceparent");
+  private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
+  private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
 
   private final Desk desk;
 
@@ -44,7 +48,7 @@ final class DeskRoutes {
 
   private void start(Exchange exchange) {
     var form = Form.ofBody(exchange.body(), List.of("type", "input"));
-    var trace = Parameters.trace(exchange.header("traceparent"));
+    var trace = Parameters.trace(exchange.header(TRACE));
     var input = form.value("input").canonical();
     desk.start(exchange.subject(), form.text("type"), input, trace, withStatus(exchange, 202));
   }
@@ -79,8 +83,8 @@ final class DeskRoutes {
         exchange.whenDone(receipt -> exchange.answer(200, acknowledgement(receipt))));
   }
 
-  private static Buffer acknowledgement(Receipt receipt) {
-    return Buffer.buffer(receipt == Receipt.REPEATED ? "{\"repeat\":true}" : "{\"repeat\":false}");
+  private static ByteString acknowledgement(Receipt receipt) {
+    return receipt == Receipt.REPEATED ? REPEAT : NO_REPEAT;
   }
 
   private void read(Exchange exchange) {

@@ -3,12 +3,12 @@ package dev.fermata.node.gateway;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.lane.Overview;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots.Reading;
 import dev.fermata.core.tuple.SerialOrder;
-import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,7 +26,7 @@ final class Documents {
 
   private Documents() {}
 
-  static Buffer object(Fields fields) {
+  static ByteString object(Fields fields) {
     var bytes = new ByteArrayOutputStream(256);
     try (var json = JSON.createGenerator(bytes)) {
       json.writeStartObject();
@@ -35,10 +35,10 @@ final class Documents {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Buffer.buffer(bytes.toByteArray());
+    return UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
   }
 
-  static Buffer status(Status status) {
+  static ByteString status(Status status) {
     return object(json -> writeStatus(json, status));
   }
 
@@ -64,7 +64,7 @@ final class Documents {
     return ending.getCommitted() ? "committed" : "aborted";
   }
 
-  static Buffer reading(Reading reading) {
+  static ByteString reading(Reading reading) {
     return object(
         json -> {
           json.writeStringField("position", SerialOrder.text(reading.position()));
@@ -85,7 +85,7 @@ final class Documents {
         });
   }
 
-  static Buffer cluster(Overview overview) {
+  static ByteString cluster(Overview overview) {
     var view = overview.view();
     return object(
         json -> {

@@ -2,9 +2,10 @@ package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.route.Outcome;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
+import dev.fermata.node.http.Request;
+import dev.fermata.node.http.Response;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -15,16 +16,16 @@ import org.slf4j.LoggerFactory;
 /** One request, and its one response. */
 final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
-  private static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
-  private static final CharSequence PROBLEM =
-      HttpHeaders.createOptimized("application/problem+json");
+  private static final CharSequence JSON = AsciiString.cached("application/json");
+  private static final CharSequence PROBLEM = AsciiString.cached("application/problem+json");
 
-  private final HttpServerRequest request;
+  private final Request request;
   private final IntConsumer answered;
   private ByteString body = ByteString.EMPTY;
+  private List<Response.Header> headers = List.of();
   private boolean over;
 
-  Exchange(HttpServerRequest request, IntConsumer answered) {
+  Exchange(Request request, IntConsumer answered) {
     this.request = request;
     this.answered = answered;
   }
@@ -48,20 +49,22 @@ final class Exchange {
 
   /** The last segment of the path, decoded. */
   String subject() {
-    var path = request.path();
+    var path = Parameters.path(request.target());
     return Parameters.decode(path.substring(path.lastIndexOf('/') + 1));
   }
 
   @Nullable String parameter(String name) {
-    return request.query() == null ? null : request.getParam(name);
+    var values = parameters(name);
+    return values.isEmpty() ? null : values.getFirst();
   }
 
   List<String> parameters(String name) {
-    return request.params().getAll(name);
+    return Parameters.inQuery(request.target(), name);
   }
 
-  @Nullable String header(String name) {
-    return request.getHeader(name);
+  /** Only until its route's handler returns. */
+  @Nullable String header(AsciiString name) {
+    return request.header(name);
   }
 
   /** A callback that answers every outcome but success itself. Nothing escapes from it. */
@@ -80,18 +83,17 @@ final class Exchange {
   }
 
   void addHeader(String name, String value) {
-    if (!over) {
-      request.response().putHeader(name, value);
-    }
+    headers = new ArrayList<>(headers);
+    headers.add(new Response.Header(name, value));
   }
 
-  void answer(int status, Buffer json) {
+  void answer(int status, ByteString json) {
     answer(status, JSON, json);
   }
 
   void refuse(Problem problem) {
-    if (problem.invitesRetry() && !over) {
-      request.response().putHeader("retry-after", "1");
+    if (problem.invitesRetry()) {
+      addHeader("retry-after", "1");
     }
     if (problem.status() == 401) {
       addHeader("www-authenticate", "Bearer");
@@ -99,20 +101,17 @@ final class Exchange {
     answer(problem.status(), PROBLEM, problem.document());
   }
 
-  void answer(int status, CharSequence type, Buffer content) {
+  void answer(int status, CharSequence type, ByteString content) {
     if (over) {
       return;
     }
     over = true;
     answered.accept(status);
-    var response = request.response();
-    if (!response.closed()) {
-      var _ = response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, type).end(content);
-    }
+    request.respond(new Response(status, type, headers, content));
   }
 
   void apologise(Throwable bug) {
-    var path = request.path().replaceFirst("(?<=^/v1/replies/).*", "{token}");
+    var path = Parameters.path(request.target()).replaceFirst("(?<=^/v1/replies/).*", "{token}");
     LOG.error("Failed to handle {} {}", request.method(), path, bug);
     refuse(new Problem(500, "This node failed; its log says why. The outcome is unknown."));
   }

@@ -5,17 +5,9 @@ import static java.util.stream.Collectors.joining;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.lane.Admin;
-import dev.fermata.node.loop.Flushes;
+import dev.fermata.node.http.Request;
+import dev.fermata.node.http.Server;
 import dev.fermata.node.loop.LaneLoop;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.vertx.core.Future;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpServerRequest;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,37 +15,21 @@ import java.util.List;
  * One lane's share of the HTTP port. A connection stays on the lane that it was dealt to, so a
  * request is read, routed and answered on one thread.
  */
-public final class Gateway {
-  private static final int MOST_STREAMS = 200_000;
+public final class Gateway implements Request.Handler {
   private static final int MOST_OPEN_REQUESTS = 250_000;
-  private static final int WINDOW_BYTES = 16 << 20;
-  private static final int IDLE_SECONDS = 600;
 
   private final LaneLoop loop;
   private final Door door;
   private final Meters meters;
   private final Intake intake = new Intake();
   private final List<Route> routes = new ArrayList<>();
-  private int spareSockets;
   private int openRequests;
 
-  /**
-   * Must be made on the loop's thread.
-   *
-   * @param mostSockets connections beyond this are closed, so that the disk keeps its descriptors
-   */
   public Gateway(
-      LaneLoop loop,
-      Door door,
-      Desk desk,
-      Admin admin,
-      Inspector inspector,
-      Meters meters,
-      int mostSockets) {
+      LaneLoop loop, Door door, Desk desk, Admin admin, Inspector inspector, Meters meters) {
     this.loop = loop;
     this.door = door;
     this.meters = meters;
-    this.spareSockets = mostSockets;
     routes.addAll(new DeskRoutes(desk).routes());
     routes.addAll(new AdminRoutes(admin).routes());
     var backRoom = new BackRoom(loop);
@@ -62,55 +38,25 @@ public final class Gateway {
     routes.add(meters.route(loop));
   }
 
-  public Future<HttpServer> listen(String host, int port) {
-    var options =
-        new HttpServerOptions()
-            .setAcceptBacklog(4_096)
-            .setIdleTimeout(IDLE_SECONDS)
-            .setMaxInitialLineLength(16 << 10)
-            .setMaxChunkSize(64 << 10)
-            .setUseSemicolonAsQueryParamDelimiter(false)
-            // Without these, Vert.x puts WebSocket handlers in the way of every request.
-            .setPerFrameWebSocketCompressionSupported(false)
-            .setPerMessageWebSocketCompressionSupported(false)
-            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MOST_STREAMS))
-            .setHttp2ConnectionWindowSize(WINDOW_BYTES)
-            // A client may give up all of its waits at once.
-            .setHttp2RstFloodMaxRstFramePerWindow(MOST_STREAMS);
-    if (door instanceof Door.Locked(var security)) {
-      security.secure(options);
-    }
-    return loop.context()
-        .owner()
-        .createHttpServer(options)
-        .connectionHandler(this::admit)
-        .exceptionHandler(_ -> {})
-        .invalidRequestHandler(Gateway::refuseMalformed)
-        .requestHandler(this::route)
-        .listen(port, host);
+  /** What a port needs to deal connections to this lane, up to this many. */
+  public Server server(int mostSockets) {
+    var tls = door instanceof Door.Locked(var security) ? security.serving() : null;
+    return new Server(loop, this, tls, mostSockets);
   }
 
-  private void admit(HttpConnection connection) {
-    connection.exceptionHandler(_ -> {}).closeHandler(_ -> spareSockets++);
-    if (--spareSockets < 0) {
-      var _ = connection.close();
-    } else {
-      Flushes.gatherOn(connection);
-    }
-  }
-
-  private void route(HttpServerRequest request) {
-    var path = String.valueOf(request.path());
+  @Override
+  public Request.Body begin(Request request) {
+    var path = Parameters.path(request.target());
     for (var route : routes) {
-      if (route.method().equals(request.method()) && route.matches(path)) {
-        begin(request, route);
-        return;
+      if (route.method().name().equals(request.method()) && route.matches(path)) {
+        return begin(request, route);
       }
     }
-    refuseUnrouted(request, path);
+    refuseUnrouted(new Exchange(request, _ -> {}), path);
+    return Request.Body.IGNORED;
   }
 
-  private void begin(HttpServerRequest request, Route route) {
+  private Request.Body begin(Request request, Route route) {
     long since = System.nanoTime();
     var exchange =
         new Exchange(
@@ -126,37 +72,33 @@ public final class Gateway {
     } else if (openRequests > MOST_OPEN_REQUESTS) {
       exchange.refuse(new Problem(429, "This node holds too many open requests."));
     } else {
-      intake.gather(request, route, exchange);
+      return intake.gather(request, route, exchange);
     }
+    return Request.Body.IGNORED;
   }
 
-  private void refuseUnrouted(HttpServerRequest request, String path) {
+  private void refuseUnrouted(Exchange exchange, String path) {
     var allowed =
         routes.stream()
             .filter(route -> route.matches(path))
             .map(route -> route.method().name())
             .collect(joining(", "));
     if (allowed.isEmpty()) {
-      refuse(request, new Problem(404, "There is nothing at this path."));
+      exchange.refuse(new Problem(404, "There is nothing at this path."));
     } else {
-      request.response().putHeader(HttpHeaders.ALLOW, allowed);
-      refuse(request, new Problem(405, "This path takes only " + allowed + "."));
+      exchange.addHeader("allow", allowed);
+      exchange.refuse(new Problem(405, "This path takes only " + allowed + "."));
     }
   }
 
-  private static void refuseMalformed(HttpServerRequest request) {
-    request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-    refuse(
-        request,
-        switch (request.decoderResult().cause()) {
-          case TooLongHttpLineException _ -> new Problem(414, "The request line is too long.");
-          case TooLongHttpHeaderException _ -> new Problem(431, "The headers are too long.");
-          case null, default -> new Problem(400, "This is not a valid HTTP request.");
-        });
-    var _ = request.connection().close();
-  }
-
-  private static void refuse(HttpServerRequest request, Problem problem) {
-    new Exchange(request, _ -> {}).refuse(problem);
+  @Override
+  public void refuse(Request request, int status) {
+    var why =
+        switch (status) {
+          case 414 -> "The request line is too long.";
+          case 431 -> "The headers are too long.";
+          default -> "This is not a valid HTTP request.";
+        };
+    new Exchange(request, _ -> {}).refuse(new Problem(status, why));
   }
 }

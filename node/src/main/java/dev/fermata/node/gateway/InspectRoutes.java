@@ -2,13 +2,13 @@ package dev.fermata.node.gateway;
 
 import static dev.fermata.node.security.Role.ADMIN;
 import static dev.fermata.node.security.Role.READ;
-import static io.vertx.core.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.Browse;
-import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,14 +55,13 @@ final class InspectRoutes {
   }
 
   private void export(Exchange exchange) {
-    Consumer<Buffer> send = bytes -> exchange.answer(200, "application/x-protobuf", bytes);
+    Consumer<ByteString> send = bytes -> exchange.answer(200, "application/x-protobuf", bytes);
     inspector.export(
         exchange.subject(),
-        exchange.whenDone(
-            export -> backRoom.prepare(exchange, () -> Buffer.buffer(export.toByteArray()), send)));
+        exchange.whenDone(export -> backRoom.prepare(exchange, export::toByteString, send)));
   }
 
-  private <T> Consumer<Outcome<T>> answering(Exchange exchange, Function<T, Buffer> report) {
+  private <T> Consumer<Outcome<T>> answering(Exchange exchange, Function<T, ByteString> report) {
     return exchange.whenDone(
         found ->
             backRoom.prepare(

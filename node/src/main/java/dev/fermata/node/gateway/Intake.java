@@ -2,10 +2,9 @@ package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpVersion;
+import dev.fermata.node.http.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 
 /** Gathers the bodies of one lane's requests, within a bound for each and a bound for all. */
 final class Intake {
@@ -16,42 +15,40 @@ final class Intake {
 
   private long gatheredBytes;
 
-  void gather(HttpServerRequest request, Route route, Exchange exchange) {
-    var body = new Body(request, route, exchange);
-    request.handler(body::add).endHandler(_ -> body.end()).exceptionHandler(_ -> body.cut());
-    if ("100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
-      var _ = request.response().writeContinue();
-    }
+  Request.Body gather(Request request, Route route, Exchange exchange) {
+    return new Body(request, route, exchange);
   }
 
-  private final class Body {
-    private final HttpServerRequest request;
+  private final class Body implements Request.Body {
+    private final Request request;
     private final Route route;
     private final Exchange exchange;
     private ByteString bytes = ByteString.EMPTY;
     private long length;
     private boolean dropped;
-    private boolean handled;
 
-    Body(HttpServerRequest request, Route route, Exchange exchange) {
+    Body(Request request, Route route, Exchange exchange) {
       this.request = request;
       this.route = route;
       this.exchange = exchange;
     }
 
-    void add(Buffer chunk) {
-      length += chunk.length();
+    @Override
+    public void add(ByteBuf chunk) {
+      length += chunk.readableBytes();
       if (length > MOST_DISCARDED_BYTES) {
-        hangUp();
+        end();
+        request.hangUp();
       } else if (length > route.mostBodyBytes() || gatheredBytes > MOST_GATHERED_BYTES) {
         drop();
       } else if (!dropped) {
-        gatheredBytes += chunk.length();
-        bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(chunk.getBytes()));
+        gatheredBytes += chunk.readableBytes();
+        bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
       }
     }
 
-    void end() {
+    @Override
+    public void end() {
       if (length > route.mostBodyBytes()) {
         int mebibytes = route.mostBodyBytes() >> 20;
         exchange.refuse(new Problem(413, "The body may have " + mebibytes + " MiB at most."));
@@ -60,30 +57,20 @@ final class Intake {
       } else {
         var whole = bytes;
         drop();
-        handled = true;
         exchange.handle(whole, route.handler());
       }
     }
 
-    void cut() {
-      if (!handled) {
-        drop();
-        exchange.refuse(new Problem(400, "The body did not arrive whole."));
-      }
+    @Override
+    public void cut() {
+      drop();
+      exchange.refuse(new Problem(400, "The body did not arrive whole."));
     }
 
     private void drop() {
       dropped = true;
       gatheredBytes -= bytes.size();
       bytes = ByteString.EMPTY;
-    }
-
-    private void hangUp() {
-      end();
-      var _ =
-          request.version() == HttpVersion.HTTP_2
-              ? request.response().reset(0)
-              : request.connection().close();
     }
   }
 }

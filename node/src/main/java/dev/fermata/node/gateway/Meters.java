@@ -4,6 +4,7 @@ import static dev.fermata.node.security.Role.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.node.loop.LaneLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
@@ -15,8 +16,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +81,6 @@ public final class Meters {
         exchange ->
             loop.offload(
                 registry::scrape,
-                text -> exchange.answer(200, PROMETHEUS_TEXT, Buffer.buffer(text))));
+                text -> exchange.answer(200, PROMETHEUS_TEXT, ByteString.copyFromUtf8(text))));
   }
 }

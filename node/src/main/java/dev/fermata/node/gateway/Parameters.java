@@ -2,9 +2,11 @@ package dev.fermata.node.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +14,32 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
   private static final long MOST_WAIT_MILLIS = 60_000;
   private static final Pattern WAIT = Pattern.compile("([0-9]{1,12}(?:\\.[0-9]{1,9})?)(ms|s|m|h|)");
+  private static final Pattern ORIGIN = Pattern.compile("^[A-Za-z]+://[^/]*/?");
   private static final Pattern TRACE =
       Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
 
   private Parameters() {}
 
+  /** The path of a request's target, which on its way through a proxy may be a whole URL. */
+  static String path(String target) {
+    int query = target.indexOf('?');
+    var path = query < 0 ? target : target.substring(0, query);
+    return path.startsWith("/") ? path : ORIGIN.matcher(path).replaceFirst("/");
+  }
+
+  static List<String> inQuery(String target, String name) {
+    if (target.indexOf('?') < 0) {
+      return List.of();
+    }
+    var query = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
+    return query.parameters().getOrDefault(name, List.of());
+  }
+
   /** Decodes a segment of a path strictly, so that two different ids never become one. */
   static String decode(String segment) {
+    if (isPlain(segment)) {
+      return segment;
+    }
     var bytes = ByteBuffer.allocate(segment.length());
     try {
       for (int i = 0; i < segment.length(); i++) {
@@ -33,6 +54,15 @@ final class Parameters {
     } catch (CharacterCodingException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IllegalArgumentException("The path is not percent-encoded UTF-8.", e);
     }
+  }
+
+  private static boolean isPlain(String segment) {
+    for (int i = 0; i < segment.length(); i++) {
+      if (segment.charAt(i) == '%' || segment.charAt(i) > 0x7f) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A longer wait than the API allows is cut short: the client asks again either way. */

@@ -1,11 +1,12 @@
 package dev.fermata.node.gateway;
 
+import dev.fermata.node.http.Request;
 import dev.fermata.node.security.Role;
 import dev.fermata.node.security.Tokens;
 import dev.fermata.node.security.Tokens.Verdict;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.NetUtil;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.HostAndPort;
 import java.time.Instant;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ final class Porter {
   private Porter() {}
 
   /** Null if the request may go on to a route that needs this role. */
-  static @Nullable Problem objection(Door door, HttpServerRequest request, Role needed) {
+  static @Nullable Problem objection(Door door, Request request, Role needed) {
     if (isCrossSite(request)) {
       return new Problem(403, "Pages of other sites may not use this cluster.");
     }
@@ -33,17 +34,21 @@ final class Porter {
   }
 
   /** A browser names the page's origin in every request that could change something. */
-  private static boolean isCrossSite(HttpServerRequest request) {
-    var origin = request.getHeader(HttpHeaders.ORIGIN);
+  private static boolean isCrossSite(Request request) {
+    var origin = request.header(HttpHeaderNames.ORIGIN);
     return origin != null && !origin.endsWith("://" + request.authority());
   }
 
   /** A site that points its own name at loopback shares an origin with the node. */
-  private static boolean isRebound(HttpServerRequest request, String ownHost) {
-    var authority = request.authority();
+  private static boolean isRebound(Request request, String ownHost) {
+    var named = request.authority();
+    if (named == null) {
+      return false;
+    }
+    var authority = HostAndPort.parseAuthority(named, -1);
     if (authority == null) {
       // Browsers take names, such as those with a comma, that do not parse here.
-      return request.getHeader(HttpHeaders.HOST) != null;
+      return true;
     }
     return !authority.host().equalsIgnoreCase(ownHost) && couldBeASite(authority.host());
   }
@@ -55,9 +60,8 @@ final class Porter {
         && !NetUtil.isValidIpV6Address(host);
   }
 
-  private static @Nullable Problem tokenObjection(
-      HttpServerRequest request, Tokens tokens, Role needed) {
-    var header = request.getHeader(HttpHeaders.AUTHORIZATION);
+  private static @Nullable Problem tokenObjection(Request request, Tokens tokens, Role needed) {
+    var header = request.header(HttpHeaderNames.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       return new Problem(
           401, "This needs a token of the role " + needed + ", which 'fermata token' makes.");

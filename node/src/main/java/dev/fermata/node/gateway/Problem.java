@@ -1,8 +1,8 @@
 package dev.fermata.node.gateway;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.route.Outcome;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.vertx.core.buffer.Buffer;
 
 /** An error as a client is told it: an RFC 9457 problem document. A 4xx has changed nothing. */
 record Problem(int status, String detail) {
@@ -22,7 +22,7 @@ record Problem(int status, String detail) {
     return status == 429 || status == 503;
   }
 
-  Buffer document() {
+  ByteString document() {
     return Documents.object(
         json -> {
           json.writeStringField("type", "about:blank");

@@ -3,13 +3,13 @@ package dev.fermata.node.gateway;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Activity;
 import dev.fermata.core.inspect.Dossier;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -24,7 +24,7 @@ final class Reports {
 
   private Reports() {}
 
-  static Buffer page(Page page) {
+  static ByteString page(Page page) {
     return Documents.object(
         json -> {
           json.writeArrayFieldStart("workflows");
@@ -40,16 +40,16 @@ final class Reports {
         });
   }
 
-  static Buffer activity(Activity activity) {
+  static ByteString activity(Activity activity) {
     try {
-      return Buffer.buffer(RECORDS.writeValueAsBytes(activity));
+      return ByteString.copyFrom(RECORDS.writeValueAsBytes(activity));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** Fields are picked one by one, since a start also holds the workflow's secret. */
-  static Buffer inspection(Dossier dossier) {
+  static ByteString inspection(Dossier dossier) {
     var start =
         Objects.requireNonNullElse(dossier.history(), History.getDefaultInstance()).getStart();
     return Documents.object(

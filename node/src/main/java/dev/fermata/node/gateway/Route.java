@@ -1,7 +1,7 @@
 package dev.fermata.node.gateway;
 
 import dev.fermata.node.security.Role;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.function.Consumer;
 
 /**

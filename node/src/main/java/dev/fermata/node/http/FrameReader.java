@@ -18,12 +18,15 @@ final class FrameReader extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
+    if (!session.outbox.isOpen()) {
+      bytes.skipBytes(bytes.readableBytes());
+      return;
+    }
     try {
       reader.readFrame(context, bytes, session);
     } catch (Http2Exception.StreamException fault) {
       session.refuse(fault.streamId(), fault);
     } catch (Http2Exception fault) {
-      // From now on the reader skips whatever it is given.
       session.breakAll(String.valueOf(fault.getMessage()));
       session.leave(fault.error());
     }

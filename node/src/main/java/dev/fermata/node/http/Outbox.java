@@ -17,9 +17,6 @@ public final class Outbox {
   /** Bodies wait for room, but nothing else does: a peer that never reads could fill the memory. */
   private static final long MOST_BACKLOG_BYTES = 32 << 20;
 
-  /** How long the last words may wait for a reader. */
-  private static final long PARTING_MILLIS = 10_000;
-
   private final Channel channel;
   private final LaneLoop loop;
   private final Runnable write = this::write;
@@ -61,30 +58,33 @@ public final class Outbox {
     return !parting && channel.isActive();
   }
 
-  /** Closes the connection at once. */
+  /** Closes the connection at once. What the socket will take of the last words still goes. */
   public void hangUp() {
+    parting = true;
+    write();
     var _ = channel.close();
   }
 
   /** Closes the connection once all that was said has left. */
-  public void part() {
-    if (parting) {
-      return;
+  void part() {
+    if (!parting) {
+      parting = true;
+      loop.last(this::closeWhenWritten);
     }
-    parting = true;
+  }
+
+  private void closeWhenWritten() {
     write();
-    var deadline = loop.after(PARTING_MILLIS, this::hangUp);
-    var _ = channel.closeFuture().addListener(_ -> deadline.cancel());
     var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
   private void write() {
     var bytes = gathered;
     gathered = null;
-    if (channel.bytesBeforeWritable() > MOST_BACKLOG_BYTES) {
-      hangUp();
-    }
     if (bytes != null) {
+      if (channel.bytesBeforeWritable() > MOST_BACKLOG_BYTES) {
+        var _ = channel.close();
+      }
       // A failure goes to the pipeline, whose last handler hangs up.
       var _ = channel.write(bytes, channel.voidPromise());
     }

@@ -135,7 +135,7 @@ public abstract class Session extends Http2FrameAdapter {
   /** Says goodbye, and closes the connection. */
   public final void leave(Http2Error why) {
     frames.goAway(lastAccepted(), why);
-    outbox.part();
+    outbox.hangUp();
   }
 
   final void breakAll(String why) {

@@ -35,8 +35,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
     context.getLogger("io.microraft").setLevel(Level.ERROR);
     // It warns on a machine that has only loopback.
     context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
-    // It logs an error for each client that talks nonsense, which is no fault of the node's.
-    context.getLogger("io.vertx.core.net.impl.ConnectionBase").setLevel(Level.OFF);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
@@ -87,7 +85,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
     encoder.start();
     appender.setContext(context);
     appender.setEncoder(encoder);
-    appender.addFilter(new EarlyBirds());
     appender.start();
     var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();

@@ -12,6 +12,8 @@ import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.gateway.Door;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
+import dev.fermata.node.http.Port;
+import dev.fermata.node.http.Server;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.storage.Storage;
@@ -22,6 +24,7 @@ import dev.fermata.replication.Replicas;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,9 +88,7 @@ final class Node {
     for (int lane = 0; lane < options.lanes().count(); lane++) {
       lanes.add(startLane(lane, commons, storage, transport));
     }
-    for (int lane = 0; lane < lanes.size(); lane++) {
-      serve(lane, own, outcomeOf(metering));
-    }
+    serve(own, outcomeOf(metering));
     metrics.watch(commons, lanes.getFirst().admin(), threads.loops().getFirst());
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }
@@ -107,18 +108,19 @@ final class Node {
     return started.join();
   }
 
-  private void serve(int index, InetAddress own, Meters meters) throws IOException {
-    var loop = threads.loops().get(index);
-    var lane = lanes.get(index);
-    meters.watch(index, loop);
-    var gateway =
-        new Gateway(
-            loop, door, lane.desk(), lane.admin(), lane.inspector(), meters, shareOfSockets());
-    var listening = supplyAsync(() -> gateway.listen(own.getHostAddress(), options.port), loop);
+  private void serve(InetAddress own, Meters meters) throws IOException {
+    var servers = new ArrayList<Server>();
+    for (int index = 0; index < lanes.size(); index++) {
+      var loop = threads.loops().get(index);
+      var lane = lanes.get(index);
+      meters.watch(index, loop);
+      var gateway = new Gateway(loop, door, lane.desk(), lane.admin(), lane.inspector(), meters);
+      servers.add(gateway.server(shareOfSockets()));
+    }
     try {
-      listening.join().toCompletionStage().toCompletableFuture().join();
-    } catch (CompletionException e) {
-      throw cannotListen(own, options.port, e.getCause() == null ? e : e.getCause());
+      Port.open(threads.vertx(), new InetSocketAddress(own, options.port), servers);
+    } catch (IOException e) {
+      throw cannotListen(own, options.port, e);
     }
   }
 

@@ -1,15 +1,14 @@
 package dev.fermata.node.security;
 
 import io.netty.handler.ssl.SslHandler;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.KeyCertOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Set;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -20,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class Security {
   private static final String PROTOCOL = "TLSv1.3";
   private static final char[] NO_PASSWORD = {};
+  private static final List<String> HTTP_VERSIONS = List.of("h2", "http/1.1");
 
-  private final KeyManagerFactory identity;
   private final SSLContext peers;
+
+  /** Apart from that for peers, so that no client's session can be resumed at the peer port. */
+  private final SSLContext clients;
+
   private final Tokens tokens;
   private final Instant expiry;
 
@@ -35,9 +38,10 @@ public final class Security {
     var key = Pem.key(folder.read(Folder.KEY), chain.getFirst());
     var store = emptyStore();
     store.setKeyEntry("node", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
-    identity = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    var identity = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     identity.init(store, NO_PASSWORD);
     peers = context(folder, identity.getKeyManagers());
+    clients = context(folder, identity.getKeyManagers());
     tokens = folder.tokens();
   }
 
@@ -87,13 +91,16 @@ public final class Security {
     return new SslHandler(engine);
   }
 
-  /** Turns an HTTP server into one of HTTPS alone, which offers HTTP/2. */
-  public void secure(HttpServerOptions server) {
-    server
-        .setSsl(true)
-        .setUseAlpn(true)
-        .setEnabledSecureTransportProtocols(Set.of(PROTOCOL))
-        .setKeyCertOptions(KeyCertOptions.wrap(identity));
+  /** TLS for the HTTP port, which offers HTTP/2 and asks for no certificate. */
+  public Supplier<SslHandler> serving() {
+    return () -> {
+      var engine = clients.createSSLEngine();
+      engine.setUseClientMode(false);
+      engine.setEnabledProtocols(new String[] {PROTOCOL});
+      engine.setHandshakeApplicationProtocolSelector(
+          (_, offered) -> HTTP_VERSIONS.stream().filter(offered::contains).findFirst().orElse(""));
+      return new SslHandler(engine);
+    };
   }
 
   private static SSLContext context(Folder folder, KeyManager @Nullable [] identity)

@@ -2,12 +2,12 @@ package dev.fermata.proving.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.fermata.node.gateway.Door;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
+import dev.fermata.node.http.Port;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.testkit.memory.SoloCluster;
@@ -191,13 +191,13 @@ final class HttpTarget implements Target {
     var lane = cluster.lane();
     shop.open(cluster.scheduler(), lane);
     var door = new Door.Loopback("127.0.0.1");
-    var listening =
-        supplyAsync(
-            () ->
-                new Gateway(loop(), door, lane.desk(), lane.admin(), lane.inspector(), METERS, 99)
-                    .listen("127.0.0.1", 0),
-            loop());
-    address = new InetSocketAddress("127.0.0.1", listening.join().await().actualPort());
+    var gateway = new Gateway(loop(), door, lane.desk(), lane.admin(), lane.inspector(), METERS);
+    try {
+      var anyPort = new InetSocketAddress("127.0.0.1", 0);
+      address = Port.open(threads.vertx(), anyPort, List.of(gateway.server(99)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     connect();
   }
 

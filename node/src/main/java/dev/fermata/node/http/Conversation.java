@@ -1,0 +1,266 @@
+package dev.fermata.node.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The end of an HTTP/1.1 connection that answers, one request after another. */
+final class Conversation extends ChannelInboundHandlerAdapter {
+  private static final HttpDecoderConfig LIMITS =
+      new HttpDecoderConfig().setMaxInitialLineLength(16 << 10).setMaxChunkSize(64 << 10);
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+
+  private final Outbox outbox;
+  private final Request.Handler handler;
+  private final boolean mayUpgrade;
+
+  /** What was sent ahead of its turn. Nothing more is read while there is any. */
+  private final Queue<HttpObject> early = new ArrayDeque<>(2);
+
+  private @Nullable Asked current;
+
+  Conversation(Outbox outbox, Request.Handler handler, boolean mayUpgrade) {
+    this.outbox = outbox;
+    this.handler = handler;
+    this.mayUpgrade = mayUpgrade;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.pipeline().addBefore(context.name(), null, new HttpRequestDecoder(LIMITS));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!(message instanceof HttpObject part) || !outbox.isOpen()) {
+      ReferenceCountUtil.release(message);
+    } else if (early.isEmpty() && isListening()) {
+      hear(context, part);
+    } else {
+      early.add(part);
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  /** A client that does not read its answers gets no more. */
+  private boolean isListening() {
+    return current == null ? outbox.hasRoom() : !current.heardAll;
+  }
+
+  private void catchUp(ChannelHandlerContext context) {
+    while (!early.isEmpty() && outbox.isOpen() && isListening()) {
+      hear(context, early.remove());
+    }
+    context.channel().config().setAutoRead(early.isEmpty());
+  }
+
+  private void catchUpSoon(ChannelHandlerContext context) {
+    if (!early.isEmpty()) {
+      context.executor().execute(() -> catchUp(context));
+    }
+  }
+
+  private void hear(ChannelHandlerContext context, HttpObject part) {
+    try {
+      if (part instanceof HttpRequest head) {
+        current = new Asked(context, head);
+        current.begin(head);
+      } else if (current != null && part instanceof HttpContent more) {
+        current.hear(more);
+      }
+    } finally {
+      ReferenceCountUtil.release(part);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    catchUpSoon(context);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    early.forEach(ReferenceCountUtil::release);
+    early.clear();
+    if (current != null) {
+      current.takeBody().cut();
+    }
+  }
+
+  private final class Asked implements Request {
+    private final ChannelHandlerContext context;
+    private final String method;
+    private final String target;
+    private final boolean keepsAliveByDefault;
+    private HttpHeaders headers;
+    private Body body = Body.IGNORED;
+    private boolean isLast;
+    private boolean heardAll;
+    private boolean answered;
+
+    /** Where the response goes, if the connection has been upgraded. */
+    private @Nullable Request stream;
+
+    Asked(ChannelHandlerContext context, HttpRequest head) {
+      this.context = context;
+      this.method = head.method().name();
+      this.target = head.uri();
+      this.keepsAliveByDefault = head.protocolVersion().isKeepAliveDefault();
+      this.headers = head.headers();
+      this.isLast = !HttpUtil.isKeepAlive(head);
+    }
+
+    void begin(HttpRequest head) {
+      if (head.decoderResult().isFailure() || head.protocolVersion().majorVersion() != 1) {
+        isLast = true;
+        handler.refuse(this, statusFor(head.decoderResult().cause()));
+        hangUp();
+        return;
+      }
+      body = handler.begin(this);
+      if (!HttpUtil.is100ContinueExpected(head)) {
+        return;
+      }
+      if (answered) {
+        // There is no telling whether the body will follow.
+        hangUp();
+      } else {
+        outbox.buffer().writeBytes(CONTINUE);
+      }
+    }
+
+    private static int statusFor(@Nullable Throwable fault) {
+      return switch (fault) {
+        case TooLongHttpLineException _ -> 414;
+        case TooLongHttpHeaderException _ -> 431;
+        case null, default -> 400;
+      };
+    }
+
+    void hear(HttpContent more) {
+      if (more.decoderResult().isFailure()) {
+        isLast = true;
+        hangUp();
+        return;
+      }
+      body.add(more.content());
+      if (more instanceof LastHttpContent) {
+        end();
+      }
+    }
+
+    private void end() {
+      heardAll = true;
+      if (answered) {
+        takeBody().end();
+        finish();
+        return;
+      }
+      var offer = mayUpgrade && !isLast && early.isEmpty() ? Upgrade.offeredIn(headers) : null;
+      if (offer != null) {
+        upgrade(offer);
+      }
+      takeBody().end();
+      headers = EmptyHttpHeaders.INSTANCE;
+    }
+
+    private void upgrade(Http2Settings offer) {
+      Upgrade.accept(outbox);
+      var session = new ServerSession(outbox, handler);
+      var pipeline = context.pipeline();
+      pipeline.addAfter(context.name(), null, session.start());
+      pipeline.addAfter(context.name(), null, new Preface(() -> {}, outbox::hangUp));
+      pipeline.remove(Conversation.this).remove(HttpRequestDecoder.class);
+      context.channel().config().setAutoRead(true);
+      try {
+        stream = session.inherit(method, offer);
+      } catch (Http2Exception fault) {
+        session.leave(fault.error());
+      }
+    }
+
+    Body takeBody() {
+      var taken = body;
+      body = Body.IGNORED;
+      return taken;
+    }
+
+    @Override
+    public void respond(Response response) {
+      answered = true;
+      if (stream != null) {
+        stream.respond(response);
+      } else if (outbox.isOpen()) {
+        outbox.buffer().writeBytes(response.text(connectionHeader()));
+        if (!method.equals("HEAD")) {
+          outbox.add(response.body());
+        }
+        if (heardAll) {
+          finish();
+        }
+      }
+    }
+
+    private String connectionHeader() {
+      if (isLast) {
+        return "connection: close\r\n";
+      }
+      return keepsAliveByDefault ? "" : "connection: keep-alive\r\n";
+    }
+
+    private void finish() {
+      current = null;
+      if (isLast) {
+        outbox.part();
+      } else {
+        catchUpSoon(context);
+      }
+    }
+
+    @Override
+    public void hangUp() {
+      takeBody().cut();
+      outbox.part();
+    }
+
+    @Override
+    public String method() {
+      return method;
+    }
+
+    @Override
+    public String target() {
+      return target;
+    }
+
+    @Override
+    public @Nullable String header(AsciiString lowerCaseName) {
+      return headers.get(lowerCaseName);
+    }
+
+    @Override
+    public @Nullable String authority() {
+      return header(HttpHeaderNames.HOST);
+    }
+  }
+}
