@@ -42,3 +42,4 @@
 | A worker that had heard of a newer revision loaded again and again, without a pause, from a deposed leader on its own thread. In a node that spins until the leader steps down; in the simulation time stood still. | A simulation seed between 220,001 and 230,000, which never ended | It waits 50 ms before it asks again. Those seeds now take that path 24 times, and end. |
 | Just after a start, `/v1/cluster` did not name a leader among three replicas for every group. The response was not kept; by the code, a lead that changed hands between two replicas' reports was in neither. | The independent check, at bea85e2 | A survey asks such a group again until its deadline. |
 | A late copy of a request to take over a lost owner's calls took those that the owner, only suspected, had been given since. Their heir had stopped listening, so if the connection then broke, a keyed call stayed unsent until its timeout. | Reading; then `ReclaimTest` showed it in three ways | A takeover names how many there have been, so it counts once. A broken connection no longer changes who was given a keyed call. |
+| A program that put or sent a list holding one long string many times ran its node out of memory: the values were counted, but not their bytes. | Reading the encoder while making it cheaper; 100,000 times 100,000 characters then showed it | `JsonWriter` stops at 16 MiB, and the workflow fails alone (`RunawayTest`). |

@@ -141,7 +141,7 @@ public final class TestCluster {
   }
 
   static ByteString json(Object value) {
-    return Encoder.encode(value).canonical();
+    return Encoder.encode(value);
   }
 
   private void transact(String verb, String field, Channel<?> channel, Record tuple, long copies) {

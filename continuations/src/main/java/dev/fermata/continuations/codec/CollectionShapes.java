@@ -183,7 +183,12 @@ final class CollectionShapes {
 
   /** Asks without provoking an exception: {@code copyOf} returns only a null-free kind as it is. */
   private static boolean toleratesNull(List<?> list) {
-    return list.stream().anyMatch(element -> element == null) || List.copyOf(list) != list;
+    for (int i = 0; i < list.size(); i++) {
+      if (list.get(i) == null) {
+        return true;
+      }
+    }
+    return List.copyOf(list) != list;
   }
 
   private static <C extends Collection> void collection(

@@ -66,7 +66,7 @@ final class Constants {
         if (shape.kind() == Kind.MUTABLE) {
           return Optional.of(value.getClass());
         }
-        if (shape.kind() == Kind.HOLDER) {
+        if (shape.kind() != Kind.VALUE) {
           Stream.of(shape.head().apply(value), shape.body().apply(value))
               .flatMap(parts -> Arrays.stream(parts.values()))
               .filter(Objects::nonNull)

@@ -54,7 +54,7 @@ final class Copy {
     }
     Shape shape = shapes.of(type);
     return switch (shape.kind()) {
-      case VALUE -> true;
+      case VALUE, FLAT -> true;
       case MUTABLE -> false;
       case HOLDER -> depth < MAX_DEPTH && looks < MAX_LOOKS && holdsOnlyFrozen(shape, value, depth);
     };

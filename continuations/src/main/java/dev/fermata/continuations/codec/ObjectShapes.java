@@ -1,5 +1,6 @@
 package dev.fermata.continuations.codec;
 
+import static dev.fermata.continuations.codec.Shape.Kind.FLAT;
 import static dev.fermata.continuations.codec.Shape.Kind.HOLDER;
 import static dev.fermata.continuations.codec.Shape.Kind.MUTABLE;
 import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
@@ -57,10 +58,14 @@ final class ObjectShapes {
     Field[] fields = fieldsOf(type, withTransient);
     boolean immutable =
         type.isRecord() || Arrays.stream(fields).allMatch(f -> Modifier.isFinal(f.getModifiers()));
+    boolean flat =
+        Arrays.stream(fields)
+            .map(Field::getType)
+            .allMatch(t -> t.isPrimitive() || t == String.class);
     var blank = bypassing(type, Object.class);
     return Shape.filled(
         type,
-        immutable ? HOLDER : MUTABLE,
+        !immutable ? MUTABLE : flat ? FLAT : HOLDER,
         _ -> Parts.NONE,
         _ -> type.cast(reflect(blank::newInstance)),
         object -> read(fields, object),

@@ -21,6 +21,8 @@ record Shape(
   enum Kind {
     /** Never changes, and holds nothing that could. */
     VALUE,
+    /** Never changes, and by its type holds only strings and primitives. */
+    FLAT,
     /** Never changes, though its parts might. */
     HOLDER,
     MUTABLE

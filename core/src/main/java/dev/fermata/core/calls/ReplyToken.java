@@ -1,7 +1,11 @@
 package dev.fermata.core.calls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Digests;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
 
@@ -28,11 +32,15 @@ public record ReplyToken(String workflow, ByteString call) {
   }
 
   public String text() {
-    return TEXT.encodeToString(call.concat(ByteString.copyFromUtf8(workflow)).toByteArray());
+    var name = workflow.getBytes(UTF_8);
+    var bytes = ByteBuffer.allocate(call.size() + name.length);
+    call.copyTo(bytes);
+    return TEXT.encodeToString(bytes.put(name).array());
   }
 
   /** Services log these, so one must not give the token away. */
   String idempotencyKey() {
-    return TEXT.encodeToString(Digests.sha256(call).substring(0, KEY_BYTES).toByteArray());
+    return TEXT.encodeToString(
+        Arrays.copyOf(Digests.sha256().digest(call.toByteArray()), KEY_BYTES));
   }
 }

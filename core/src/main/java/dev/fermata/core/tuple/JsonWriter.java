@@ -1,110 +1,190 @@
 package dev.fermata.core.tuple;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
+import java.util.Arrays;
 
 /**
  * Spells the canonical form. Stored tuples are found by these very bytes, so the spelling is fixed
- * here and not left to a library that might change its mind.
+ * here and not left to a library that might change its mind. Fields must be given in the order of
+ * their names.
  */
-final class JsonWriter {
+public final class JsonWriter {
   /** Beyond this many padding zeros, a number is written with an exponent. */
   private static final int MOST_ZEROS = 20;
 
-  private final StringBuilder out = new StringBuilder(128);
+  /** Far more than anything may have. A value that repeats one long string could reach any size. */
+  private static final int MOST_BYTES = 16 << 20;
 
-  private JsonWriter() {}
+  private static final int DIGITS_IN_A_LONG = 18;
+
+  private byte[] out = new byte[128];
+  private int size;
+  private int depth;
+
+  /** The next field or item needs a comma before it. */
+  private boolean afterValue;
 
   static ByteString write(Json value) {
     var writer = new JsonWriter();
-    writer.value(value, 0);
-    return ByteString.copyFromUtf8(writer.out.toString());
+    writer.value(value);
+    return writer.bytes();
   }
 
-  private void value(Json value, int depth) {
+  private void value(Json value) {
     switch (value) {
-      case Json.Fields object -> fields(object, deeper(depth));
-      case Json.Items array -> items(array, deeper(depth));
+      case Json.Fields(var fields) -> {
+        beginObject();
+        fields.forEach((name, field) -> name(name).value(field));
+        endObject();
+      }
+      case Json.Items(var items) -> {
+        beginArray();
+        items.forEach(this::value);
+        endArray();
+      }
       case Json.Text(var text) -> text(text);
       case Json.Decimal(var number) -> number(number);
-      case Json.Literal.TRUE -> out.append("true");
-      case Json.Literal.FALSE -> out.append("false");
-      case Json.Literal.NULL -> out.append("null");
+      case Json.Literal literal -> literal(literal);
     }
   }
 
-  private static int deeper(int depth) {
-    if (depth == Limits.MOST_DEPTH) {
-      throw new Json.Malformed("JSON may be nested " + Limits.MOST_DEPTH + " deep at most.");
-    }
-    return depth + 1;
+  public ByteString bytes() {
+    return ByteString.copyFrom(out, 0, size);
   }
 
-  private void fields(Json.Fields object, int depth) {
-    out.append('{');
-    var separator = "";
-    for (var field : object.fields().entrySet()) {
-      out.append(separator);
-      text(field.getKey());
-      out.append(':');
-      value(field.getValue(), depth);
-      separator = ",";
-    }
-    out.append('}');
+  public void beginObject() {
+    begin('{');
   }
 
-  private void items(Json.Items array, int depth) {
-    out.append('[');
-    var separator = "";
-    for (var item : array.items()) {
-      out.append(separator);
-      value(item, depth);
-      separator = ",";
-    }
-    out.append(']');
+  public void endObject() {
+    end('}');
   }
 
-  private void number(BigDecimal number) {
+  public void beginArray() {
+    begin('[');
+  }
+
+  public void endArray() {
+    end(']');
+  }
+
+  public JsonWriter name(String name) {
+    text(name);
+    add(':');
+    afterValue = false;
+    return this;
+  }
+
+  public void literal(Json.Literal literal) {
+    word(
+        switch (literal) {
+          case TRUE -> "true";
+          case FALSE -> "false";
+          case NULL -> "null";
+        });
+  }
+
+  public void number(long number) {
+    word(Long.toString(number));
+  }
+
+  public void number(BigDecimal any) {
+    var number = any.stripTrailingZeros();
     Limits.checkNumber(number);
     int scale = number.scale();
-    boolean plain = scale >= -MOST_ZEROS && scale - number.precision() <= MOST_ZEROS;
-    out.append(plain ? number.toPlainString() : number.unscaledValue() + "e" + -scale);
+    if (scale <= 0 && number.precision() - scale <= DIGITS_IN_A_LONG) {
+      number(any.setScale(0).longValue());
+    } else if (scale >= -MOST_ZEROS && scale - number.precision() <= MOST_ZEROS) {
+      word(number.toPlainString());
+    } else {
+      word(number.unscaledValue() + "e" + -scale);
+    }
   }
 
-  private void text(String text) {
+  public void text(String text) {
+    separate();
+    add('"');
+    makeRoom(text.length());
     int plain = 0;
-    while (plain < text.length() && isPlain(text.charAt(plain))) {
-      plain++;
+    for (char c; plain < text.length() && isPlain(c = text.charAt(plain)); plain++) {
+      out[size++] = (byte) c;
     }
-    if (plain == text.length()) {
-      out.append('"').append(text).append('"');
-    } else {
-      escape(Limits.wholeCharacters(text));
+    if (plain < text.length()) {
+      escape(Limits.wholeCharacters(text.substring(plain)).getBytes(UTF_8));
     }
+    add('"');
   }
 
   private static boolean isPlain(char c) {
-    return c >= ' ' && c < Character.MIN_SURROGATE && c != '"' && c != '\\';
+    return c >= ' ' && c < 0x80 && c != '"' && c != '\\';
   }
 
-  private void escape(String text) {
-    out.append('"');
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      switch (c) {
-        case '"', '\\' -> out.append('\\').append(c);
-        case '\n' -> out.append("\\n");
-        case '\r' -> out.append("\\r");
-        case '\t' -> out.append("\\t");
+  private void escape(byte[] text) {
+    for (byte b : text) {
+      switch (b) {
+        case '"' -> add("\\\"");
+        case '\\' -> add("\\\\");
+        case '\n' -> add("\\n");
+        case '\r' -> add("\\r");
+        case '\t' -> add("\\t");
         default -> {
-          if (c < ' ') {
-            out.append("\\u00").append(c >> 4).append(Character.forDigit(c & 0xf, 16));
+          if (b >= 0 && b < ' ') {
+            add("\\u00" + (b >> 4) + Character.forDigit(b & 0xf, 16));
           } else {
-            out.append(c);
+            add(b);
           }
         }
       }
     }
-    out.append('"');
+  }
+
+  private void begin(char bracket) {
+    if (++depth > Limits.MOST_DEPTH) {
+      throw new Json.Malformed("JSON may be nested " + Limits.MOST_DEPTH + " deep at most.");
+    }
+    separate();
+    add(bracket);
+    afterValue = false;
+  }
+
+  private void end(char bracket) {
+    depth--;
+    add(bracket);
+    afterValue = true;
+  }
+
+  private void word(String word) {
+    separate();
+    add(word);
+  }
+
+  private void separate() {
+    if (afterValue) {
+      add(',');
+    }
+    afterValue = true;
+  }
+
+  private void add(String ascii) {
+    for (int i = 0; i < ascii.length(); i++) {
+      add(ascii.charAt(i));
+    }
+  }
+
+  private void add(int oneByte) {
+    makeRoom(1);
+    out[size++] = (byte) oneByte;
+  }
+
+  private void makeRoom(int more) {
+    if (more > out.length - size) {
+      if (more > MOST_BYTES - size) {
+        throw new Json.Malformed("This value is too large for JSON. Send a reference instead.");
+      }
+      out = Arrays.copyOf(out, Math.clamp(2L * out.length, size + more, MOST_BYTES));
+    }
   }
 }

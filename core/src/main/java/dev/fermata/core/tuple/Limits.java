@@ -35,10 +35,14 @@ public final class Limits {
 
   /** The canonical bytes of a value that is to be a tuple. */
   public static ByteString tuple(Json value) {
-    if (!(value instanceof Json.Fields)) {
+    return tuple(value.canonical());
+  }
+
+  /** The same, for a value that is in its canonical form already. */
+  public static ByteString tuple(ByteString tuple) {
+    if (tuple.byteAt(0) != '{') {
       throw new IllegalArgumentException("A tuple must be a JSON object.");
     }
-    var tuple = value.canonical();
     checkLength("tuple", tuple.size(), MOST_TUPLE_BYTES);
     return tuple;
   }

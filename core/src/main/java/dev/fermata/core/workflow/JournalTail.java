@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.port.Invariants;
@@ -10,8 +11,10 @@ import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.EventOrBuilder;
 import dev.fermata.core.schema.journal.Events;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -23,13 +26,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalTail {
   private static final int BYTES_FOR_ONE_EVENT = 1_024;
+  private static final byte[] NO_BYTES = {};
+  private static final int USUAL_BYTES = 128;
 
   private long checkpointAt;
 
   /** From the checkpoint up to what has been drained, as bytes, since it is seldom needed again. */
   private ByteString stored = ByteString.EMPTY;
 
-  private final ArrayList<Event> fresh = new ArrayList<>();
+  /** What has not been drained. Bytes too, since they may wait as long as their workflow does. */
+  private byte[] fresh = NO_BYTES;
+
+  private int freshBytes;
+  private int freshEvents;
+  private boolean freshFinding;
   private final ArrayDeque<Event> toReplay;
   private long length;
   private @Nullable BiConsumer<Branch, Event> onlooker;
@@ -42,10 +52,10 @@ final class JournalTail {
   private JournalTail(long checkpointAt, List<Event> events, int drained) {
     this.checkpointAt = checkpointAt;
     stored = bytesOf(events.subList(0, drained));
-    fresh.addAll(events.subList(drained, events.size()));
+    events.subList(drained, events.size()).forEach(this::addFresh);
     toReplay = new ArrayDeque<>(events);
     length = checkpointAt + events.size();
-    effort = events.stream().mapToLong(JournalTail::effortOf).sum();
+    events.forEach(event -> effort += effortOf(event));
   }
 
   static JournalTail of(History history) {
@@ -76,7 +86,7 @@ final class JournalTail {
   JournalTail before(long event) {
     var events = new ArrayList<>(parse(stored));
     int drained = events.size();
-    events.addAll(fresh);
+    events.addAll(parse(ByteString.copyFrom(fresh, 0, freshBytes)));
     int kept = (int) Math.min(event - checkpointAt, events.size());
     return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
   }
@@ -117,7 +127,7 @@ final class JournalTail {
     var expected = toReplay.peek();
     if (expected == null) {
       Budget.EVENTS.check(length + 1, branch::location);
-      fresh.add(event);
+      addFresh(event);
       length++;
       effort += effortOf(event);
     } else if (!expected.equals(event)) {
@@ -136,18 +146,38 @@ final class JournalTail {
             .formatted(position(), describe(recorded), asked, where));
   }
 
+  /** Writes it as the next element of an {@link Events}. */
+  private void addFresh(Event event) {
+    int size = CodedOutputStream.computeMessageSize(Events.EVENTS_FIELD_NUMBER, event);
+    if (size > fresh.length - freshBytes) {
+      fresh =
+          Arrays.copyOf(
+              fresh, Math.max(USUAL_BYTES, Math.max(2 * fresh.length, freshBytes + size)));
+    }
+    try {
+      CodedOutputStream.newInstance(fresh, freshBytes, size)
+          .writeMessage(Events.EVENTS_FIELD_NUMBER, event);
+    } catch (IOException e) {
+      throw new Invariants.Broken("an event is larger than it said: " + e.getMessage());
+    }
+    freshBytes += size;
+    freshEvents++;
+    freshFinding |= event.hasFinding();
+  }
+
   void drainInto(Progress.Builder progress) {
-    var bytes = bytesOf(fresh);
+    var bytes = ByteString.copyFrom(fresh, 0, freshBytes);
     progress
         .setSegment(
             Segment.newBuilder()
-                .setFrom(length - fresh.size())
-                .setCount(fresh.size())
+                .setFrom(length - freshEvents)
+                .setCount(freshEvents)
                 .setEvents(bytes))
-        .setObserved(fresh.stream().anyMatch(Event::hasFinding));
+        .setObserved(freshFinding);
     stored = stored.concat(bytes);
-    fresh.clear();
-    fresh.trimToSize();
+    fresh = NO_BYTES;
+    freshBytes = freshEvents = 0;
+    freshFinding = false;
   }
 
   /** All that has been drained is now behind a checkpoint. */
@@ -172,7 +202,9 @@ final class JournalTail {
   }
 
   private static ByteString bytesOf(List<Event> events) {
-    return Events.newBuilder().addAllEvents(events).build().toByteString();
+    return events.isEmpty()
+        ? ByteString.EMPTY
+        : Events.newBuilder().addAllEvents(events).build().toByteString();
   }
 
   private static List<Event> parse(ByteString bytes) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Digests;
 import java.nio.ByteBuffer;
@@ -23,17 +25,20 @@ final class Keys {
   }
 
   static ByteString derive(ByteString secret, long number, String purpose, ByteString request) {
-    var name = ByteString.copyFromUtf8(purpose);
-    var text = ByteBuffer.allocate(secret.size() + 12 + name.size() + request.size());
+    var name = purpose.getBytes(UTF_8);
+    var text = ByteBuffer.allocate(secret.size() + 12 + name.length + request.size());
     secret.copyTo(text);
-    text.putLong(number).putInt(name.size());
-    name.copyTo(text);
+    text.putLong(number).putInt(name.length).put(name);
     request.copyTo(text);
     return ByteString.copyFrom(Digests.sha256().digest(text.array()), 0, KEY_BYTES);
   }
 
   static long number(ByteString key) {
-    return key.asReadOnlyByteBuffer().getLong();
+    long number = 0;
+    for (int i = 0; i < Long.BYTES; i++) {
+      number = number << Byte.SIZE | Byte.toUnsignedLong(key.byteAt(i));
+    }
+    return number;
   }
 
   /** Stands for the whole path from the root, in constant space however deep forks nest. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,12 +157,16 @@ final class KnownCalls {
   }
 
   boolean hasUnsentCall() {
-    return unrecorded.stream().anyMatch(entry -> entry.needsIntent() && !entry.isTimer());
+    return any(unrecorded, entry -> entry.needsIntent() && !entry.isTimer());
   }
 
   boolean hasUrgentNews() {
-    return unrecorded.stream().anyMatch(Entry::needsIntent)
-        || abandoned.stream().anyMatch(entry -> entry.answer == null);
+    return any(unrecorded, Entry::needsIntent) || any(abandoned, entry -> entry.answer == null);
+  }
+
+  /** These are asked after every answer, and the lists are then empty. */
+  private static boolean any(List<Entry> entries, Predicate<Entry> test) {
+    return !entries.isEmpty() && entries.stream().anyMatch(test);
   }
 
   List<Intent> drainIntents() {

@@ -115,6 +115,9 @@ final class Queues {
 
   /** The first branch for which a look at the space is not known to be in vain. */
   @Nullable Branch nextToLook() {
+    if (onSpace.isEmpty()) {
+      return null;
+    }
     for (var branch : onSpace) {
       if (branch.blockedOn == null) {
         return branch;
@@ -132,6 +135,9 @@ final class Queues {
   }
 
   List<Claim> blockedOn() {
+    if (onSpace.isEmpty()) {
+      return List.of();
+    }
     var claims = new LinkedHashSet<Claim>();
     for (var branch : onSpace) {
       claims.addAll(branch.blockedOn == null ? List.of() : branch.blockedOn);

@@ -41,7 +41,7 @@ final class Requests {
   }
 
   static ByteString message(@Nullable Object value) {
-    var json = Encoder.encode(value).canonical();
+    var json = Encoder.encode(value);
     Budget.MESSAGE_BYTES.check(json.size());
     return json;
   }
@@ -122,7 +122,7 @@ final class Requests {
       return ByteString.EMPTY;
     }
     // An instant or a duration travels as text, but its text does not sort as it does.
-    if (!(bound instanceof String || Encoder.encode(bound) instanceof Json.Decimal)) {
+    if (!(bound instanceof String || Json.parse(Encoder.encode(bound)) instanceof Json.Decimal)) {
       throw new IllegalArgumentException("The ends of a range must be numbers or strings.");
     }
     return message(bound);

@@ -164,10 +164,13 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   @Override
   public <I, T> Forks<T> forkEach(Iterable<I> items, Fork.Each<I, T> task) {
     var members = new ArrayList<Branch>();
+    boolean sharable = false;
     for (I item : items) {
       burn(0);
-      members.add(
-          interpreter.fork(Fork.Each.class, interpreter.copy(task), this, interpreter.copy(item)));
+      // What has once been found never to change need not be searched again for each branch.
+      var own = sharable ? task : interpreter.copy(task);
+      sharable = own == task;
+      members.add(interpreter.fork(Fork.Each.class, own, this, interpreter.copy(item)));
     }
     return new Handles.Many<>(interpreter, List.copyOf(members));
   }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +69,12 @@ final class Tree {
   }
 
   void cancel(List<Branch> members) {
-    var unjoined = members.stream().filter(member -> member.parent != null).toList();
+    var unjoined = new ArrayList<Branch>();
+    for (var member : members) {
+      if (member.parent != null) {
+        unjoined.add(member);
+      }
+    }
     if (!unjoined.isEmpty()) {
       drop(unjoined, "was cancelled");
       unjoined.forEach(this::uproot);
@@ -106,8 +112,12 @@ final class Tree {
       merge(winner);
     }
     cancel(members);
-    boolean one = joining.quorum() == Wait.Joining.Quorum.ONE;
-    return new Reply.Value(copier.apply(one ? results.getFirst() : results));
+    if (joining.quorum() == Wait.Joining.Quorum.ONE) {
+      return new Reply.Value(copier.apply(results.getFirst()));
+    }
+    // In an immutable list, results that never change cost the copier no copy.
+    var copies = (List<?>) Objects.requireNonNull(copier.apply(results.stream().toList()));
+    return new Reply.Value(new ArrayList<>(copies));
   }
 
   /** How a branch that has returned ends, once its children allow it to. */
@@ -137,11 +147,10 @@ final class Tree {
   }
 
   private static List<Branch> winners(List<Branch> members, int enough) {
-    return members.stream()
-        .filter(member -> member.outcome instanceof Reply.Value)
-        .sorted(Comparator.comparingLong(member -> member.endedAs))
-        .limit(enough)
-        .toList();
+    var winners = new ArrayList<>(members);
+    winners.removeIf(member -> !(member.outcome instanceof Reply.Value));
+    winners.sort(Comparator.comparingLong(member -> member.endedAs));
+    return winners.subList(0, Math.min(enough, winners.size()));
   }
 
   private void merge(Branch branch) {

@@ -27,6 +27,7 @@ class RunawayTest {
           forkFlood               | halted    | 10000 branches
           oversizedTuple          | failed    | A tuple may have 1048576 bytes at most
           tupleThatContainsItself | failed    | Does it contain itself?
+          tupleThatRepeatsItself  | failed    | too large for JSON
           tooManyCopies           | failed    | 2^53
           misspeltField           | failed    | Item has no field "m". It has [n].
           tupleOfAnotherShape     | failed    | tuple.n must be a string

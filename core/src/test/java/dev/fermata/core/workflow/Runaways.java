@@ -101,6 +101,16 @@ final class Runaways {
   }
 
   @Workflow
+  static void tupleThatRepeatsItself(Flow flow, None none) {
+    var text = "x".repeat(100_000);
+    var repeats = new ArrayList<String>();
+    while (repeats.size() < 100_000) {
+      repeats.add(text);
+    }
+    flow.put(flow.privateChannel(Anything.class), new Anything(repeats));
+  }
+
+  @Workflow
   static void tooManyCopies(Flow flow, None none) {
     flow.put(A, new Item(1), 1L << 53);
     flow.put(A, new Item(1));

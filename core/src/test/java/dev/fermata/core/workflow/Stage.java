@@ -78,7 +78,7 @@ final class Stage {
     return Start.newBuilder()
         .setWorkflow("w1")
         .setType(type)
-        .setInput(Encoder.encode(input).canonical())
+        .setInput(Encoder.encode(input))
         .setSecret(ByteString.copyFromUtf8("sixteen bytes..."))
         .build();
   }

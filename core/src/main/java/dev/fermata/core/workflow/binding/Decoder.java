@@ -228,13 +228,15 @@ public enum Decoder {
   }
 
   private static long whole(Json json, long most) {
-    var number = number(json);
-    if (number.scale() > 0
-        || number.compareTo(BigDecimal.valueOf(most)) > 0
-        || number.compareTo(BigDecimal.valueOf(-most - 1)) < 0) {
-      throw new Misfit("must be a whole number from " + (-most - 1) + " to " + most);
+    try {
+      long number = number(json).longValueExact();
+      if (number >= -most - 1 && number <= most) {
+        return number;
+      }
+    } catch (ArithmeticException _) {
+      // It has a fraction, or is too large even for a long.
     }
-    return number.longValue();
+    throw new Misfit("must be a whole number from " + (-most - 1) + " to " + most);
   }
 
   private static void scalar(Function<Json, Object> decoder, Class<?>... types) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow.binding;
 
+import static java.util.Comparator.comparing;
+
 import dev.fermata.api.Omittable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -35,6 +37,10 @@ public final class Shape {
   }
 
   final List<Component> components = new ArrayList<>();
+
+  /** The same, in the order that canonical JSON has them. */
+  final Component[] byName;
+
   private final Constructor<?> constructor;
 
   private Shape(Class<?> type) throws ReflectiveOperationException {
@@ -49,6 +55,7 @@ public final class Shape {
       components.add(new Component(field.getName(), component.getGenericType(), field, omittable));
       parameters.add(component.getType());
     }
+    byName = components.stream().sorted(comparing(Component::name)).toArray(Component[]::new);
     constructor = type.getDeclaredConstructor(parameters.toArray(Class<?>[]::new));
     constructor.setAccessible(true);
   }

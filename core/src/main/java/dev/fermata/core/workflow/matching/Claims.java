@@ -3,6 +3,7 @@ package dev.fermata.core.workflow.matching;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.SavedChannels.Grounded;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +23,9 @@ public final class Claims {
   }
 
   public List<Claim> all() {
-    return byPattern.values().stream().map(Grounded::getClaim).toList();
+    var all = new ArrayList<Claim>(byPattern.size());
+    byPattern.forEach((_, grounded) -> all.add(grounded.getClaim()));
+    return all;
   }
 
   public boolean haveNews() {

@@ -84,8 +84,10 @@ public final class Lookout {
   }
 
   public void forget() {
-    cursors = new HashMap<>();
-    totals = new HashMap<>();
+    if (!cursors.isEmpty() || !totals.isEmpty()) {
+      cursors = new HashMap<>();
+      totals = new HashMap<>();
+    }
     bytes = 0;
   }
 

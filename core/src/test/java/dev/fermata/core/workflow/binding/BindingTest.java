@@ -55,7 +55,7 @@ class BindingTest {
             Map.of("a", List.of(1, 2)),
             Set.of("x"),
             Optional.empty());
-    var json = Encoder.encode(value).canonical();
+    var json = Encoder.encode(value);
 
     Decoder.checkSupported(Everything.class);
     assertThat(Json.canonical(json)).isEqualTo(json);
