@@ -44,7 +44,9 @@ final class ClusterUrls {
   }
 
   Client connectTo(List<String> urls) {
-    return Client.of(urls, Duration.ofSeconds(patienceSeconds), credentials());
+    var client = Client.of(urls, Duration.ofSeconds(patienceSeconds), credentials());
+    client.onDelay(trouble -> Output.tell("%s Trying for up to %d s...", trouble, patienceSeconds));
+    return client;
   }
 
   /** No option takes the token itself, since any user of a machine can see a command line. */

@@ -39,7 +39,7 @@ final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (!Files.isRegularFile(jar)) {
-      throw new IOException("There is no file " + jar + ". Has it been built?");
+      throw new IOException(jar + " is no file. Name the JAR that 'mvn package' leaves in target.");
     }
     try (var client = cluster.connect()) {
       var program = client.deploy(Files.readAllBytes(jar), services);

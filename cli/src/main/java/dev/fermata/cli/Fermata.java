@@ -2,14 +2,10 @@ package dev.fermata.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.node.process.NodeCommand;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
 
 /** The root of all commands. */
 @Command(
@@ -65,24 +61,7 @@ public final class Fermata {
   static CommandLine commandLine() {
     return new CommandLine(new Fermata())
         .registerConverter(JsonNode.class, Output::parse)
-        .setExecutionExceptionHandler(Fermata::explain);
-  }
-
-  /**
-   * Failures that we foresaw are told in one sentence. The others are bugs, and keep their trace.
-   */
-  private static int explain(Exception failure, CommandLine command, ParseResult parsed)
-      throws Exception {
-    boolean foreseen =
-        failure instanceof IllegalStateException
-            || failure instanceof IllegalArgumentException
-            || failure instanceof TypeConversionException
-            || failure instanceof IOException
-            || failure instanceof UncheckedIOException;
-    if (!foreseen || failure.getMessage() == null) {
-      throw failure;
-    }
-    command.getErr().println("fermata " + command.getCommandName() + ": " + failure.getMessage());
-    return 1;
+        .setParameterExceptionHandler(Mishaps::ofCommandLine)
+        .setExecutionExceptionHandler(Mishaps::ofExecution);
   }
 }

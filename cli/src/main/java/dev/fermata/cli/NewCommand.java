@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
 final class NewCommand implements Callable<Integer> {
   private static final List<String> TEMPLATE =
       List.of(
+          ".mvn/jvm.config",
           "README.md",
           "pom.xml",
           "src/main/java/tickets/BoxOffice.java",
@@ -49,7 +50,9 @@ final class NewCommand implements Callable<Integer> {
     }
     bundle(API, newFile("lib/fermata-api.jar"));
     bundle(TESTKIT_AND_WHAT_IT_USES, newFile("lib/fermata-testkit.jar"));
-    System.out.printf("Made %s. With a JDK 25, 'mvn package' there tests and packs it.%n", dir);
+    System.out.printf(
+        "Made %s. With a JDK 25, 'mvn package' there tests it and makes target/tickets.jar.%n",
+        dir);
     return 0;
   }
 

@@ -76,11 +76,11 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var bytes = source.file == null ? fetch() : read(source.file);
+    var bytes = source.file == null ? fetch() : Files.readAllBytes(source.file);
     var export = Replay.parse(bytes);
     if (save != null) {
       Files.move(
-          privateCopy(bytes, save.toAbsolutePath().resolveSibling("")),
+          privateCopy(bytes, save.toAbsolutePath().resolveSibling("").toRealPath()),
           save,
           StandardCopyOption.REPLACE_EXISTING);
     }
@@ -90,7 +90,7 @@ final class ReplayCommand implements Callable<Integer> {
     var replay =
         jar == null
             ? Replay.of(export, events)
-            : Replay.of(export, ByteString.copyFrom(read(jar)), events);
+            : Replay.of(export, ByteString.copyFrom(Files.readAllBytes(jar)), events);
     var result =
         new Result(
             export.getStatus().getWorkflow(),
@@ -140,12 +140,5 @@ final class ReplayCommand implements Callable<Integer> {
   /** A temporary file can be read by its owner alone. */
   private static Path privateCopy(byte[] journal, Path folder) throws IOException {
     return Files.write(Files.createTempFile(folder, "fermata", ".journal"), journal);
-  }
-
-  private static byte[] read(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
-      throw new IOException("There is no file " + file + ".");
-    }
-    return Files.readAllBytes(file);
   }
 }

@@ -6,7 +6,6 @@ import dev.fermata.cli.text.WorkflowText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,11 +36,7 @@ final class StartCommand implements Callable<Integer> {
   @Option(names = "--input-file", paramLabel = "FILE", description = "Reads the input from a file.")
   private @Nullable Path inputFile;
 
-  @Option(
-      names = "--id",
-      showDefaultValue = Visibility.NEVER,
-      description = "Makes it safe to repeat this command. Random if left out.")
-  private String id = UUID.randomUUID().toString();
+  @Mixin private WorkflowId id = new WorkflowId();
 
   @Option(names = "--wait", description = "Waits for its end, and fails if it aborts.")
   private boolean await;
@@ -51,18 +46,14 @@ final class StartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (inputFile != null && !Files.isRegularFile(inputFile)) {
-      throw new IOException("There is no file " + inputFile + ".");
-    }
+    var json = inputFile == null ? input : Output.parse(Files.readString(inputFile));
     try (var client = cluster.connect()) {
-      var status =
-          client.start(
-              id, type, inputFile == null ? input : Output.parse(Files.readString(inputFile)));
+      var status = id.begin(chosen -> client.start(chosen, type, json));
       if (await && status.running()) {
-        Output.tell("Waiting for %s. Ctrl-C leaves it running.", id);
-        status = client.await(id);
+        Output.tell("Waiting for %s. Ctrl-C leaves it running.", status.id());
+        status = client.await(status.id());
       }
-      output.print(status, WorkflowText::line);
+      output.print(status, WorkflowText::outcome);
       return status.running() || status.committed() ? 0 : 1;
     }
   }

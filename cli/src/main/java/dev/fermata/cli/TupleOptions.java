@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.fermata.cli.text.WorkflowText;
 import dev.fermata.client.Transaction;
-import java.util.UUID;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,20 +35,20 @@ final class TupleOptions {
   @Option(names = "--count", description = "How many copies.")
   long count = 1;
 
-  @Option(
-      names = "--id",
-      showDefaultValue = Visibility.NEVER,
-      description = "Makes it safe to repeat this command. Random if left out.")
-  private String id = UUID.randomUUID().toString();
+  @Mixin private WorkflowId id = new WorkflowId();
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
   @Mixin private Output output = new Output();
 
   /** Returns the exit code. */
   int run(Transaction transaction) {
+    if (key.startsWith("{") && fields.isEmpty()) {
+      throw new IllegalArgumentException(
+          "The key is missing. Give the channel, the key and then the JSON, as in: stock i7 '{}'");
+    }
     try (var client = cluster.connect()) {
-      var status = client.transact(id, transaction);
-      output.print(status, WorkflowText::line);
+      var status = id.begin(chosen -> client.transact(chosen, transaction));
+      output.print(status, WorkflowText::outcome);
       return status.committed() ? 0 : 1;
     }
   }

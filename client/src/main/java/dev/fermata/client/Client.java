@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,11 @@ public final class Client implements AutoCloseable {
 
   public static Client of(List<String> urls, Duration patience, Credentials credentials) {
     return new Client(new Nodes(urls, patience, credentials, JSON));
+  }
+
+  /** Hears what the trouble is, once for each call that has gone on failing for two seconds. */
+  public void onDelay(Consumer<String> listener) {
+    nodes.onDelay(listener);
   }
 
   /** Returns once the workflow is durable. The same id and input again are the same workflow. */

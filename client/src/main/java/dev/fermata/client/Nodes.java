@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 
 /**
@@ -23,6 +27,7 @@ import javax.net.ssl.SSLHandshakeException;
 final class Nodes implements AutoCloseable {
   private static final Duration TO_CONNECT = Duration.ofSeconds(1);
   private static final Duration TO_SHAKE_HANDS = Duration.ofSeconds(3);
+  private static final Duration UNTIL_DELAYED = Duration.ofSeconds(2);
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final int MOST_DOUBLINGS = 6;
 
@@ -41,6 +46,8 @@ final class Nodes implements AutoCloseable {
 
   /** The node that answered last. */
   private final AtomicInteger current = new AtomicInteger();
+
+  private volatile Consumer<String> delayListener = _ -> {};
 
   Nodes(List<String> urls, Duration patience, Credentials credentials, ObjectMapper json) {
     if (urls.isEmpty() || !urls.stream().allMatch(url -> url.matches("https?://[^/]+/?"))) {
@@ -63,17 +70,22 @@ final class Nodes implements AutoCloseable {
     return url.startsWith("https:");
   }
 
+  void onDelay(Consumer<String> listener) {
+    delayListener = listener;
+  }
+
   byte[] ask(Request request) {
     try {
       return persist(request);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new UnknownOutcomeException("this thread was interrupted");
+      throw new UnknownOutcomeException("This thread was interrupted.");
     }
   }
 
   private byte[] persist(Request request) throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
+    long began = System.nanoTime();
+    boolean told = false;
     for (int tries = 1; ; tries++) {
       int node = current.get();
       long pauseMillis = pauseAfter(tries);
@@ -91,17 +103,34 @@ final class Nodes implements AutoCloseable {
         if (status == 429) {
           pauseMillis += retryAfterMillis(response);
         }
-      } catch (SSLHandshakeException e) {
-        trouble = e.getMessage() + ". Is the client given this cluster's authority.pem?";
       } catch (IOException e) {
-        trouble = e.toString();
+        trouble = explain(e);
       }
+      trouble = urls.get(node) + ": " + trouble;
       current.compareAndSet(node, (node + 1) % urls.size());
-      if (tries >= urls.size() && System.nanoTime() + pauseMillis * 1_000_000 - deadline > 0) {
-        throw new UnknownOutcomeException(urls.get(node) + ": " + trouble);
+      var spent = Duration.ofNanos(System.nanoTime() - began);
+      if (tries >= urls.size() && spent.plusMillis(pauseMillis).compareTo(patience) > 0) {
+        throw new UnknownOutcomeException(trouble);
+      }
+      if (!told && spent.compareTo(UNTIL_DELAYED) > 0) {
+        told = true;
+        delayListener.accept(trouble);
       }
       Thread.sleep(pauseMillis);
     }
+  }
+
+  private static String explain(IOException failure) {
+    return switch (failure) {
+      case ConnectException _ -> "Nothing listens there. Is the cluster up?";
+      case HttpTimeoutException _ -> "It did not answer in time.";
+      case SSLHandshakeException e ->
+          e.getMessage() + ". Is the client given this cluster's authority.pem?";
+      case SSLException e -> e.getMessage() + " A node without --security speaks http.";
+      default ->
+          "It hung up (%s). A node does so at its peer port, and to http if it is secured."
+              .formatted(failure.getMessage());
+    };
   }
 
   /** Each node is tried at once. Only when all have failed does it pause, and longer each time. */

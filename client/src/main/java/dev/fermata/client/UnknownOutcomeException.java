@@ -4,7 +4,7 @@ package dev.fermata.client;
 public final class UnknownOutcomeException extends IllegalStateException {
   UnknownOutcomeException(String last) {
     super(
-        "No node gave an answer (%s). The outcome is unknown: ask again, with the same id if any."
+        "No node gave an answer. %s\nAny change may or may not have been made, so ask again with the same id."
             .formatted(last));
   }
 }

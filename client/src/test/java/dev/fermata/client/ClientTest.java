@@ -89,4 +89,17 @@ class ClientTest {
           .hasMessageContaining("no majority");
     }
   }
+
+  @Test
+  void aLongDelayIsToldOnceAndInWords() throws IOException {
+    var url = node(200, RUNNING);
+    stop();
+    var told = new ArrayList<String>();
+    try (var client = Client.of(List.of(url), Duration.ofSeconds(5))) {
+      client.onDelay(told::add);
+
+      assertThatThrownBy(client::cluster).hasMessageContaining("Nothing listens there");
+      assertThat(told).containsExactly(url + ": Nothing listens there. Is the cluster up?");
+    }
+  }
 }

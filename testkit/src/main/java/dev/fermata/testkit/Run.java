@@ -1,10 +1,16 @@
 package dev.fermata.testkit;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.fermata.core.inspect.Dossier;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Misfit;
 import dev.fermata.testkit.memory.SoloCluster;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** One workflow in a {@link TestCluster}. Asking how it ends lets time pass until it has. */
 public final class Run {
@@ -46,9 +52,21 @@ public final class Run {
     return this;
   }
 
-  /** What it returned. Fails unless it commits. */
-  public <R extends Record> R result(Class<R> type) {
-    return Decoder.TUPLE.decode(committed().ending().getResult(), type);
+  /** What it returned: a record, a string, a boxed number or the like. Fails unless it commits. */
+  public <R> R result(Class<R> type) {
+    try {
+      return Decoder.TUPLE.decode(committed().ending().getResult(), type);
+    } catch (Misfit misfit) {
+      throw new AssertionError(
+          "%s returned %s, which is no %s: %s."
+              .formatted(id, resultJson(), type.getSimpleName(), misfit.describe("it")),
+          misfit);
+    }
+  }
+
+  /** What it returned, as a client gets it. Fails unless it commits. */
+  public String resultJson() {
+    return committed().ending().getResult().toStringUtf8();
   }
 
   /** Why it aborted. Fails if it commits. */
@@ -62,7 +80,7 @@ public final class Run {
 
   public Ending ending() {
     if (!time.passUntil(() -> !isRunning(), PATIENCE)) {
-      throw new AssertionError(id + " never ends. Is it waiting for a tuple, or for a stub?");
+      throw new AssertionError(id + " never ends. It waits at:" + waits());
     }
     return status().getEnding();
   }
@@ -75,5 +93,13 @@ public final class Run {
   /** As a client's {@code DELETE} would. */
   public void cancel() {
     cluster.<Status>done(then -> cluster.lane().desk().cancel(id, then));
+  }
+
+  private String waits() {
+    Dossier dossier = cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+    return Objects.requireNonNull(dossier.portray()).branches().stream()
+        .flatMap(branch -> Stream.ofNullable(branch.waitingFor()))
+        .map(need -> "\n  %s: %s %s".formatted(need.at(), need.verb(), need.subject()))
+        .collect(joining());
   }
 }

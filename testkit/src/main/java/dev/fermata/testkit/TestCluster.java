@@ -52,7 +52,10 @@ public final class TestCluster {
     try {
       cluster.node().programs().keep(mode.apply(Program.load(jar)));
     } catch (Program.Refused refused) {
-      throw new AssertionError("The program is refused:\n" + refused.getMessage(), refused);
+      throw new AssertionError(
+          "The program is refused. It is all that its classes use, so keep the test out of them.\n"
+              + refused.getMessage(),
+          refused);
     }
   }
 

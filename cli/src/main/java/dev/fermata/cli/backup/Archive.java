@@ -82,7 +82,7 @@ public final class Archive {
 
     Writer(Path file) throws IOException {
       this.file = file.toAbsolutePath();
-      this.draft = Files.createTempFile(folder(), file.getFileName() + ".", ".part");
+      this.draft = Files.createTempFile(folder().toRealPath(), file.getFileName() + ".", ".part");
       this.channel = FileChannel.open(draft, WRITE);
       this.out = new QuickGzip(Channels.newOutputStream(channel));
       out.write(FORMAT);

@@ -44,15 +44,20 @@ public final class Backup {
 
   /** Tells {@code progress} the bytes of each piece, from any thread. */
   public static Manifest take(Client client, Path file, LongConsumer progress) throws IOException {
-    var backup = new Backup(client, progress);
     try (var archive = new Archive.Writer(file)) {
-      var manifest = backup.cut();
+      return new Backup(client, progress).writeTo(archive);
+    }
+  }
+
+  private Manifest writeTo(Archive.Writer archive) throws IOException {
+    try {
+      var manifest = cut();
       archive.add(manifest);
-      backup.onEveryShard(shard -> backup.copy(shard, archive));
+      onEveryShard(shard -> copy(shard, archive));
       archive.finish();
       return manifest;
     } finally {
-      backup.release();
+      release();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.fermata.cli.text;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,13 +15,13 @@ public final class WorkflowText {
 
   private WorkflowText() {}
 
-  /** One line: its id and how it stands. */
-  public static String line(JsonNode status) {
-    var result = status.path("result");
+  /** Its id, how it stands, and its result or else why it has none. */
+  public static String outcome(JsonNode status) {
+    var more = status.path(status.hasNonNull("result") ? "result" : "detail");
     return Table.text(status.path("id"))
         + ": "
         + state(status)
-        + (result.isContainerNode() ? " " + Table.text(result) : "")
+        + (more.isNull() ? "" : " " + Table.text(more))
         + "\n";
   }
 
@@ -73,8 +75,9 @@ public final class WorkflowText {
   }
 
   public static String portrait(JsonNode portrait, JsonNode incidents, boolean running) {
-    return String.join(
-        "\n", branches(portrait, running), effects(portrait), journal(portrait, incidents));
+    return Stream.of(branches(portrait, running), effects(portrait), journal(portrait, incidents))
+        .filter(section -> !section.isEmpty())
+        .collect(joining("\n"));
   }
 
   private static String state(JsonNode status) {
@@ -140,7 +143,7 @@ public final class WorkflowText {
         table.add("", "", "", incident(row));
       }
     }
-    return table.toString();
+    return portrait.path("journal").isEmpty() && incidents.isEmpty() ? "" : table.toString();
   }
 
   private static String incident(JsonNode incident) {

@@ -134,4 +134,20 @@ class CommandsIT {
     assertThat(fermata("up", "--dir", dir, "--replicas", 5).fails()).contains("5 replicas");
     assertThat(fermata("up").exitCode()).isEqualTo(2);
   }
+
+  @Test
+  void aWrongCommandLineIsToldWithoutTheWholeUsage() {
+    assertThat(fermata("start", "book", "{show: 1}").output())
+        .contains("it is not JSON", "fermata start --help")
+        .hasLineCount(2);
+    assertThat(fermata("put", "seats", "{\"row\": 1}").fails()).contains("The key is missing");
+    assertThat(fermata("backup", dir.resolve("nowhere/monday")).fails())
+        .contains("There is no file or folder " + dir.resolve("nowhere") + ".");
+  }
+
+  @Test
+  void anUnknownOutcomeNamesTheRandomIdToRepeatItWith() {
+    var put = fermata("put", "seats", "tosca", "--cluster", "http://127.0.0.1:1", "--patience", 0);
+    assertThat(put.fails()).containsPattern("--id [-0-9a-f]{36}");
+  }
 }

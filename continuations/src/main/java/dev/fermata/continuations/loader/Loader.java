@@ -29,6 +29,7 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
 /** Takes one program through every pass. A stage that finds problems reports all of its own. */
 public final class Loader {
   private static final int MAX_PROBLEMS = 100;
+  private static final String TOO_OLD = "is for a Java before 17, and others may be too";
   private static final String REBUILD = "Compile it again with javac, for Java 17 to 25.";
 
   private final Host host;
@@ -143,8 +144,12 @@ public final class Loader {
       report(new Problem(file, "is not a class file that can be read", REBUILD));
       return;
     }
-    if (!name.equals(type.name) || type.superName == null || (type.version & 0xFFFF) < V17) {
-      report(new Problem(file, "holds another class, or one for a Java before 17", REBUILD));
+    if (!name.equals(type.name) || type.superName == null) {
+      report(new Problem(file, "holds another class", REBUILD));
+    } else if ((type.version & 0xFFFF) < V17) {
+      // Such classes come by the hundred, as a library.
+      problems.putIfAbsent(
+          TOO_OLD, new Problem(file, TOO_OLD, REBUILD + " A library is best left out."));
     } else if (Allowlist.isReserved(name) || host.offers(name)) {
       report(
           new Problem(

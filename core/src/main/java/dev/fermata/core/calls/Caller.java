@@ -65,7 +65,7 @@ public final class Caller {
     var service = intent.getService();
     var body =
         ByteString.copyFromUtf8(
-            "No address is known for '%s'. Deploy with --service %s=URL."
+            "No address is known for '%s'. Deploy with --service %s=URL, or in a test stub it."
                 .formatted(service, service));
     deliver(workflow, answerOf(intent, new Outside.Responded(NOT_IMPLEMENTED, body)));
   }

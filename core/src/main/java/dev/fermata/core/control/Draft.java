@@ -99,12 +99,12 @@ final class Draft {
   @Nullable String drain(Drain drain) {
     var node = nodes.get(drain.getNode());
     if (node == null) {
-      return "the cluster has no node " + drain.getNode();
+      return "The cluster has no node '" + drain.getNode() + "'.";
     }
     if (drain.getDraining()
         && takesReplicas(node)
         && nodesThatTakeReplicas() <= replicasPerShard()) {
-      return "each shard needs %d nodes, and without %s there would be fewer. Add a node first."
+      return "Each shard needs %d nodes, and without %s there would be fewer. Add a node first."
           .formatted(replicasPerShard(), node.getId());
     }
     nodes.put(node.getId(), node.toBuilder().setDraining(drain.getDraining()).build());

@@ -43,6 +43,7 @@ final class Replies {
       case FAILED -> {
         kind = CallFailed.Kind.REFUSED;
         problem = "was answered with status " + answer.getStatus();
+        problem += answer.getBody().isEmpty() ? "" : ": " + Captions.clip(answer.getBody());
       }
       case TIMED_OUT -> {
         kind = CallFailed.Kind.TIMED_OUT;

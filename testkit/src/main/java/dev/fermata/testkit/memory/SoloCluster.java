@@ -63,10 +63,11 @@ public final class SoloCluster {
 
   /** Like {@link #await}, for a request that must succeed. */
   public <T> T done(Consumer<Consumer<Outcome<T>>> start) {
-    var outcome = await(start);
-    if (outcome instanceof Outcome.Done<T>(var value)) {
-      return value;
-    }
-    throw new AssertionError("expected success, but got " + outcome);
+    return switch (await(start)) {
+      case Outcome.Done<T>(var value) -> value;
+      case Outcome.Refused<T>(var why, var detail) ->
+          throw new AssertionError("Refused as " + why + ": " + detail);
+      case Outcome.Unknown<T>(var detail) -> throw new AssertionError(detail);
+    };
   }
 }

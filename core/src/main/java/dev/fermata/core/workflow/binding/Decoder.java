@@ -11,6 +11,7 @@ import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,10 +21,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Turns JSON into a program's record, or throws a {@link Misfit}. Nothing is coerced. */
+/** Turns JSON into a program's record or scalar, or throws a {@link Misfit}. Nothing is coerced. */
 public enum Decoder {
   /** An unknown field is most likely a misspelt optional one, so it is refused. */
   INPUT,
@@ -32,6 +35,8 @@ public enum Decoder {
   /** So may a tuple. And since a program can put a record with nulls in it, it can take one. */
   TUPLE;
 
+  private static final Pattern UUID_SPELLING =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Map<Class<?>, Function<Json, Object>> SCALARS = new HashMap<>();
 
   static {
@@ -46,6 +51,8 @@ public enum Decoder {
     scalar(json -> text(json), String.class);
     scalar(json -> Instant.parse(text(json)), Instant.class);
     scalar(json -> Duration.parse(text(json)), Duration.class);
+    scalar(json -> LocalDate.parse(text(json)), LocalDate.class);
+    scalar(json -> uuid(text(json)), UUID.class);
   }
 
   /** Constructors are the program's code, so they run on a budget and may throw a halt. */
@@ -56,7 +63,7 @@ public enum Decoder {
     } catch (Json.Malformed e) {
       throw new Misfit("is not JSON. " + e.getMessage());
     }
-    return type.cast(Frames.metered(() -> record(json, type)));
+    return type.cast(Frames.metered(() -> instance(json, type)));
   }
 
   /** Throws an {@link IllegalArgumentException} if no JSON could ever become this type. */
@@ -92,9 +99,12 @@ public enum Decoder {
       }
       throw new Misfit("is missing or null");
     }
-    if (!(type instanceof Class<?> plain)) {
-      return container(json, elementOf(type), ((ParameterizedType) type).getRawType());
-    }
+    return type instanceof Class<?> plain
+        ? instance(json, plain)
+        : container(json, elementOf(type), ((ParameterizedType) type).getRawType());
+  }
+
+  private Object instance(Json json, Class<?> plain) {
     var scalar = SCALARS.get(plain);
     if (scalar == null) {
       return plain.isEnum() ? constant(json, plain) : record(json, plain);
@@ -203,6 +213,14 @@ public enum Decoder {
       return text;
     }
     throw new Misfit("must be a string");
+  }
+
+  /** The JDK also reads other spellings, which would not be equal as tuples. */
+  private static UUID uuid(String text) {
+    if (!UUID_SPELLING.matcher(text).matches()) {
+      throw new Misfit("must be a UUID in lower case");
+    }
+    return UUID.fromString(text);
   }
 
   private static boolean truth(Json json) {

@@ -8,10 +8,12 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a program's value into canonical JSON, or throws an {@link IllegalArgumentException}. */
@@ -47,7 +49,7 @@ public final class Encoder {
       case BigInteger number -> out.number(new BigDecimal(number));
       case Double number when Double.isFinite(number) -> out.number(BigDecimal.valueOf(number));
       case Double number -> throw new IllegalArgumentException("JSON has no " + number + ".");
-      case Instant _, Duration _ -> out.text(value.toString());
+      case Instant _, Duration _, LocalDate _, UUID _ -> out.text(value.toString());
       default -> throw new IllegalArgumentException(Decoder.unsupported(value.getClass()));
     }
   }

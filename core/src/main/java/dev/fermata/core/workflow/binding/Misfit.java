@@ -21,4 +21,9 @@ public final class Misfit extends RuntimeException {
   public String describe(String root) {
     return root + path + " " + problem;
   }
+
+  @Override
+  public String getMessage() {
+    return describe("value");
+  }
 }
