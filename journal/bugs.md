@@ -43,3 +43,4 @@
 | Just after a start, `/v1/cluster` did not name a leader among three replicas for every group. The response was not kept; by the code, a lead that changed hands between two replicas' reports was in neither. | The independent check, at bea85e2 | A survey asks such a group again until its deadline. |
 | A late copy of a request to take over a lost owner's calls took those that the owner, only suspected, had been given since. Their heir had stopped listening, so if the connection then broke, a keyed call stayed unsent until its timeout. | Reading; then `ReclaimTest` showed it in three ways | A takeover names how many there have been, so it counts once. A broken connection no longer changes who was given a keyed call. |
 | A program that put or sent a list holding one long string many times ran its node out of memory: the values were counted, but not their bytes. | Reading the encoder while making it cheaper; 100,000 times 100,000 characters then showed it | `JsonWriter` stops at 16 MiB, and the workflow fails alone (`RunawayTest`). |
+| **A lost write.** A group of two voters promoted its learner unknown to one of them, and committed with it. The other came back with a blank disk, and the two were unanimous without the learner. | Reasoning about a runbook entry; then a story in `RulesTest` | [An even group's unanimous vote also needs its learners](old-disks.md#half-of-an-even-group-is-not-enough). |

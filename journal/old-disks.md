@@ -44,6 +44,21 @@ repaired. `StorageTest` does ten such things to real folders.
   sent from there (`KEEP_LOG_FOR_COPIES`).
 - **Five could admit nobody while one was down.** A member that is gone, and no longer wanted, is now removed first.
 
+## Half of an even group is not enough
+
+Found while asking how an operator could repair a group that loses a second voter during a replacement. The answer was to
+start a blank node under that voter's id, and working out why that is safe showed that it was not. A group that has
+dropped a silent voter has the voters A and B, and the learner D. A promotes D while B is cut off, and commits with D.
+Then A loses its disk. B knows of no voter but A, so the two are unanimous, and the commit is gone. No random seed had
+found this; a script showed it at the first try.
+
+| | |
+| --- | --- |
+| Commit a promotion only with a majority of the old voters too | Not tried. A new leader that does not know of that commit would wait for the dead one. |
+| **An even group's unanimous vote also needs its learners** | Chosen (`EVEN_UNANIMITY_HEARS_LEARNERS`). A promoted one refuses, and stands itself. |
+
+The price: if such a group needs a unanimous vote while its learner is down, it waits for the learner or for a vouch.
+
 ## Evidence
 
 A seed is a virtual minute of loss, delay, partitions, pauses, slow clocks, slow and failing syncs, crashes and power
@@ -53,7 +68,7 @@ cuts, on the real code with tiny limits. Then the group must heal, and go on com
 writes, 354,000 damaged disks, 215,000 moves and 160,000 power cuts of the whole group. None failed. Nor did 3,000 more
 after the last change.
 
-Each of the 19 rules has a story in `RulesTest` that goes wrong without it. Random faults are far weaker. Of 100 seeds
+Each of the rules has a story in `RulesTest` that goes wrong without it. Random faults are far weaker. Of 100 seeds
 with three replicas, this many failed with one rule off:
 
 | Rule | Seeds |

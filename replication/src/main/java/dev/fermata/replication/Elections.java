@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Guards votes and pre-votes. A candidate's are held back from MicroRaft until they may count. */
@@ -28,6 +29,7 @@ final class Elections {
   private final Engine engine;
   private final Map<String, Envelope> granted = new LinkedHashMap<>();
   private final Set<String> unanswered = new LinkedHashSet<>();
+  private final Set<String> grantingLearners = new LinkedHashSet<>();
   private @Nullable RaftMessage campaign;
   private long askedAt;
 
@@ -59,6 +61,7 @@ final class Elections {
   void ask(String voter, RaftMessage request) {
     if (request != campaign) {
       begin(request);
+      learnersToHear().forEach(learner -> ask(learner, request));
     }
     if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
       return;
@@ -84,8 +87,18 @@ final class Elections {
     campaignRound = again ? Math.min(campaignRound, guard.post.round()) : guard.post.round();
     campaign = request;
     granted.clear();
+    grantingLearners.clear();
     unanswered.clear();
     refused = false;
+  }
+
+  /** A learner that was promoted unknown to this replica refuses, and stands itself. */
+  private List<String> learnersToHear() {
+    boolean needed =
+        engine.voters().size() % 2 == 0
+            && !vouchedFor
+            && host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEARNERS);
+    return needed ? engine.members().getLearnersList() : List.of();
   }
 
   void tick() {
@@ -187,10 +200,14 @@ final class Elections {
     if (vote.getAnswersStart() != guard.post.start
         || vote.getAnswersRound() <= campaignRound
         || engine.leader() != null
-        || !engine.voters().contains(voter)) {
+        || !engine.isMember(voter)) {
       return;
     }
-    granted.put(voter, vote);
+    if (engine.voters().contains(voter)) {
+      granted.put(voter, vote);
+    } else {
+      grantingLearners.add(voter);
+    }
     if (isProvenMajority() || (isUnanimous() && !isMostlyLost())) {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
     }
@@ -229,10 +246,11 @@ final class Elections {
     return others + (log.standing() == standing ? 1 : 0);
   }
 
-  /** The voters that have not granted the latest request. */
+  /** Those that a unanimous vote needs, and that have not granted the latest request. */
   List<String> missingVoters() {
-    return engine.voters().stream()
+    return Stream.concat(engine.voters().stream(), learnersToHear().stream())
         .filter(voter -> !voter.equals(host.self) && !granted.containsKey(voter))
+        .filter(learner -> !grantingLearners.contains(learner))
         .toList();
   }
 

@@ -11,6 +11,8 @@ public enum Rule {
   UNPROVEN_VOTES_NEED_UNANIMITY,
   /** Not even a unanimous vote counts if most of the voters know that they have lost data. */
   LOST_MAJORITY_WAITS,
+  /** Half of an even group may have promoted a learner, committed with it, and then forgotten. */
+  EVEN_UNANIMITY_HEARS_LEARNERS,
   /** An unproven follower is filled, but its acknowledgements commit nothing. */
   UNPROVEN_DOES_NOT_COMMIT,
   /** It may have forgotten a later term, so it cannot confirm a leader either. */

@@ -35,6 +35,8 @@ class RulesTest {
       case UNPROVEN_VOTES_NEED_UNANIMITY ->
           new Story(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
       case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
+      case EVEN_UNANIMITY_HEARS_LEARNERS ->
+          new Story(3, RulesTest::promoterLosesItsDisk, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->
           new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
       case UNPROVEN_DOES_NOT_CONFIRM ->
@@ -78,6 +80,26 @@ class RulesTest {
     s.b.restart(MemoryDisk::wipe);
     s.connectAll();
     s.writeOn("ABC");
+  }
+
+  /**
+   * C is gone for good, so it is dropped before D is promoted. B misses that promotion, and a write
+   * that A commits with D. Then A comes back blank, and has only B to ask.
+   */
+  private static void promoterLosesItsDisk(Script s) {
+    boolean[] promoted = {false};
+    s.c.stop(MemoryDisk::wipe);
+    s.d.open(false);
+    s.links = (_, to, sent) -> !(promoted[0] |= promotesD(sent)) || to != s.b;
+    s.keepMovingTo("ABD");
+    s.runUntil(() -> promoted[0], 30_000);
+    s.write(s.a);
+    s.a.restart(MemoryDisk::wipe);
+    s.connect("AB");
+    s.writeOn("AB");
+    s.connectAll();
+    s.writeOn("ABD");
+    s.expectWhole("ABD");
   }
 
   private static void deposedLeaderMeetsOldDisk(Script s) {
@@ -182,7 +204,7 @@ class RulesTest {
     boolean[] promoted = {false};
     Server[] successor = {null};
     s.d.open(false);
-    s.links = (_, _, sent) -> !(promoted[0] |= promotes(sent));
+    s.links = (_, _, sent) -> !(promoted[0] |= promotesD(sent));
     s.a.ledger.log.moveTo(Script.names("ABCD"));
     s.runUntil(() -> promoted[0], 3000);
     s.runFor(20);
@@ -206,9 +228,9 @@ class RulesTest {
     }
   }
 
-  private static boolean promotes(Envelope sent) {
+  private static boolean promotesD(Envelope sent) {
     return sent.getAppend().getEntriesList().stream()
-        .anyMatch(entry -> entry.getMembers().getVotersCount() == 4);
+        .anyMatch(entry -> entry.getMembers().getVotersList().contains("D"));
   }
 
   /** No disk is damaged. With A gone, B refuses C for its log, and C refuses B for its term. */
