@@ -71,9 +71,6 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (rig.tls) {
-      throw new IllegalArgumentException("The fault tests run only without --tls.");
-    }
     if (rig.cluster.isEmpty() != (account == null)) {
       throw new IllegalArgumentException("Give --cluster and --faults-from together.");
     }

@@ -109,7 +109,7 @@ public final class Archive {
     }
 
     private Path folder() {
-      return file.resolveSibling(".");
+      return file.resolveSibling("");
     }
   }
 

@@ -157,6 +157,11 @@ public final class Router {
     return stranded.containsKey(group);
   }
 
+  /** Whether some request to this group meets the condition of {@link Asking#ifCutOff}. */
+  public boolean isCutOffFrom(int group) {
+    return cutOffFrom(group).findAny().isPresent();
+  }
+
   /** The requests to a group that this lane waits for or has yet to answer. Slow: for checks. */
   public int openRequests(int group) {
     var server = hosted.get(group);
@@ -318,13 +323,19 @@ public final class Router {
   }
 
   private void tellThoseCutOff() {
-    stranded.entrySet().stream()
-        .filter(group -> leaders.candidates(group.getKey()).stream().anyMatch(liveness::isSuspect))
-        .flatMap(group -> group.getValue().stream())
-        .filter(ask -> ticks - ask.strandedAtTick >= TICKS_UNTIL_CUT_OFF)
+    stranded.keySet().stream()
+        .flatMap(this::cutOffFrom)
         .flatMap(ask -> Stream.ofNullable(ask.cutOff))
         .toList()
         .forEach(Runnable::run);
+  }
+
+  private Stream<Asking> cutOffFrom(int group) {
+    if (!isLeaderless(group) || leaders.candidates(group).stream().noneMatch(liveness::isSuspect)) {
+      return Stream.empty();
+    }
+    return stranded.getOrDefault(group, Set.of()).stream()
+        .filter(ask -> ticks - ask.strandedAtTick >= TICKS_UNTIL_CUT_OFF);
   }
 
   /** Asks every replica whether it leads: a few small packets, however many requests wait. */

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Paging {
   private static final long PATIENCE_MILLIS = 10_000;
 
+  /** How often a slow read asks whether this node is cut off, so that another might do better. */
+  private static final long DOUBT_MILLIS = 1_250;
+
   /** A long search for few rows ends its page after this, so that each request gets somewhere. */
   private static final long LONGEST_SEARCH_MILLIS = 3_000;
 
@@ -53,11 +56,13 @@ final class Paging {
   private final List<Query> queries;
   private final int limit;
   private final Consumer<Outcome<Snapshots.Reading>> then;
-  private final Loop.Timer deadline;
+  private final long deadlineMillis;
   private final Deque<Leg> asked = new ArrayDeque<>();
   private final List<List<Row>> results = new ArrayList<>();
   private Position position = Position.getDefaultInstance();
   private @Nullable Leg unasked;
+  private Loop.Timer nextDoubt;
+  private boolean awaitsPosition;
   private boolean isContinued;
   private boolean isFinished;
   private long searchingSince;
@@ -77,13 +82,16 @@ final class Paging {
     this.queries = queries;
     this.limit = limit;
     this.then = then;
-    this.deadline = loop.after(PATIENCE_MILLIS, this::giveUp);
+    this.deadlineMillis = loop.millis() + PATIENCE_MILLIS;
+    this.nextDoubt = loop.after(DOUBT_MILLIS, this::doubt);
   }
 
   /** Takes a position even for a later page, to be sure that the cursor's is not a future one. */
   void start(@Nullable ReadCursor cursor) {
+    awaitsPosition = true;
     sequencer.next(
         now -> {
+          awaitsPosition = false;
           if (isFinished) {
             return;
           }
@@ -223,16 +231,31 @@ final class Paging {
     finish(new Outcome.Done<>(new Snapshots.Reading(position, results, next)));
   }
 
+  private void doubt() {
+    long left = deadlineMillis - loop.millis();
+    if (left <= 0 || isCutOff()) {
+      giveUp();
+    } else {
+      nextDoubt = loop.after(Math.min(left, DOUBT_MILLIS), this::doubt);
+    }
+  }
+
+  private boolean isCutOff() {
+    return awaitsPosition
+        ? shards.isCutOffFromSequencer()
+        : asked.stream().anyMatch(leg -> leg.answer == null && shards.isCutOffFrom(leg.shard));
+  }
+
   private void giveUp() {
     finish(
         new Outcome.Unknown<>(
             "The read got no answer in time: a shard or the sequencer may be without a majority."
-                + " It changed nothing, so send it again."));
+                + " It changed nothing, so send it again, to any node."));
   }
 
   private void finish(Outcome<Snapshots.Reading> outcome) {
     isFinished = true;
-    deadline.cancel();
+    nextDoubt.cancel();
     shards.cancelAll();
     then.accept(outcome);
   }

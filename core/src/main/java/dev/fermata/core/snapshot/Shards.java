@@ -36,6 +36,14 @@ final class Shards {
     return router.shardOf(pattern.getChannel().getKey());
   }
 
+  boolean isCutOffFrom(int shard) {
+    return router.isCutOffFrom(Groups.ofShard(shard));
+  }
+
+  boolean isCutOffFromSequencer() {
+    return router.isCutOffFrom(Groups.CONTROL);
+  }
+
   /** If the shard is held up by undecided holds, calls {@code again} after a pause instead. */
   void ask(
       int shard, SpaceRequest.Builder request, Consumer<SpaceResponse> answered, Runnable again) {

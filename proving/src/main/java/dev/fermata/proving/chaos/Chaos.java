@@ -26,7 +26,7 @@ public record Chaos(Setup setup, double rate, long seed) {
       var chance = new SplittableRandom(seed);
       long beganAt = rig.now();
       Lookouts.Signs signs;
-      try (var lookouts = new Lookouts(rig.driver(), () -> workload.glance(chance))) {
+      try (var lookouts = new Lookouts(rig, () -> workload.glance(chance))) {
         rig.urls().forEach(lookouts::post);
         workload.start(rate);
         Patience.sleep(CALM);

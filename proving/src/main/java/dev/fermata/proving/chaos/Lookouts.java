@@ -2,9 +2,12 @@ package dev.fermata.proving.chaos;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.fermata.client.Credentials;
 import dev.fermata.proving.driver.Driver;
 import dev.fermata.proving.driver.Layout;
+import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.history.Event.Query;
+import dev.fermata.stubs.http.Dialect;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +30,7 @@ final class Lookouts implements AutoCloseable {
   private static final int MOST_OPEN_READS = 10;
 
   private final Driver driver;
+  private final Credentials credentials;
   private final Supplier<List<Query>> glance;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -39,15 +43,17 @@ final class Lookouts implements AutoCloseable {
   /** When reads went unanswered, and when groups were seen under a new leader. */
   record Signs(List<Long> unanswered, List<Long> successions) {}
 
-  Lookouts(Driver driver, Supplier<List<Query>> glance) {
-    this.driver = driver;
+  Lookouts(Rig rig, Supplier<List<Query>> glance) {
+    this.driver = rig.driver();
+    this.credentials = rig.credentials();
     this.glance = glance;
     var open = new Semaphore(1);
     every(SURVEY_EVERY_MILLIS, () -> survey(open));
   }
 
   void post(URI node) {
-    var reader = new Driver(List.of(node), 1, driver.clock(), driver::record);
+    var reader =
+        new Driver(List.of(node), Dialect.FERMATA, credentials, 1, driver.clock(), driver::record);
     readers.add(reader);
     var open = new Semaphore(MOST_OPEN_READS);
     every(READ_EVERY_MILLIS, () -> read(reader, open));

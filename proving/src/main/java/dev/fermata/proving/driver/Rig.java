@@ -88,6 +88,10 @@ public final class Rig implements AutoCloseable {
     return urls;
   }
 
+  public Credentials credentials() {
+    return credentials;
+  }
+
   public Stubs stubs() {
     return stubs;
   }

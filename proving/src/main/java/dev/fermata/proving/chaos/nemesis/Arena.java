@@ -2,6 +2,7 @@ package dev.fermata.proving.chaos.nemesis;
 
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Member;
+import dev.fermata.node.security.Authority;
 import dev.fermata.proving.chaos.Adversary.Scene;
 import dev.fermata.proving.driver.Layout;
 import dev.fermata.proving.driver.Layout.Group;
@@ -34,8 +35,7 @@ final class Arena {
   final SplittableRandom random;
   final int replicas;
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http;
   private Layout calm;
 
   Arena(Scene scene, SplittableRandom random) {
@@ -43,6 +43,9 @@ final class Arena {
     this.cluster = scene.rig().processes().cluster();
     this.firewall = new Firewall(cluster);
     this.random = random;
+    var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    cluster.authority().map(Authority::trust).ifPresent(builder::sslContext);
+    this.http = builder.build();
     this.calm = Layout.of(scene.rig().driver());
     this.replicas = calm.shards().getFirst().replicas().size();
   }
@@ -145,9 +148,12 @@ final class Arena {
     var request =
         HttpRequest.newBuilder(URI.create(cluster.member(node).http() + path))
             .method(method, HttpRequest.BodyPublishers.noBody())
-            .timeout(ANSWER_TIME)
-            .build();
-    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+            .timeout(ANSWER_TIME);
+    var token = scene.rig().credentials().token();
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
         .thenApply(answer -> Optional.of(answer.body()).filter(_ -> answer.statusCode() == 200))
         .exceptionally(_ -> Optional.empty())
         .join();
