@@ -53,7 +53,8 @@ final class Heads {
 
   /** Credentials stay out of HPACK's table for secrecy, and the rest since they would churn it. */
   static boolean isUnindexed(CharSequence name, CharSequence value) {
-    return !PseudoHeaderName.hasPseudoHeaderFormat(name) && !CONTENT_TYPE.equals(name);
+    return !PseudoHeaderName.hasPseudoHeaderFormat(name)
+        && !AsciiString.contentEquals(CONTENT_TYPE, name);
   }
 
   /** For HTTP/1.1. */
