@@ -1,138 +1,141 @@
 package dev.fermata.proving.peers;
 
-import dev.fermata.stubs.http.ManyStreams;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpVersion;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.json.JsonObject;
-import java.net.URI;
-import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.port.Outside;
+import dev.fermata.node.calls.HttpOutside;
+import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.http.Port;
+import dev.fermata.node.http.Request;
+import dev.fermata.node.http.Response;
+import dev.fermata.node.http.Server;
+import dev.fermata.node.loop.Halt;
+import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.loop.Threads;
+import dev.fermata.proving.history.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One event loop of a server that has a purchase's HTTP exchanges and nothing else: the submission,
- * the wait, the calls and the approval. It stores nothing and decides nothing, and uses the HTTP
- * library that a node does.
+ * the wait, the calls and the approval. It stores nothing and decides nothing, and speaks HTTP with
+ * the code that a node does.
  */
-final class Relay {
-  private static final int MAX_STREAMS = 1_000_000;
-  private static final int HTTP1_CONNECTIONS = 4096;
+final class Relay implements Request.Handler {
+  private static final int MOST_SOCKETS = 16_384;
 
-  @SuppressWarnings("FieldCanBeLocal") // Vert.x closes a client that nothing refers to.
-  private final HttpClientAgent agent;
-
-  private final Future<HttpClient> stubs;
+  private final LaneLoop loop;
+  private final Outside outside;
+  private final String stubs;
   private final Map<String, Pending> purchases;
 
-  private record Pending(CompletableFuture<?> calls, CompletableFuture<Boolean> approval) {}
+  /** A purchase is over when each call has its response, and the approval has come. */
+  private record Pending(AtomicInteger missing, CompletableFuture<Boolean> over) {
+    void countOne() {
+      if (missing.decrementAndGet() == 0) {
+        over.complete(true);
+      }
+    }
+  }
 
-  private Relay(Vertx vertx, URI url, Map<String, Pending> purchases) {
-    var options =
-        new HttpClientOptions()
-            .setDefaultHost(url.getHost())
-            .setDefaultPort(url.getPort())
-            .setProtocolVersion(
-                url.getScheme().equals("h2c") ? HttpVersion.HTTP_2 : HttpVersion.HTTP_1_1)
-            .setHttp2ClearTextUpgrade(false)
-            .setHttp2ConnectionWindowSize(ManyStreams.WINDOW_BYTES);
-    this.agent =
-        vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(HTTP1_CONNECTIONS));
-    var address = new HttpConnectOptions().setHost(url.getHost()).setPort(url.getPort());
-    this.stubs =
-        options.getProtocolVersion() == HttpVersion.HTTP_2
-            ? agent.connect(address).onSuccess(ManyStreams::fit).map(connection -> connection)
-            : Future.succeededFuture(agent);
+  private Relay(LaneLoop loop, Outside outside, String stubs, Map<String, Pending> purchases) {
+    this.loop = loop;
+    this.outside = outside;
+    this.stubs = stubs;
     this.purchases = purchases;
   }
 
   /** Takes the stubs' URL, the first port, and how many loops there are, each with its own port. */
-  static void main(String[] args) {
-    var vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
+  static void main(String[] args) throws IOException {
+    var urls = Servers.urls(Integer.parseInt(args[1]), Integer.parseInt(args[2]));
+    var threads = new Threads(urls.size(), Halt::because);
     var purchases = new ConcurrentHashMap<String, Pending>();
-    for (var url : Servers.urls(Integer.parseInt(args[1]), Integer.parseInt(args[2]))) {
-      vertx
-          .deployVerticle(_ -> new Relay(vertx, URI.create(args[0]), purchases).listen(vertx, url))
-          .await();
+    for (int i = 0; i < urls.size(); i++) {
+      var loop = threads.loops().get(i);
+      var outside = new HttpOutside(threads.vertx(), loop, ServiceHeaders.NONE, MOST_SOCKETS);
+      var server =
+          new Server(loop, new Relay(loop, outside, args[0], purchases), null, MOST_SOCKETS);
+      var address = new InetSocketAddress(urls.get(i).getHost(), urls.get(i).getPort());
+      Port.open(threads.vertx(), address, List.of(server));
     }
   }
 
-  private Future<?> listen(Vertx vertx, URI url) {
-    var options =
-        new HttpServerOptions()
-            .setHttp2ConnectionWindowSize(ManyStreams.WINDOW_BYTES)
-            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS));
-    return vertx
-        .createHttpServer(options)
-        .connectionHandler(ManyStreams::fit)
-        .requestHandler(request -> request.body().onSuccess(body -> serve(request, body)))
-        .listen(url.getPort(), url.getHost());
+  @Override
+  public Request.Body begin(Request request) {
+    return new Request.Body() {
+      private ByteString body = ByteString.EMPTY;
+
+      @Override
+      public void add(ByteBuf chunk) {
+        body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+      }
+
+      @Override
+      public void end() {
+        serve(request, body);
+      }
+    };
   }
 
-  private void serve(HttpServerRequest request, Buffer body) {
-    var path = request.path();
-    var id = path.substring(path.lastIndexOf('/') + 1);
-    var response = request.response();
+  @Override
+  public void refuse(Request request, int status) {
+    respond(request, status, "", "refused");
+  }
+
+  private void serve(Request request, ByteString body) {
+    var target = request.target();
+    int query = target.indexOf('?');
+    var id = target.substring(target.lastIndexOf('/') + 1, query < 0 ? target.length() : query);
     var pending = purchases.get(id);
-    if (pending == null && path.startsWith("/v1/workflows/") && body.length() > 0) {
-      begin(id, new JsonObject(body).getJsonObject("input"));
-      response.setStatusCode(202).end(status(id, "running"));
+    if (pending == null && target.startsWith("/v1/workflows/") && !body.isEmpty()) {
+      start(id, body);
+      respond(request, 202, id, "running");
     } else if (pending == null) {
-      response.end(status(id, "committed")); // A read, or a repeat.
-    } else if (path.startsWith("/v1/replies/")) {
-      pending.approval().complete(true);
-      response.end();
+      respond(request, 200, id, "committed"); // A read, or a repeat.
+    } else if (target.startsWith("/v1/replies/")) {
+      pending.countOne();
+      respond(request, 200, id, "running");
     } else {
-      Future.fromCompletionStage(pending.approval().thenCompose(_ -> pending.calls()))
-          .onComplete(
-              _ -> response.end(status(id, "committed")).onComplete(_ -> purchases.remove(id)));
+      Runnable ack =
+          () -> {
+            respond(request, 200, id, "committed");
+            purchases.remove(id);
+          };
+      var _ = pending.over().thenRunAsync(ack, loop);
     }
   }
 
-  private void begin(String id, JsonObject input) {
-    var done = new CompletableFuture<Boolean>();
-    purchases.put(id, new Pending(done, new CompletableFuture<>()));
-    var summary = JsonObject.of("order", id, "buyer", input.getValue("buyer"), "listValue", 1);
-    var calls = new ArrayList<Future<Buffer>>();
-    calls.add(call(id, "approve", "/approver/approve", summary));
-    calls.add(call(id, "check", "/credit/check", summary));
-    for (var supplier : input.getJsonArray("suppliers")) {
-      var name = ((JsonObject) supplier).getString("name");
-      var enquiry = JsonObject.of("order", id, "supplier", name, "lines", input.getValue("lines"));
-      calls.add(call(id, name, "/supplier/quote", enquiry));
+  private void start(String id, ByteString submission) {
+    var input = Json.parse(submission.toStringUtf8()).path("input");
+    var suppliers = input.path("suppliers");
+    var pending = new Pending(new AtomicInteger(suppliers.size() + 3), new CompletableFuture<>());
+    purchases.put(id, pending);
+    var order = "{\"order\":\"" + id + "\",";
+    var summary = order + "\"buyer\":" + input.path("buyer") + ",\"listValue\":1}";
+    call(id, "approve", "approver/approve", summary, pending);
+    call(id, "check", "credit/check", summary, pending);
+    var lines = "\"lines\":" + input.path("lines");
+    for (var supplier : suppliers) {
+      var name = supplier.path("name").asText();
+      call(id, name, "supplier/quote", order + lines + ",\"supplier\":\"" + name + "\"}", pending);
     }
-    Future.join(calls).onComplete(_ -> done.complete(true));
   }
 
-  private Future<Buffer> call(String id, String name, String path, JsonObject body) {
-    return stubs
-        .compose(client -> client.request(HttpMethod.POST, path))
-        .compose(
-            request ->
-                request
-                    .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                    .putHeader("idempotency-key", id + "/" + name)
-                    .putHeader("fermata-workflow", id)
-                    .putHeader("fermata-reply-token", id)
-                    .send(body.toBuffer())
-                    .compose(HttpClientResponse::body));
+  private void call(String id, String name, String path, String body, Pending pending) {
+    var json = ByteString.copyFromUtf8(body);
+    var post = new Outside.Post("stubs", stubs, path, id, id + "/" + name, id, "", json, 0);
+    outside.send(post, _ -> pending.countOne());
   }
 
-  private static String status(String id, String state) {
-    return "{\"id\":\"" + id + "\",\"state\":\"" + state + "\"}";
+  private static void respond(Request request, int status, String id, String state) {
+    var body = ByteString.copyFromUtf8("{\"id\":\"" + id + "\",\"state\":\"" + state + "\"}");
+    request.respond(new Response(status, "application/json", List.of(), body));
   }
 }
