@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.fermata.core.port.Loop;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.internal.ContextInternal;
 import java.util.ArrayDeque;
@@ -17,7 +18,8 @@ import java.util.random.RandomGenerator;
 /**
  * One lane's thread. It reads every socket that is ready, then takes a <i>turn</i>: the tasks that
  * this gave rise to, and last the writes that those gave rise to. The busier it is, the more each
- * write carries. Only {@link #execute} may be called from other threads.
+ * write carries, and the {@link Pace} adds to that. Only {@link #execute} may be called from other
+ * threads.
  */
 // A task cannot fail, since a failure halts the process, so Netty's futures have nothing to tell.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -29,7 +31,8 @@ public final class LaneLoop implements Loop, Executor {
   private static final long LAG_PROBE_MILLIS = 25;
 
   private final ContextInternal context;
-  private final EventLoop thread;
+  private final SingleThreadEventLoop thread;
+  private final Pace pace;
   private final Executor helpers;
   private final Consumer<Throwable> onFailure;
   private final RandomGenerator chance = new Chance();
@@ -38,14 +41,18 @@ public final class LaneLoop implements Loop, Executor {
   private final Queue<Runnable> writes = new ArrayDeque<>();
 
   private boolean turnIsDue;
+  private boolean restIsDue;
+  private long wokeAtNanos = originNanos;
   private long lastLateness;
   private volatile long lagMillis;
 
-  LaneLoop(ContextInternal context, Executor helpers, Consumer<Throwable> onFailure) {
+  LaneLoop(ContextInternal context, Pace pace, Executor helpers, Consumer<Throwable> onFailure) {
     this.context = context;
-    this.thread = context.nettyEventLoop();
+    this.thread = (SingleThreadEventLoop) context.nettyEventLoop();
+    this.pace = pace;
     this.helpers = helpers;
     this.onFailure = onFailure;
+    execute(() -> pace.watch(Thread.currentThread()));
     execute(this::probeLag);
   }
 
@@ -110,7 +117,17 @@ public final class LaneLoop implements Loop, Executor {
       // Netty runs an executed task before it looks at the sockets again, and a scheduled one
       // after.
       thread.schedule(() -> run(this::turn), 0, NANOSECONDS);
+    } else if (!restIsDue && pace.turnNanos() > 0) {
+      restIsDue = true;
+      thread.executeAfterEventLoopIteration(this::rest);
     }
+  }
+
+  /** Comes after Netty's own tasks, so that nothing that is ready to be written waits for it. */
+  private void rest() {
+    restIsDue = false;
+    pace.restAfterTurn(wokeAtNanos);
+    wokeAtNanos = System.nanoTime();
   }
 
   @Override

@@ -29,6 +29,11 @@ public final class Threads implements AutoCloseable {
    * @param onFailure is given whatever escapes from a task; in a node, {@link Halt#because}
    */
   public Threads(int lanes, Consumer<Throwable> onFailure) {
+    this(lanes, new Pace(), onFailure);
+  }
+
+  /** Starts threads that set this pace, for others to keep to. */
+  public Threads(int lanes, Pace pace, Consumer<Throwable> onFailure) {
     var noFiles =
         new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false);
     var options =
@@ -51,9 +56,12 @@ public final class Threads implements AutoCloseable {
     var named = Thread.ofPlatform().daemon().name("helper-", 0).factory();
     helpers = Executors.newFixedThreadPool(HELPERS, named);
     loops =
-        Stream.generate(() -> new LaneLoop(vertx.createEventLoopContext(), helpers, onFailure))
+        Stream.generate(
+                () -> new LaneLoop(vertx.createEventLoopContext(), pace, helpers, onFailure))
             .limit(lanes)
             .toList();
+    var first = loops.getFirst();
+    first.execute(() -> first.every(Pace.MILLIS_BETWEEN_LOOKS, pace::look));
   }
 
   public VertxInternal vertx() {

@@ -15,6 +15,7 @@ import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.http.Port;
 import dev.fermata.node.http.Server;
 import dev.fermata.node.loop.Halt;
+import dev.fermata.node.loop.Pace;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.storage.Storage;
 import dev.fermata.node.transport.Address;
@@ -65,10 +66,13 @@ final class Node {
     var own = options.ownAddress();
     door = options.locks.door(own, options.host);
     serviceHeaders = options.locks.serviceHeaders();
+    var pace = new Pace();
     // These three take a few hundred milliseconds each, and need nothing of one another.
-    var opening = supplyAsync(() -> Storage.open(options.data), Thread.ofPlatform()::start);
+    var opening =
+        supplyAsync(
+            () -> Storage.open(options.data, pace::restAfterSync), Thread.ofPlatform()::start);
     var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
-    threads = new Threads(options.lanes().count(), Halt::because);
+    threads = new Threads(options.lanes().count(), pace, Halt::because);
 
     var storage = outcomeOf(opening);
     var metrics = new Metrics(outcomeOf(metering).registry());

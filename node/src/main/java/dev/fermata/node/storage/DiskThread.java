@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * A thread that serves all the requests that are waiting with one operation on the disk. Its queue
@@ -23,7 +24,7 @@ final class DiskThread implements AutoCloseable {
   private final Thread thread;
   private volatile boolean closing;
 
-  DiskThread(String name, Path folder, Consumer<List<Change>> operation) {
+  DiskThread(String name, Path folder, Consumer<List<Change>> operation, LongConsumer rest) {
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -32,7 +33,7 @@ final class DiskThread implements AutoCloseable {
                 (_, failure) -> {
                   throw DiskFailure.halt(folder, failure);
                 })
-            .unstarted(() -> serve(operation));
+            .unstarted(() -> serve(operation, rest));
     thread.start();
   }
 
@@ -40,7 +41,7 @@ final class DiskThread implements AutoCloseable {
     queue.add(new Request(changes, loop, done));
   }
 
-  private void serve(Consumer<List<Change>> operation) {
+  private void serve(Consumer<List<Change>> operation, LongConsumer rest) {
     var requests = new ArrayList<Request>();
     var changes = new ArrayList<Change>();
     while (!closing) {
@@ -49,12 +50,14 @@ final class DiskThread implements AutoCloseable {
       } catch (InterruptedException e) {
         return;
       }
+      long began = System.nanoTime();
       queue.drainTo(requests);
       requests.forEach(request -> changes.addAll(request.changes));
       operation.accept(changes);
       requests.forEach(DiskThread::answer);
       requests.clear();
       changes.clear();
+      rest.accept(began);
     }
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * state, which has no log of its own. A write that fails ends the process.
  */
 public final class Storage implements Records, AutoCloseable {
+  private static final LongConsumer NO_REST = _ -> {};
+
   private final Path folder;
   private final FileChannel lock;
   private final Tuning tuning;
@@ -34,7 +37,7 @@ public final class Storage implements Records, AutoCloseable {
   private final DiskThread stateWrites;
   private final DiskThread stateFlushes;
 
-  private Storage(Path folder, FileChannel lock) throws IOException {
+  private Storage(Path folder, FileChannel lock, LongConsumer rest) throws IOException {
     this.folder = folder;
     this.lock = lock;
     NativeLibrary.load();
@@ -46,9 +49,9 @@ public final class Storage implements Records, AutoCloseable {
     // The folders may be new, and a power cut must not take their names away.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
-    logSyncs = new DiskThread("log-sync", folder, log::write);
-    stateWrites = new DiskThread("state-write", folder, state::write);
-    stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush());
+    logSyncs = new DiskThread("log-sync", folder, log::write, rest);
+    stateWrites = new DiskThread("state-write", folder, state::write, NO_REST);
+    stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush(), NO_REST);
   }
 
   /**
@@ -57,6 +60,15 @@ public final class Storage implements Records, AutoCloseable {
    * @throws IllegalStateException if it is in use or cannot be written
    */
   public static Storage open(Path dataFolder) {
+    return open(dataFolder, NO_REST);
+  }
+
+  /**
+   * Opens a folder whose syncs may be spaced out, so that each carries more.
+   *
+   * @param rest may block after a sync has been answered; it is given the time at which that began
+   */
+  public static Storage open(Path dataFolder, LongConsumer rest) {
     try {
       Path folder = Files.createDirectories(dataFolder).toRealPath();
       FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
@@ -64,7 +76,7 @@ public final class Storage implements Records, AutoCloseable {
         if (lock.tryLock() == null) {
           throw new OverlappingFileLockException();
         }
-        return new Storage(folder, lock);
+        return new Storage(folder, lock, rest);
       } catch (IOException | RuntimeException e) {
         lock.close();
         throw e;

@@ -50,7 +50,7 @@ final class Tuning implements AutoCloseable {
           .setMinBlobSize(384)
           .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
           .setEnableBlobGarbageCollection(true)
-          .setBlobGarbageCollectionAgeCutoff(0.5)
+          .setBlobGarbageCollectionAgeCutoff(0.25)
           .setTableFormatConfig(
               // Most reads are of keys that are new. With the filters at hand, those cost no more.
               table().setFilterPolicy(filter).setCacheIndexAndFilterBlocks(false));

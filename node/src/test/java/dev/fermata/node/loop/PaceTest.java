@@ -1,0 +1,31 @@
+package dev.fermata.node.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+  private final Pace pace = new Pace();
+
+  private long after(int looks, double use) {
+    for (int look = 0; look < looks; look++) {
+      pace.see(use);
+    }
+    return pace.turnNanos();
+  }
+
+  @Test
+  void aNodeWithTimeToSpareNeverRestsNotEvenAfterOneBurst() {
+    assertThat(after(50, 0.05)).isZero();
+    assertThat(after(1, 0.8)).isZero();
+  }
+
+  @Test
+  void restsGrowWithTheLoadUpToALimitAndEndWithIt() {
+    long some = after(50, 0.35);
+    long most = after(50, 0.6);
+    assertThat(some).isPositive().isLessThan(most);
+    assertThat(after(50, 1)).isEqualTo(most);
+    assertThat(after(10, 0)).isZero();
+  }
+}
