@@ -21,13 +21,13 @@ public final class Steward {
   public static final long TICK_MILLIS = 100;
 
   /** How long the preferred node must look well before it gets the lead back. */
-  static final int TICKS_OF_CALM = 50;
+  static final int TICKS_OF_CALM = 150;
 
   /**
    * A node that has just restarted has compiled none of a leader's code, and all of its shards at
    * once would stall it. It gets one back, then two more, then four, with this much time between.
    */
-  private static final int TICKS_BETWEEN_WAVES = 30;
+  private static final int TICKS_BETWEEN_WAVES = 100;
 
   private static final int TICKS_BETWEEN_OFFERS = 5;
 

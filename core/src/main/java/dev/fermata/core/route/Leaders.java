@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A lane's best guess at who leads each group. */
 final class Leaders {
+  private final String self;
   private final Liveness liveness;
   private final Map<Integer, String> guesses = new HashMap<>();
   private final Map<Integer, Log<?, ?>> replicasHere = new HashMap<>();
+  private final Map<Integer, String> lastFollowed = new HashMap<>();
   private View view = View.getDefaultInstance();
 
-  Leaders(Liveness liveness) {
+  Leaders(String self, Liveness liveness) {
+    this.self = self;
     this.liveness = liveness;
   }
 
@@ -35,6 +38,26 @@ final class Leaders {
 
   void replicaClosed(int group) {
     replicasHere.remove(group);
+    lastFollowed.remove(group);
+  }
+
+  /** Notes whom each replica follows, which it will have forgotten when it is elected itself. */
+  void tick() {
+    replicasHere.forEach(
+        (group, log) -> {
+          var leader = log.leader();
+          if (leader != null && !leader.equals(self)) {
+            lastFollowed.put(group, leader);
+            liveness.listenTo(leader);
+          }
+        });
+  }
+
+  void electedHere(int group) {
+    var predecessor = lastFollowed.remove(group);
+    if (predecessor != null) {
+      liveness.succeeded(predecessor);
+    }
   }
 
   /** Whom this lane's own replica follows, if it has one. */

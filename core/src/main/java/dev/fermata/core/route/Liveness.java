@@ -23,6 +23,11 @@ public final class Liveness {
   private static final int TICKS_FOR_A_LOST_LINK = 24;
   private static final int TICKS_OF_INTEREST = 10;
 
+  /** A leader that was replaced after this much silence did not hand over: it was missed. */
+  private static final int TICKS_OF_A_MISSED_LEADER = 10;
+
+  private static final int TICKS_FOR_A_LAST_WORD = 6;
+
   /** With the ticks until suspicion, about as long as the election that would have to follow. */
   private static final int TICKS_OF_REST = 6;
 
@@ -32,6 +37,7 @@ public final class Liveness {
     int restTicks;
     long askedAboutAt = -TICKS_OF_INTEREST - 1;
     long awaitedAt = -TICKS_OF_INTEREST - 1;
+    long heardAt;
     long start;
     long startAsOfMillis = Long.MIN_VALUE;
   }
@@ -118,7 +124,26 @@ public final class Liveness {
     var peer = peers.get(node);
     if (peer != null) {
       peer.silentTicks = 0;
+      peer.heardAt = ticks;
       peer.restTicks = TICKS_OF_REST;
+    }
+  }
+
+  /** From now on, notes when the node was last heard. That costs no pings. */
+  void listenTo(String node) {
+    if (!peers.containsKey(node)) {
+      peer(node).heardAt = ticks;
+    }
+  }
+
+  /**
+   * This lane has taken a group over from the node. If that is because a majority missed it, it is
+   * given only a short time more, as the calls that it was sending wait until it is given up.
+   */
+  void succeeded(String node) {
+    if (ticks - peer(node).heardAt >= TICKS_OF_A_MISSED_LEADER) {
+      var peer = interestIn(node);
+      peer.silentTicks = Math.max(peer.silentTicks, TICKS_UNTIL_DEAD - TICKS_FOR_A_LAST_WORD);
     }
   }
 

@@ -61,7 +61,7 @@ public final class Router {
     this.loop = loop;
     this.network = network;
     this.liveness = new Liveness(self, lane, loop, network);
-    this.leaders = new Leaders(liveness);
+    this.leaders = new Leaders(self.getNode(), liveness);
     this.polls = new Polls(lane, loop, leaders, this::send);
     // A response to an earlier start of this node must match no request of this one.
     this.nextId = loop.random().nextLong();
@@ -110,6 +110,7 @@ public final class Router {
   /** This lane now leads the group. */
   public void host(int group, Server server) {
     hosted.put(group, new Hosted(server, this::send));
+    leaders.electedHere(group);
     onLeading(self.getNode(), group);
   }
 
@@ -308,6 +309,7 @@ public final class Router {
 
   private void tick() {
     liveness.tick();
+    leaders.tick();
     outAt.forEach(
         (node, out) -> {
           if (out.all > 0 && liveness.keepsSilent(node, out.prompt == 0)) {
