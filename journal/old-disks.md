@@ -59,6 +59,22 @@ found this; a script showed it at the first try.
 
 The price: if such a group needs a unanimous vote while its learner is down, it waits for the learner or for a vouch.
 
+## A replica that leaves is a lost disk too
+
+Found by asking who else can be blank besides a damaged disk. D takes B's place while C is cut off. B erases its replica,
+as it should, and is later wanted again. Now A's machine comes back with an old disk. To A and C the group is still A, B
+and C; all three are there, only one knows that it has lost data, and they are unanimous. One damaged disk has undone all
+that A and D committed. A script showed it at the first try.
+
+| | |
+| --- | --- |
+| A returner does not vote until it is proven | Not tried. Its disk could be put back to that moment, and it would never vote again. |
+| The view names the log entry of the last move, and nobody votes below it | Not tried. It would also cover a returner with a new disk, but ties the guard to the control group. |
+| **It keeps where its log ended, and votes as if it still had it** | Chosen (`RETURNER_REMEMBERS`). |
+
+The same reading showed that a vouch lasted as long as its process. Weeks later, that replica would still have gone on
+with two wiped disks, without anyone's word. It now ends with the group's next commit (`VOUCH_IS_SPENT`).
+
 ## Evidence
 
 A seed is a virtual minute of loss, delay, partitions, pauses, slow clocks, slow and failing syncs, crashes and power
@@ -92,5 +108,7 @@ transfer is not used. A removed candidate's own vote is not discounted: it does 
 - A lone replica cannot tell an old copy from its own disk once the machine has rebooted.
 - A machine restored together with its memory brings its marks along, and is believed.
 - Without `/dev/shm`, or in a container that gets a new one, every restart is like a reboot.
+- A node that left a group and lost its disk counts as a damaged disk of that group, for as long as some member has not
+  heard that it left.
 - A wiped follower costs its group one election, as MicroRaft's match index cannot go back.
 - The state's values have RocksDB's block checksums. Only its head, and the log's records, also carry our own seal.

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.schema.Candidacy;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.replication.disk.Change;
@@ -103,6 +104,16 @@ final class DurableLog {
     return head.getLastTerm();
   }
 
+  /** See {@link Farewells}. */
+  Candidacy farewell() {
+    return head.getFarewell();
+  }
+
+  /** What is to be kept if the log is erased now. */
+  LogHead remains() {
+    return Farewells.after(head);
+  }
+
   long durableIndex() {
     return durableIndex;
   }
@@ -131,7 +142,7 @@ final class DurableLog {
   }
 
   void prove() {
-    head.setStanding(Standing.PROVEN);
+    head.setStanding(Standing.PROVEN).clearFarewell();
     write();
   }
 

@@ -36,10 +36,12 @@ final class Elections {
   /** The start that this replica last voted for. It alone may be given that vote again. */
   private long askerOfVote;
 
+  /** The commit index at which an operator has vouched for this disk, if any has. */
+  private long vouchedAt;
+
   private long campaignRound;
   private long standsFrom;
   private boolean refused;
-  private boolean vouchedFor;
   private boolean yielding;
 
   Elections(Guard guard) {
@@ -54,7 +56,11 @@ final class Elections {
   }
 
   void vouch() {
-    vouchedFor = true;
+    vouchedAt = engine.commit();
+  }
+
+  private boolean isVouchedFor() {
+    return vouchedAt == engine.commit() || (vouchedAt > 0 && !host.enforces(Rule.VOUCH_IS_SPENT));
   }
 
   /** Sends the library's request for a vote or a pre-vote. All voters get the same object. */
@@ -66,9 +72,12 @@ final class Elections {
     if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
       return;
     }
+    var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
+    if (predatesFarewell(candidacy.build())) {
+      return;
+    }
     unanswered.add(voter);
     askedAt = host.now();
-    var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
     var envelope = guard.post.envelope(request.getTerm());
     if (request instanceof VoteRequest vote) {
       envelope.setVoteRequest(candidacy.setSticky(vote.isSticky()));
@@ -96,7 +105,7 @@ final class Elections {
   private List<String> learnersToHear() {
     boolean needed =
         engine.voters().size() % 2 == 0
-            && !vouchedFor
+            && !isVouchedFor()
             && host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEARNERS);
     return needed ? engine.members().getLearnersList() : List.of();
   }
@@ -122,6 +131,9 @@ final class Elections {
       return;
     }
     Candidacy candidacy = binding ? request.getVoteRequest() : request.getPreVoteRequest();
+    if (predatesFarewell(candidacy)) {
+      return;
+    }
     if (!binding && campaign instanceof PreVoteRequest && engine.leader() == null) {
       meetRival(candidate, candidacy);
     }
@@ -134,6 +146,10 @@ final class Elections {
             ? Translation.voteRequest(candidate, term, candidacy)
             : Translation.preVoteRequest(candidate, term, candidacy));
     yielding = false;
+  }
+
+  private boolean predatesFarewell(Candidacy candidate) {
+    return Farewells.forbid(log.farewell(), candidate) && host.enforces(Rule.RETURNER_REMEMBERS);
   }
 
   /** Followers miss a dead leader at nearly the same time. This spares them a split vote. */
@@ -159,7 +175,7 @@ final class Elections {
         && host.enforces(Rule.LEARNER_YIELDS);
   }
 
-  private static boolean isBehind(Candidacy candidate, int term, long index) {
+  static boolean isBehind(Candidacy candidate, int term, long index) {
     return candidate.getLastTerm() < term
         || (candidate.getLastTerm() == term && candidate.getLast() < index);
   }
@@ -237,7 +253,7 @@ final class Elections {
     boolean founder = log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
     return count(Standing.LOST) >= engine.majority()
         && !founder
-        && !vouchedFor
+        && !isVouchedFor()
         && host.enforces(Rule.LOST_MAJORITY_WAITS);
   }
 

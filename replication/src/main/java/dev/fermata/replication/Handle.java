@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.schema.LogHead;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -23,7 +24,8 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
   private final Parser<C> commands;
   private final BiFunction<Log<C, R>, Store, Machine<C, R>> machines;
   private final StateHead opened;
-  private final Runnable erase;
+  private final Recovery recovery;
+  private final Consumer<LogHead> erase;
   private @Nullable Replica<C, R> replica;
   private boolean retired;
 
@@ -33,16 +35,18 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, Machine<C, R>> machines,
       StateHead opened,
-      Runnable erase) {
+      Recovery recovery,
+      Consumer<LogHead> erase) {
     this.host = host;
     this.group = group;
     this.commands = commands;
     this.machines = machines;
     this.opened = opened;
+    this.recovery = recovery;
     this.erase = erase;
   }
 
-  void start(Recovery recovery) {
+  void start() {
     Applier<C, R> applier = applierOn(opened);
     host.loop.soon(
         () -> {
@@ -148,7 +152,7 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
       if (replica != null) {
         replica.close();
       }
-      erase.run();
+      erase.accept(replica == null ? recovery.remains() : replica.remains());
     }
   }
 }

@@ -44,11 +44,14 @@ final class Recovery {
     reached = applied.getIndex();
     reachedTerm = applied.getTerm();
     founds = founding && found == null && reached == StateStore.GENESIS;
-    if (found != null) {
+    if (found != null && !Farewells.isAllThatIsLeft(found)) {
       head = found.toBuilder().clearInherited();
       checkMark(found);
     } else {
       head = LogHead.newBuilder().setFloor(reached).setLast(reached).setLastTerm(reachedTerm);
+      if (found != null) {
+        head.setFarewell(found.getFarewell());
+      }
       if (!founds) {
         lose(reached == StateStore.GENESIS ? EMPTY : "its log is missing");
       }
@@ -82,6 +85,11 @@ final class Recovery {
   /** What was found wrong, in words for an operator; empty if nothing. */
   String damage() {
     return damage;
+  }
+
+  /** What is to be kept if the log is erased unread. */
+  LogHead remains() {
+    return Farewells.after(head);
   }
 
   /** Applies the committed entries that the state lacks, and returns the log. */

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.schema.LogHead;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.disk.Change;
@@ -203,6 +204,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return "copying the state from " + receiver.source;
     }
     return stopped ? "installing a copy of the state" : Waiting.reason(guard, damage);
+  }
+
+  LogHead remains() {
+    return log.remains();
   }
 
   void vouch() {

@@ -1,5 +1,7 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.disk.Change;
+import java.util.HashMap;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -35,7 +37,7 @@ public final class Replicas implements Logs {
   private final Map<Integer, Handle<?, ?>> groups = new LinkedHashMap<>();
 
   /** Groups whose records may still be readable, though their deletion is on its way. */
-  private final Set<Integer> retired = new HashSet<>();
+  private final Map<Integer, LogHead> retired = new HashMap<>();
 
   private long flushAt;
   private boolean flushing;
@@ -62,16 +64,18 @@ public final class Replicas implements Logs {
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
     invariant(!groups.containsKey(group), "group %s is open already", group);
-    boolean erased = retired.remove(group);
+    LogHead remains = retired.remove(group);
+    boolean erased = remains != null;
     byte[] key = Keys.head(group);
-    LogHead log = erased ? null : Seal.open(host.disk.log().get(key), LogHead.parser());
+    LogHead log = erased ? remains : Seal.open(host.disk.log().get(key), LogHead.parser());
     StateHead saved = erased ? null : Seal.open(host.disk.state().get(key), StateHead.parser());
     StateHead state = saved == null ? StateStore.genesis(host, founders) : saved;
     boolean founder = founding && !erased && founders.contains(host.self);
 
-    var handle = new Handle<>(host, group, commands, machines, state, () -> erase(group));
+    var recovery = new Recovery(host, group, state, log, founder);
+    var handle = new Handle<>(host, group, commands, machines, state, recovery, it -> erase(group, it));
     groups.put(group, handle);
-    handle.start(new Recovery(host, group, state, log, founder));
+    handle.start();
     return handle;
   }
 
@@ -98,10 +102,11 @@ public final class Replicas implements Logs {
     host.loop.soon(() -> forEachRunning(replica -> replica.suspect(node)));
   }
 
-  private void erase(int group) {
+  private void erase(int group, LogHead remains) {
     groups.remove(group);
-    retired.add(group);
-    host.disk.syncLog(List.of(Keys.deleteGroup(group)), () -> {});
+    retired.put(group, remains);
+    var farewell = new Change.Put(Keys.head(group), Seal.seal(remains));
+    host.disk.syncLog(List.of(Keys.deleteGroup(group), farewell), () -> {});
     host.disk.writeState(List.of(Keys.deleteGroup(group)), () -> host.disk.flushState(() -> {}));
   }
 

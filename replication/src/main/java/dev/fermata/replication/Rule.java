@@ -13,6 +13,10 @@ public enum Rule {
   LOST_MAJORITY_WAITS,
   /** Half of an even group may have promoted a learner, committed with it, and then forgotten. */
   EVEN_UNANIMITY_HEARS_LEARNERS,
+  /** A replica that left and was taken back refuses the candidates that its old log would have. */
+  RETURNER_REMEMBERS,
+  /** An operator's word covers one loss, and ends when the group commits again. */
+  VOUCH_IS_SPENT,
   /** An unproven follower is filled, but its acknowledgements commit nothing. */
   UNPROVEN_DOES_NOT_COMMIT,
   /** It may have forgotten a later term, so it cannot confirm a leader either. */

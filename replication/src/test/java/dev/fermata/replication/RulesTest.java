@@ -37,6 +37,8 @@ class RulesTest {
       case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
       case EVEN_UNANIMITY_HEARS_LEARNERS ->
           new Story(3, RulesTest::promoterLosesItsDisk, "lost write");
+      case RETURNER_REMEMBERS -> new Story(3, RulesTest::laggardMeetsReturner, "lost write");
+      case VOUCH_IS_SPENT -> new Story(3, RulesTest::bothAreWipedLongAfterAVouch, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->
           new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
       case UNPROVEN_DOES_NOT_CONFIRM ->
@@ -100,6 +102,37 @@ class RulesTest {
     s.connectAll();
     s.writeOn("ABD");
     s.expectWhole("ABD");
+  }
+
+  /**
+   * Only A's disk is damaged. C sleeps while D takes B's place; B erases its replica, and is wanted
+   * again. To C and to A's old disk the group is still A, B and C, and all three are there.
+   */
+  private static void laggardMeetsReturner(Script s) {
+    Image old = s.a.disk.image();
+    boolean[] promoted = {false};
+    s.d.open(false);
+    s.links = (from, to, sent) -> !(promoted[0] |= promotesD(sent)) || (from != s.c && to != s.c);
+    s.a.ledger.log.moveTo(Script.names("ACD"));
+    s.runUntil(() -> promoted[0] && !s.a.report().voters().contains("B"), 3000);
+    s.write(s.a);
+    s.b.retire();
+    s.runFor(100);
+    s.b.restart(MemoryDisk::crash);
+    s.b.open(false);
+    s.a.stop(disk -> disk.restore(old));
+    s.a.restart(MemoryDisk::cutPower);
+    s.connect("ABC");
+    s.writeOn("ABC");
+    s.connectAll();
+    s.expectWhole("ACD");
+  }
+
+  private static void bothAreWipedLongAfterAVouch(Script s) {
+    s.c.ledger.log.vouch();
+    s.write(s.a);
+    s.runFor(1000);
+    bothCopiesAreWiped(s);
   }
 
   private static void deposedLeaderMeetsOldDisk(Script s) {
