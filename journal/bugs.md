@@ -44,3 +44,6 @@
 | A late copy of a request to take over a lost owner's calls took those that the owner, only suspected, had been given since. Their heir had stopped listening, so if the connection then broke, a keyed call stayed unsent until its timeout. | Reading; then `ReclaimTest` showed it in three ways | A takeover names how many there have been, so it counts once. A broken connection no longer changes who was given a keyed call. |
 | A program that put or sent a list holding one long string many times ran its node out of memory: the values were counted, but not their bytes. | Reading the encoder while making it cheaper; 100,000 times 100,000 characters then showed it | `JsonWriter` stops at 16 MiB, and the workflow fails alone (`RunawayTest`). |
 | **A lost write.** A group of two voters promoted its learner unknown to one of them, and committed with it. The other came back with a blank disk, and the two were unanimous without the learner. | Reasoning about a runbook entry; then a story in `RulesTest` | [An even group's unanimous vote also needs its learners](old-disks.md#half-of-an-even-group-is-not-enough). |
+| **A lost write.** A replica that had left its group and was taken back voted with its empty disk. With a member that had slept through the move and one old disk, that was unanimous. | Reading; then a story in `RulesTest` | [It remembers where its log ended](old-disks.md#a-replica-that-leaves-is-a-lost-disk-too). |
+| An operator's vouch lasted as long as the process, so a later loss of most disks was passed over in silence. | The same | It ends with the group's next commit. |
+| A check without a position left no footprint. A commit to one of its channels could then take a position below an earlier commit to another, so a call had left on a view that no position ever had. | Reading; then `FootprintsTest` | Such a check raises the footprints of all its channels to the latest among them. |

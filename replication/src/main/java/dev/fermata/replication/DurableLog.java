@@ -1,10 +1,10 @@
 package dev.fermata.replication;
 
-import dev.fermata.replication.schema.Candidacy;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Mark;

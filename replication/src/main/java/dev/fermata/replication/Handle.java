@@ -1,6 +1,5 @@
 package dev.fermata.replication;
 
-import dev.fermata.replication.schema.LogHead;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -8,6 +7,7 @@ import com.google.protobuf.Parser;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
+import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.StateHead;
 import java.util.List;
 import java.util.function.BiFunction;

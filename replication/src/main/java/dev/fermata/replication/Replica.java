@@ -1,12 +1,12 @@
 package dev.fermata.replication;
 
-import dev.fermata.replication.schema.LogHead;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StateHead;

@@ -1,7 +1,5 @@
 package dev.fermata.replication;
 
-import dev.fermata.replication.disk.Change;
-import java.util.HashMap;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +10,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
+import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Envelope;
@@ -19,11 +18,10 @@ import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.StateHead;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -73,7 +71,8 @@ public final class Replicas implements Logs {
     boolean founder = founding && !erased && founders.contains(host.self);
 
     var recovery = new Recovery(host, group, state, log, founder);
-    var handle = new Handle<>(host, group, commands, machines, state, recovery, it -> erase(group, it));
+    var handle =
+        new Handle<>(host, group, commands, machines, state, recovery, it -> erase(group, it));
     groups.put(group, handle);
     handle.start();
     return handle;

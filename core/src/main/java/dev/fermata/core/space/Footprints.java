@@ -52,9 +52,16 @@ final class Footprints {
   }
 
   void checked(Check check) {
+    checked(check, check.getPosition());
+  }
+
+  /** A check without a position stands just after the last that happened on any of its channels. */
+  void checkedNow(Check check) {
+    var position = Position.getDefaultInstance();
     for (var claim : check.getClaimsList()) {
-      tread(of(claim.getPattern().getChannel()), check.getPosition());
+      position = SerialOrder.later(position, latest[of(claim.getPattern().getChannel())]);
     }
+    checked(check, position);
   }
 
   void committed(Hold hold, Position position) {
@@ -73,6 +80,12 @@ final class Footprints {
       }
     }
     return under;
+  }
+
+  private void checked(Check check, Position position) {
+    for (var claim : check.getClaimsList()) {
+      tread(of(claim.getPattern().getChannel()), position);
+    }
   }
 
   private void tread(int slot, Position position) {

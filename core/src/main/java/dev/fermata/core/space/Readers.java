@@ -138,6 +138,7 @@ final class Readers {
 
   /** Without a position nobody can tell which holds count, so a claim must be sure either way. */
   private Checked checkNow(Check check) {
+    footprints.checkedNow(check);
     var checked = Checked.newBuilder();
     for (int i = 0; i < check.getClaimsCount(); i++) {
       var claimed = Bounds.of(check.getClaims(i));

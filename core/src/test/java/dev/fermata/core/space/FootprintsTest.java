@@ -58,6 +58,22 @@ class FootprintsTest {
     assertThat(grant("stock/a").getFootprint()).isEqualTo(LATE);
   }
 
+  /** Or a commit to B could slip in below A's, and what was seen of the two was never so. */
+  @Test
+  void aCheckWithoutAPositionCarriesOneChannelsFootprintToTheOthers() {
+    grant("stock/a");
+    var settle = Terms.settle(Terms.attempt(0, attempts), LATE).getSettle();
+    ask(SpaceRequest.newBuilder().setSettle(settle));
+    var check =
+        Check.newBuilder()
+            .addClaims(Terms.atLeast(1, Terms.pattern("stock/a", "{}")))
+            .addClaims(Terms.atLeast(0, Terms.pattern("stock/b", "{}")).toBuilder().setMax(0));
+    assertThat(ask(SpaceRequest.newBuilder().setCheck(check)).getChecked().getStaleList())
+        .isEmpty();
+
+    assertThat(grant("stock/b").getFootprint()).isEqualTo(LATE);
+  }
+
   @Test
   void aNewLeaderAssumesThatEverythingHasBeenRead() {
     Position before = rig.await(rig::nextPosition);
