@@ -129,10 +129,11 @@ public final class Detours implements Network, Network.Receiver {
   private void arrive(String node, @Nullable String relay, Packet packet) {
     switch (packet.getBodyCase()) {
       case SCOUT -> {
-        var _ = wayTo(node); // It could be a relay, even if the view does not list it yet.
+        var _ = wayTo(node); // It could be a relay.
         var echo = Packet.newBuilder().setLane(packet.getReplyLane()).setEcho(true).build();
         transmit(node, relay, echo, false);
       }
+      case GOSSIP -> user.receive(node, packet);
       case ECHO -> onEcho(node, relay);
       default -> {
         onTraffic(node, relay);
@@ -155,10 +156,7 @@ public final class Detours implements Network, Network.Receiver {
 
   /** What comes by a detour is answered by it, as the sender has found the link broken. */
   private void onTraffic(String node, @Nullable String relay) {
-    var way = relay == null ? ways.get(node) : wayTo(node);
-    if (way == null) {
-      return;
-    }
+    var way = wayTo(node);
     way.unansweredSince = Way.NEVER;
     if (relay != null && way.relay == null && ticks - way.provenAt > TICKS_OF_TRUST) {
       way.doubt(ticks);
@@ -221,7 +219,10 @@ public final class Detours implements Network, Network.Receiver {
     return way.relay == null || ticks - way.relayProvenAt > TICKS_OF_A_ROUND + 1;
   }
 
-  /** One whose link is open already, and any other, in case all of those have the same hole. */
+  /**
+   * One that this lane talks to already, which its view may be too old to list. And any other, in
+   * case all of those have the same hole.
+   */
   private Stream<String> possibleRelaysTo(String node) {
     var near = waysWhere(way -> !way.isInDoubt());
     var far =
