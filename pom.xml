@@ -20,6 +20,7 @@
     <module>continuations</module>
     <module>core</module>
     <module>replication</module>
+    <module>http</module>
     <module>node</module>
     <module>client</module>
     <module>testkit</module>

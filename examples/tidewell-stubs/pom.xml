@@ -14,6 +14,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.fermata</groupId>
+      <artifactId>fermata-http</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-core</artifactId>
     </dependency>

@@ -32,12 +32,13 @@ class ArchitectureTest {
     "continuations, ''",
     "core,          api continuations",
     "replication,   core.port",
-    "node,          core replication",
+    "http,          ''",
+    "node,          core replication http",
     "client,        ''",
     "testkit,       api continuations core replication",
     "examples,      api",
-    "stubs,         ''",
-    "proving,       api continuations core replication node client testkit examples stubs",
+    "stubs,         http",
+    "proving,       api continuations core replication http node client testkit examples stubs",
   })
   void eachModuleUsesOnlyThoseAboveIt(String module, String allowed) {
     var own = "dev.fermata." + module + "..";

@@ -109,8 +109,8 @@ public final class JsonWriter {
     add('"');
     makeRoom(text.length());
     int plain = 0;
-    for (char c; plain < text.length() && isPlain(c = text.charAt(plain)); plain++) {
-      out[size++] = (byte) c;
+    while (plain < text.length() && isPlain(text.charAt(plain))) {
+      out[size++] = (byte) text.charAt(plain++);
     }
     if (plain < text.length()) {
       escape(Limits.wholeCharacters(text.substring(plain)).getBytes(UTF_8));

@@ -1,12 +1,14 @@
 package dev.fermata.stubs;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.http.Request;
 import dev.fermata.stubs.Behaviour.Delivery;
 import dev.fermata.stubs.Visit.Fate;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
+import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,9 +17,11 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Where one service takes its requests, on any event loop. */
 final class Desk {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final AsciiString WORKFLOW = AsciiString.cached("fermata-workflow");
+  private static final AsciiString KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString TOKEN = AsciiString.cached("fermata-reply-token");
 
   private final Service service;
-  private final Vertx vertx;
   private final Callbacks callbacks;
   private final Tally tally;
   private final Witness witness;
@@ -27,9 +31,8 @@ final class Desk {
 
   private volatile Behaviour behaviour = Behaviour.PROMPT;
 
-  Desk(Service service, Vertx vertx, Callbacks callbacks, Tally tally, Witness witness) {
+  Desk(Service service, Callbacks callbacks, Tally tally, Witness witness) {
     this.service = service;
-    this.vertx = vertx;
     this.callbacks = callbacks;
     this.tally = tally;
     this.witness = witness;
@@ -39,7 +42,7 @@ final class Desk {
     behaviour = next;
   }
 
-  void serve(HttpServerRequest request, byte[] body) throws IOException {
+  void serve(Request request, byte[] body, EventLoop loop) throws IOException {
     var now = behaviour;
     var visit = decide(request, body, now);
     tally.count(visit);
@@ -50,21 +53,21 @@ final class Desk {
     if (visit.respondedAt() == visit.arrivedAt()) {
       respond(request, visit, now);
     } else {
-      vertx.setTimer(now.latencyMillis(), _ -> respond(request, visit, now));
+      var _ = loop.schedule(() -> respond(request, visit, now), now.latencyMillis(), MILLISECONDS);
     }
   }
 
-  private Visit decide(HttpServerRequest request, byte[] body, Behaviour now) throws IOException {
+  private Visit decide(Request request, byte[] body, Behaviour now) throws IOException {
     long arrivedAt = Clock.LOCAL.now();
     var asked = JSON.readTree(body);
     var subject = asked.path(service == Service.AUDITOR ? "round" : "supplier").asText();
     var fate = fate(subject, now);
     return new Visit(
         service,
-        header(request, "fermata-workflow"),
+        header(request, WORKFLOW),
         subject,
-        header(request, "idempotency-key"),
-        header(request, "fermata-reply-token"),
+        header(request, KEY),
+        header(request, TOKEN),
         Tally.digest(body),
         arrivedAt,
         fate == Fate.DEFERRED ? arrivedAt : arrivedAt + now.latencyMillis() * 1000,
@@ -98,19 +101,12 @@ final class Desk {
     }
   }
 
-  private static void respond(HttpServerRequest request, Visit visit, Behaviour now) {
-    var response = request.response();
-    if (response.closed()) {
-      return;
-    }
+  private static void respond(Request request, Visit visit, Behaviour now) {
     switch (visit.fate()) {
-      case ANSWERED ->
-          response
-              .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-              .end(visit.answer(now.termsBytes()));
-      case DEFERRED -> response.setStatusCode(202).end();
-      case FAILED -> response.setStatusCode(500).end();
-      case DROPPED -> response.reset();
+      case ANSWERED -> Counter.respond(request, 200, visit.answer(now.termsBytes()));
+      case DEFERRED -> Counter.respond(request, 202, "");
+      case FAILED -> Counter.respond(request, 500, "");
+      case DROPPED -> request.hangUp();
       case IGNORED -> {}
     }
   }
@@ -128,8 +124,8 @@ final class Desk {
     return ThreadLocalRandom.current().nextDouble() < chance;
   }
 
-  private static String header(HttpServerRequest request, String name) throws IOException {
-    var value = request.getHeader(name);
+  private static String header(Request request, AsciiString name) throws IOException {
+    var value = request.header(name);
     if (value == null) {
       throw new IOException("The header " + name + " is missing.");
     }

@@ -1,19 +1,21 @@
 package dev.fermata.stubs;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.http.Port;
+import dev.fermata.http.Request;
+import dev.fermata.http.Server;
+import dev.fermata.http.Turns;
 import dev.fermata.stubs.http.AnyNode;
 import dev.fermata.stubs.http.Dialect;
-import dev.fermata.stubs.http.ManyStreams;
 import dev.fermata.stubs.http.Pass;
-import io.vertx.core.DeploymentOptions;
+import io.netty.channel.EventLoop;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.SocketAddress;
+import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,10 +37,9 @@ import java.util.function.Predicate;
  */
 public final class Stubs implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int MAX_STREAMS = 1_000_000;
-  private static final int BACKLOG = 8192;
+  private static final int MOST_SOCKETS = 100_000;
 
-  private final Vertx vertx;
+  private final VertxInternal vertx;
   private final Callbacks callbacks;
   private final Tally tally = new Tally();
   private final Map<String, Desk> desks = new HashMap<>();
@@ -49,10 +50,11 @@ public final class Stubs implements AutoCloseable {
       String host, int loops, List<URI> nodes, Dialect dialect, Pass pass, Witness witness) {
     this.host = host;
     this.vertx =
-        Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
+        (VertxInternal)
+            Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
     this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes, dialect, pass), witness);
     for (var service : Service.values()) {
-      desks.put(path(service), new Desk(service, vertx, callbacks, tally, witness));
+      desks.put(path(service), new Desk(service, callbacks, tally, witness));
     }
   }
 
@@ -80,7 +82,7 @@ public final class Stubs implements AutoCloseable {
     try {
       stubs.listen(port, loops);
       return stubs;
-    } catch (Exception e) { // Vert.x throws a BindException without declaring it.
+    } catch (IOException e) {
       stubs.close();
       throw new IllegalStateException(
           "The stubs cannot listen on %s:%d (%s). Choose another address."
@@ -134,52 +136,26 @@ public final class Stubs implements AutoCloseable {
     return "/" + service.label() + "/" + service.operation();
   }
 
-  private void listen(int wanted, int loops) {
-    var address =
-        wanted == 0
-            ? SocketAddress.sharedRandomPort(1, host)
-            : SocketAddress.inetSocketAddress(wanted, host);
-    var options =
-        new HttpServerOptions()
-            .setAcceptBacklog(BACKLOG)
-            .setHttp2ConnectionWindowSize(ManyStreams.WINDOW_BYTES)
-            // A cancelled call resets its stream, and a failover cancels thousands.
-            .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE)
-            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS));
-    vertx
-        .deployVerticle(
-            () ->
-                _ ->
-                    vertx
-                        .createHttpServer(options)
-                        .exceptionHandler(_ -> {}) // Nodes are killed in mid-request on purpose.
-                        .connectionHandler(ManyStreams::fit)
-                        .requestHandler(this::receive)
-                        .listen(address)
-                        .onSuccess(server -> port = server.actualPort()),
-            new DeploymentOptions().setInstances(loops))
-        .await();
+  private void listen(int wanted, int loops) throws IOException {
+    var servers = new ArrayList<Server>();
+    while (servers.size() < loops) {
+      var loop = vertx.nettyEventLoopGroup().next();
+      servers.add(new Server(Turns.on(loop), new Counter(loop, this::route), null, MOST_SOCKETS));
+    }
+    port = Port.open(vertx, new InetSocketAddress(host, wanted), servers).getPort();
   }
 
-  private void receive(HttpServerRequest request) {
-    request.body().onSuccess(body -> route(request, body.getBytes()));
-  }
-
-  private void route(HttpServerRequest request, byte[] body) {
-    try {
-      var desk = desks.get(request.path());
-      if (desk != null) {
-        desk.serve(request, body);
-      } else {
-        request.response().end(JSON.writeValueAsString(steer(request, body)));
-      }
-    } catch (IOException e) {
-      request.response().setStatusCode(400).end(String.valueOf(e.getMessage()));
+  private void route(Request request, byte[] body, EventLoop loop) throws IOException {
+    var desk = desks.get(request.target());
+    if (desk != null) {
+      desk.serve(request, body, loop);
+    } else {
+      Counter.respond(request, 200, JSON.writeValueAsString(steer(request, body)));
     }
   }
 
-  private Object steer(HttpServerRequest request, byte[] body) throws IOException {
-    var parts = request.path().split("/", 3);
+  private Object steer(Request request, byte[] body) throws IOException {
+    var parts = request.target().split("/", 3);
     var rest = parts.length > 2 ? parts[2] : "";
     return switch (request.method() + " " + (parts.length > 1 ? parts[1] : "")) {
       case "GET clock" -> Clock.LOCAL.now();
@@ -192,7 +168,7 @@ public final class Stubs implements AutoCloseable {
         behave(service, behaviour);
         yield behaviour;
       }
-      default -> throw new IOException("The stubs have no " + request.path());
+      default -> throw new IOException("The stubs have no " + request.target());
     };
   }
 

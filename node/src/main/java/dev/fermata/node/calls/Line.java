@@ -1,6 +1,6 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.node.http.Outbox;
+import dev.fermata.http.Outbox;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,8 +1,8 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.node.http.ClientSession;
-import dev.fermata.node.http.Numerals;
-import dev.fermata.node.http.Stream;
+import dev.fermata.http.ClientSession;
+import dev.fermata.http.Numerals;
+import dev.fermata.http.Stream;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -2,8 +2,8 @@ package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.route.Outcome;
-import dev.fermata.node.http.Request;
-import dev.fermata.node.http.Response;
+import dev.fermata.http.Request;
+import dev.fermata.http.Response;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fermata.node.http.Request;
+import dev.fermata.http.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 

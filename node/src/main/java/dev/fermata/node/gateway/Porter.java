@@ -1,6 +1,6 @@
 package dev.fermata.node.gateway;
 
-import dev.fermata.node.http.Request;
+import dev.fermata.http.Request;
 import dev.fermata.node.security.Role;
 import dev.fermata.node.security.Tokens;
 import dev.fermata.node.security.Tokens.Verdict;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.http.Turns;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.vertx.core.Context;
@@ -23,7 +24,7 @@ import java.util.random.RandomGenerator;
  */
 // A task cannot fail, since a failure halts the process, so Netty's futures have nothing to tell.
 @SuppressWarnings("FutureReturnValueIgnored")
-public final class LaneLoop implements Loop, Executor {
+public final class LaneLoop implements Loop, Turns, Executor {
   /** How long a turn may keep the sockets waiting. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(8);
 
@@ -60,6 +61,7 @@ public final class LaneLoop implements Loop, Executor {
     return context;
   }
 
+  @Override
   public EventLoop thread() {
     return thread;
   }
@@ -70,7 +72,7 @@ public final class LaneLoop implements Loop, Executor {
     thread.execute(() -> run(task));
   }
 
-  /** Runs a task now, from a handler whose library would otherwise swallow its failure. */
+  @Override
   public void run(Runnable task) {
     var previous = context.beginDispatch();
     try {
@@ -88,7 +90,7 @@ public final class LaneLoop implements Loop, Executor {
     askForTurn();
   }
 
-  /** Runs a task at the end of the turn, when all that it could carry has gathered. */
+  @Override
   public void last(Runnable write) {
     writes.add(write);
     askForTurn();

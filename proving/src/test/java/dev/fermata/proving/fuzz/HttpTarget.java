@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.fermata.http.Port;
 import dev.fermata.node.gateway.Door;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
-import dev.fermata.node.http.Port;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.testkit.memory.SoloCluster;

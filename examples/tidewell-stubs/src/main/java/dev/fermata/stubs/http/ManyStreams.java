@@ -4,8 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.HttpVersion;
-import io.vertx.core.http.impl.HttpServerConnection;
 import io.vertx.core.http.impl.UnpooledHttpClientConnection;
 
 /**
@@ -23,9 +21,6 @@ public final class ManyStreams {
   public static void fit(HttpConnection connection) {
     if (connection instanceof UnpooledHttpClientConnection dialled) {
       fit(dialled.unwrap().channelHandlerContext().channel());
-    } else if (connection instanceof HttpServerConnection served
-        && served.protocolVersion() == HttpVersion.HTTP_2) {
-      fit(served.channelHandlerContext().channel());
     }
   }
 

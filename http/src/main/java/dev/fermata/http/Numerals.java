@@ -1,4 +1,4 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
 /** The numbers in headers, which are digits and nothing else. */
 public final class Numerals {

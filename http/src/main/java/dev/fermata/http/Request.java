@@ -1,4 +1,4 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that a server has taken, in either version of HTTP, and the way to answer it. */
 public interface Request {
-  /** Whoever answers requests. It is called on the lane that their connection was dealt to. */
+  /** Whoever answers requests. It is called on the thread that their connection was dealt to. */
   interface Handler {
     /** The headers have come. It may respond at once, or at any time later. */
     Body begin(Request request);
@@ -41,6 +41,6 @@ public interface Request {
   /** At most once. It does nothing if the client has gone. */
   void respond(Response response);
 
-  /** Hears no more of a request that has been answered. */
+  /** Ends the exchange, answered or not. In HTTP/1.1 that takes the connection with it. */
   void hangUp();
 }

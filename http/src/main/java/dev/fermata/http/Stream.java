@@ -1,4 +1,4 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;

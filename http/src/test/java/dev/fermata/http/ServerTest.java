@@ -1,13 +1,13 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.node.loop.LaneLoop;
-import dev.fermata.node.loop.Threads;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -16,6 +16,7 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -27,7 +28,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -43,24 +43,22 @@ class ServerTest implements Request.Handler {
   /** GET, http and "/", from HPACK's static table. */
   private static final String GET_ROOT = "\u0082\u0086\u0084";
 
-  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final Threads threads = new Threads(1, failures::add);
-  private final LaneLoop loop = threads.loops().getFirst();
+  private final VertxInternal vertx = (VertxInternal) Vertx.vertx();
+  private final EventLoop loop = vertx.nettyEventLoopGroup().next();
   private final LinkedBlockingQueue<Request> held = new LinkedBlockingQueue<>();
   private final Semaphore cuts = new Semaphore(0);
   private final Vertx client = Vertx.vertx();
   private final int port;
 
   ServerTest() throws IOException {
-    var servers = List.of(new Server(loop, this, null, 3));
-    port = Port.open(threads.vertx(), new InetSocketAddress("127.0.0.1", 0), servers).getPort();
+    var servers = List.of(new Server(Turns.on(loop), this, null, 3));
+    port = Port.open(vertx, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
   }
 
   @AfterEach
   void close() {
-    assertThat(failures).isEmpty();
     client.close().await();
-    threads.close();
+    vertx.close().await();
   }
 
   /** Echoes the target and the body, but holds "/" and answers "/curt" before its body. */
@@ -83,7 +81,8 @@ class ServerTest implements Request.Handler {
         if (request.target().equals("/")) {
           held.add(request);
         } else {
-          loop.after(request.target().equals("/slow") ? 50 : 0, () -> answer(request, 200, text));
+          long millis = request.target().equals("/slow") ? 50 : 0;
+          var _ = loop.schedule(() -> answer(request, 200, text), millis, MILLISECONDS);
         }
       }
 

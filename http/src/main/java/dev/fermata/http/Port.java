@@ -1,4 +1,4 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 

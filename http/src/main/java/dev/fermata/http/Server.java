@@ -1,6 +1,5 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
-import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandler;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One lane's share of a {@link Port}: the connections that were dealt to it. */
+/** One thread's share of a {@link Port}: the connections that were dealt to it. */
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final int IDLE_SECONDS = 600;
@@ -25,7 +24,7 @@ public final class Server {
   /** The name of the handler that stays last, whatever the connection comes to speak. */
   private static final String LAST = "last";
 
-  private final LaneLoop loop;
+  private final Turns loop;
   private final Request.Handler handler;
   private final @Nullable Supplier<SslHandler> tls;
   private int spareSockets;
@@ -36,7 +35,7 @@ public final class Server {
    * @param mostSockets connections beyond this are closed, so that the disk keeps its descriptors
    */
   public Server(
-      LaneLoop loop, Request.Handler handler, @Nullable Supplier<SslHandler> tls, int mostSockets) {
+      Turns loop, Request.Handler handler, @Nullable Supplier<SslHandler> tls, int mostSockets) {
     this.loop = loop;
     this.handler = handler;
     this.tls = tls;
@@ -45,7 +44,7 @@ public final class Server {
 
   /** May be called from any thread. */
   void take(Channel channel) {
-    loop.execute(() -> admit(channel));
+    loop.thread().execute(() -> loop.run(() -> admit(channel)));
   }
 
   private void admit(Channel channel) {

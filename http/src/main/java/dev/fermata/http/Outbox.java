@@ -1,7 +1,6 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -18,12 +17,12 @@ public final class Outbox {
   private static final long MOST_BACKLOG_BYTES = 32 << 20;
 
   private final Channel channel;
-  private final LaneLoop loop;
+  private final Turns loop;
   private final Runnable write = this::write;
   private @Nullable ByteBuf gathered;
   private boolean parting;
 
-  public Outbox(Channel channel, LaneLoop loop) {
+  public Outbox(Channel channel, Turns loop) {
     this.channel = channel;
     this.loop = loop;
     channel.config().setWriteBufferWaterMark(FULL);

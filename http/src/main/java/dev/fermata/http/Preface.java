@@ -1,4 +1,4 @@
-package dev.fermata.node.http;
+package dev.fermata.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
