@@ -36,7 +36,7 @@ final class ServerSession extends Session {
   private int lastId;
 
   ServerSession(Outbox outbox, Request.Handler handler) {
-    super(outbox, (name, _) -> CONTENT_LENGTH.equals(name));
+    super(outbox, (name, _) -> CONTENT_LENGTH.contentEquals(name));
     this.handler = handler;
   }
 

@@ -7,17 +7,26 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Makes one lane's outside calls, on that lane's thread, with a pool for each service. */
+/**
+ * Makes one lane's outside calls, on that lane's thread. Each service has a pool of its own, but
+ * those that speak HTTP/2 at one address share one, and so a turn's calls to them share a write.
+ */
 public final class HttpOutside implements Outside {
   private static final long SWEEP_MILLIS = 250;
 
   private record Service(String name, String baseUrl) {}
 
+  /** Whose pool it is: a target without its path, and the service unless it is shared. */
+  private record Owner(Target origin, String service) {}
+
+  private record Way(Heads heads, Pool pool) {}
+
   private final Dialler dialler;
   private final LaneLoop loop;
   private final ServiceHeaders headers;
   private final int mostSockets;
-  private final Map<Service, Pool> pools = new HashMap<>();
+  private final Map<Service, Way> ways = new HashMap<>();
+  private final Map<Owner, Pool> pools = new HashMap<>();
 
   /**
    * Opens nothing until the first call.
@@ -33,33 +42,37 @@ public final class HttpOutside implements Outside {
 
   @Override
   public void send(Post post, Consumer<Result> then) {
-    var posting = new Posting(post, loop, then);
-    Pool pool;
+    Way way;
     try {
-      pool = pools.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::open);
+      way = ways.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
     } catch (IllegalArgumentException badUrl) {
-      posting.fail(String.valueOf(badUrl.getMessage()));
+      loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()))));
       return;
     }
-    pool.send(posting);
+    way.pool().send(new Posting(post, way.heads(), loop, then));
   }
 
-  private Pool open(Service service) {
+  private Way wayTo(Service service) {
     var target = Target.parse(service.baseUrl());
-    var heads = new Heads(target, headers.of(target));
-    var pool = new Pool(target, heads, dialler, loop, this::spareSockets);
-    sweepLater(service, pool);
+    var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name());
+    return new Way(new Heads(target, headers.of(target)), pools.computeIfAbsent(owner, this::open));
+  }
+
+  private Pool open(Owner owner) {
+    var pool = new Pool(owner.origin(), dialler, loop, this::spareSockets);
+    sweepLater(owner, pool);
     return pool;
   }
 
-  private void sweepLater(Service service, Pool pool) {
+  private void sweepLater(Owner owner, Pool pool) {
     loop.after(
         SWEEP_MILLIS,
         () -> {
           if (pool.sweep()) {
-            pools.remove(service);
+            pools.remove(owner);
+            ways.values().removeIf(way -> way.pool() == pool);
           } else {
-            sweepLater(service, pool);
+            sweepLater(owner, pool);
           }
         });
   }

@@ -25,14 +25,12 @@ abstract sealed class Line extends ChannelInboundHandlerAdapter permits SerialLi
   }
 
   final Outbox outbox;
-  final Heads heads;
   private final LaneLoop loop;
   private final Keeper keeper;
   private long trustedUntilMillis;
 
-  Line(Channel channel, LaneLoop loop, Heads heads, Keeper keeper) {
+  Line(Channel channel, LaneLoop loop, Keeper keeper) {
     this.outbox = new Outbox(channel, loop);
-    this.heads = heads;
     this.loop = loop;
     this.keeper = keeper;
     this.trustedUntilMillis = loop.millis() + Dialler.CONNECT_MILLIS;

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
- * One lane's connections to one service. The line that was used last is used next, so that the
+ * One lane's connections to one address. The line that was used last is used next, so that the
  * others fall idle and go.
  */
 final class Pool implements Dialler.Listener, Line.Keeper {
@@ -22,7 +22,6 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   private static final int MOST_CONNECTING = 32;
 
   private final Target target;
-  private final Heads heads;
   private final Dialler dialler;
   private final LaneLoop loop;
   private final IntSupplier spareSockets;
@@ -36,9 +35,8 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   private int dialling;
   private boolean dispatchIsDue;
 
-  Pool(Target target, Heads heads, Dialler dialler, LaneLoop loop, IntSupplier spareSockets) {
+  Pool(Target target, Dialler dialler, LaneLoop loop, IntSupplier spareSockets) {
     this.target = target;
-    this.heads = heads;
     this.dialler = dialler;
     this.loop = loop;
     this.spareSockets = spareSockets;
@@ -93,9 +91,7 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   public void connected(Channel channel, boolean multiplexed) {
     dialling--;
     var line =
-        multiplexed
-            ? new SharedLine(channel, loop, heads, this)
-            : new SerialLine(channel, loop, heads, this);
+        multiplexed ? new SharedLine(channel, loop, this) : new SerialLine(channel, loop, this);
     lines.add(line);
     greeting.add(line);
     channel.pipeline().addLast(line);

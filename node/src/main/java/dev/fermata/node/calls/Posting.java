@@ -20,14 +20,16 @@ final class Posting {
       new Responded(502, ByteString.copyFromUtf8("the answer was larger than 1 MiB"));
 
   final Post post;
+  final Heads heads;
   private final LaneLoop loop;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
   private ByteString answer = ByteString.EMPTY;
   private boolean over;
 
-  Posting(Post post, LaneLoop loop, Consumer<Result> then) {
+  Posting(Post post, Heads heads, LaneLoop loop, Consumer<Result> then) {
     this.post = post;
+    this.heads = heads;
     this.loop = loop;
     this.then = then;
     this.giveUpAtMillis =

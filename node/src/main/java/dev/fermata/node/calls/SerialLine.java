@@ -26,8 +26,8 @@ final class SerialLine extends Line {
   private long trustedIdleMillis = -1;
   private boolean spent;
 
-  SerialLine(Channel channel, LaneLoop loop, Heads heads, Keeper keeper) {
-    super(channel, loop, heads, keeper);
+  SerialLine(Channel channel, LaneLoop loop, Keeper keeper) {
+    super(channel, loop, keeper);
   }
 
   @Override
@@ -56,7 +56,7 @@ final class SerialLine extends Line {
   @Override
   void send(Posting next) {
     posting = next;
-    outbox.buffer().writeBytes(heads.text(next.post));
+    outbox.buffer().writeBytes(next.heads.text(next.post));
     outbox.add(next.post.body());
   }
 

@@ -16,8 +16,8 @@ final class SharedLine extends Line {
 
   private final ClientSession session;
 
-  SharedLine(Channel channel, LaneLoop loop, Heads heads, Keeper keeper) {
-    super(channel, loop, heads, keeper);
+  SharedLine(Channel channel, LaneLoop loop, Keeper keeper) {
+    super(channel, loop, keeper);
     // No call leaves before the server has said how many it takes, since one too many is lost.
     this.session = new ClientSession(outbox, Heads::isUnindexed, this::heardFromServer);
   }
@@ -49,7 +49,7 @@ final class SharedLine extends Line {
 
   @Override
   void send(Posting posting) {
-    session.ask(new Call(posting), heads.fields(posting.post), posting.post.body());
+    session.ask(new Call(posting), posting.heads.fields(posting.post), posting.post.body());
   }
 
   @Override

@@ -50,6 +50,10 @@ public record Target(String host, int port, boolean secure, boolean multiplexed,
         && (path + "/").startsWith(other.path + "/");
   }
 
+  Target origin() {
+    return new Target(host, port, secure, multiplexed, "");
+  }
+
   String authority() {
     return port == (secure ? 443 : 80) ? host : host + ":" + port;
   }

@@ -18,6 +18,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.PfxOptions;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +155,24 @@ class HttpOutsideTest {
       System.clearProperty("javax.net.ssl.trustStore");
       System.clearProperty("javax.net.ssl.trustStorePassword");
     }
+  }
+
+  @Test
+  void servicesAtOneAddressShareAConnectionButNotTheirCredentials(@TempDir Path dir)
+      throws IOException {
+    var file = Files.writeString(dir.resolve("headers"), url("h2c") + " Api-Key: secret");
+    var guarded = new HttpOutside(threads.vertx(), loop, ServiceHeaders.read(file), MOST_SOCKETS);
+    var root = url("h2c").replace("/base/", "");
+    for (var post :
+        List.of(
+            new Post("inner", url("h2c"), "echo", "po", "key", "token", "", BODY, 0),
+            new Post("outer", root, "base/echo", "po", "key", "token", "", BODY, 0))) {
+      var result = new CompletableFuture<Result>();
+      loop.execute(() -> guarded.send(post, result::complete));
+      assertThat(result.join()).isEqualTo(ECHO);
+    }
+    assertThat(seen).extracting(each -> each.getHeader("api-key")).containsExactly("secret", null);
+    assertThat(seen.getLast().connection()).isSameAs(seen.getFirst().connection());
   }
 
   @Test
