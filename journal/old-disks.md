@@ -99,6 +99,11 @@ with three replicas, this many failed with one rule off:
 | `TRIM_ONLY_FLUSHED` | 1 |
 | the other ten | 0 |
 
+Neither lost write above was within reach of those seeds: their cuts are short, and fall at any time. `Ambushes` instead
+puts a replica to sleep just as a change of members is sent, lets whole moves go by, and wakes it among old disks. Of
+1,000 seeds with three replicas, 31 lose a write without `EVEN_UNANIMITY_HEARS_LEARNERS`, 4 without `RETURNER_REMEMBERS`,
+and none with both.
+
 Three rules of the experiment have no switch any more, or a new one. No voting flag is stored, and the library's
 transfer is not used. A removed candidate's own vote is not discounted: it does not stand.
 

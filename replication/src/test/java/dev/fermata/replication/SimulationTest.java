@@ -7,10 +7,12 @@ import dev.fermata.replication.Simulation.Outcome;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Run more with {@code -Dseeds=5000}, and one with {@code -DfirstSeed=N -Dseeds=1 -Dtrace=true}.
@@ -47,6 +49,21 @@ class SimulationTest {
     assertThat(figures).containsKeys("writes", "reads", "crashes");
   }
 
+  @ParameterizedTest(name = "{0} replicas")
+  @ValueSource(ints = {3, 5})
+  void norWhenSleepersMeetOldDisksAfterAMove(int size) {
+    var failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .boxed()
+            .flatMap(
+                seed ->
+                    apart(seed, () -> new Ambushes(seed, size, Settings.TINY).run()).stream()
+                        .map(failure -> "seed " + seed + ": " + failure));
+
+    assertThat(failures.toList()).isEmpty();
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 5; seed++) {
@@ -57,15 +74,20 @@ class SimulationTest {
     }
   }
 
-  /** Each MicroRaft node adds a thread group to its caller's, which is slow once there are many. */
   private static Outcome run(long seed, int size, Faults faults, boolean savesAlike) {
+    return apart(
+        seed,
+        () -> {
+          var simulation = new Simulation(seed, size, faults, Settings.TINY);
+          simulation.savesAlike = savesAlike;
+          return simulation.run();
+        });
+  }
+
+  /** Each MicroRaft node adds a thread group to its caller's, which is slow once there are many. */
+  private static <T> T apart(long seed, Supplier<T> run) {
     return CompletableFuture.supplyAsync(
-            () -> {
-              var simulation = new Simulation(seed, size, faults, Settings.TINY);
-              simulation.savesAlike = savesAlike;
-              return simulation.run();
-            },
-            task -> new Thread(new ThreadGroup("seed " + seed), task).start())
+            run, task -> new Thread(new ThreadGroup("seed " + seed), task).start())
         .join();
   }
 }
