@@ -3,8 +3,8 @@ package dev.fermata.core.route;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Redirect;
 import dev.fermata.core.schema.Response;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -12,28 +12,26 @@ import java.util.function.Consumer;
 final class Hosted {
   private final Server server;
   private final BiConsumer<String, Packet> send;
-  private final Set<Open> open = new LinkedHashSet<>();
+  private final Map<Asker, Open> open = new LinkedHashMap<>();
+
+  private record Asker(String node, int lane, long id) {}
 
   private final class Open implements Consumer<Response> {
-    private final String node;
-    private final int lane;
-    private final long id;
+    private final Asker asker;
 
-    Open(String node, Packet request) {
-      this.node = node;
-      this.lane = request.getReplyLane();
-      this.id = request.getId();
+    Open(Asker asker) {
+      this.asker = asker;
     }
 
     @Override
     public void accept(Response response) {
-      if (open.remove(this)) {
+      if (open.remove(asker, this)) {
         answer(Packet.newBuilder().setResponse(response));
       }
     }
 
     void answer(Packet.Builder body) {
-      send.accept(node, body.setLane(lane).setId(id).build());
+      send.accept(asker.node, body.setLane(asker.lane).setId(asker.id).build());
     }
   }
 
@@ -42,10 +40,12 @@ final class Hosted {
     this.send = send;
   }
 
+  /** A repeat of a request that is still open is dropped, or being slow would bring more work. */
   void serve(String node, Packet packet) {
-    var reply = new Open(node, packet);
-    open.add(reply);
-    server.serve(packet.getRequest(), reply);
+    var reply = new Open(new Asker(node, packet.getReplyLane(), packet.getId()));
+    if (open.putIfAbsent(reply.asker, reply) == null) {
+      server.serve(packet.getRequest(), reply);
+    }
   }
 
   int unanswered() {
@@ -55,7 +55,7 @@ final class Hosted {
   /** Sends everyone who is still waiting to look for the next leader. */
   void close() {
     var deposed = Redirect.newBuilder().setDeposed(true).build();
-    open.forEach(reply -> reply.answer(Packet.newBuilder().setRedirect(deposed)));
+    open.values().forEach(reply -> reply.answer(Packet.newBuilder().setRedirect(deposed)));
     open.clear();
   }
 }
