@@ -193,7 +193,7 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private void start(Start start, Consumer<HomeResponse> reply) {
-    if (!office.admitsStart() && home.workflows.find(start.getWorkflow()) == null) {
+    if (!office.admitsStart(coordinator.attempts()) && home.workflows.find(start.getWorkflow()) == null) {
       reply.accept(Home.refusal(Refusal.OVERLOADED));
     } else {
       office.propose(HomeCommand.newBuilder().setStart(start).build(), reply);

@@ -24,6 +24,6 @@ public interface Office {
   /** Shard time, which is what deadlines are in. */
   long now();
 
-  /** Whether there is room for one more workflow. Asking uses some up. */
-  boolean admitsStart();
+  /** Whether there is room for one more workflow, beside so many open commits. Asking uses some up. */
+  boolean admitsStart(int committing);
 }

@@ -31,6 +31,7 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   private final Log<Command, Object> log;
   private final Loop loop;
   private final Admission admission;
+  private final Ration ration;
   private final LongSupplier clock;
   private final List<Proposal> unhurried = new ArrayList<>();
   private boolean leisureEndsSoon;
@@ -38,6 +39,7 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   /** When the one proposal that is being timed was made, or -1. */
   private long timedSince = -1;
 
+  private int unapplied;
   private long lastStamp;
   private boolean over;
 
@@ -45,6 +47,7 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
     this.log = log;
     this.loop = loop;
     this.admission = admission;
+    this.ration = new Ration(loop);
     this.clock = clock;
     this.lastStamp = clock.getAsLong();
   }
@@ -98,9 +101,16 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
     if (timed) {
       timedSince = lastStamp;
     }
+    unapplied++;
     log.propose(
         command.setTime(lastStamp).build(),
-        timed ? applied.andThen(_ -> timedSince = -1) : applied);
+        result -> {
+          unapplied--;
+          applied.accept(result);
+          if (timed) {
+            timedSince = -1;
+          }
+        });
   }
 
   @Override
@@ -116,9 +126,16 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   }
 
   @Override
-  public boolean admitsStart() {
+  public boolean admitsStart(int committing) {
     boolean slow = timedSince >= 0 && now() - timedSince > MOST_WRITE_MILLIS;
-    return log.backlogBytes() <= MOST_BACKLOG_BYTES && admission.admits(slow);
+    boolean admitted =
+        log.backlogBytes() <= MOST_BACKLOG_BYTES
+            && ration.hasRoom(unapplied + committing)
+            && admission.admits(slow);
+    if (!admitted) {
+      ration.impose();
+    }
+    return admitted;
   }
 
   /** Calls back once all that has been proposed so far is applied. */

@@ -17,9 +17,14 @@ public final class VirtualLoop implements Loop {
   private final NavigableMap<Long, LinkedHashMap<Object, Runnable>> tasks = new TreeMap<>();
   private final Random random;
   private long now;
+  private long lagMillis;
 
   public VirtualLoop(long seed) {
     random = new Random(seed);
+  }
+
+  public void setLagMillis(long millis) {
+    lagMillis = millis;
   }
 
   public void runFor(long millis) {
@@ -76,7 +81,7 @@ public final class VirtualLoop implements Loop {
 
   @Override
   public long lagMillis() {
-    return 0;
+    return lagMillis;
   }
 
   @Override

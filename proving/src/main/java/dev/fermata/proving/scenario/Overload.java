@@ -1,5 +1,7 @@
 package dev.fermata.proving.scenario;
 
+import dev.fermata.proving.history.Story;
+import dev.fermata.proving.bench.Latency;
 import dev.fermata.proving.bench.Bench;
 import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.bench.Load;
@@ -104,6 +106,7 @@ final class Overload implements Scenario {
     var history = rig.endChapter(market.books());
     var troubled = Figures.of(history, secondHalf);
     troubled.addTo(card);
+    card.note("sentAnswerToAckMs", sentAnswerToAck(history, secondHalf));
     if (flood) {
       card.atLeast("refusedEarly", troubled.refused(), 1);
       history.add(new Fault(Fault.Kind.FREEZE, "overload", during.beganAt(), during.endedAt()));
@@ -115,6 +118,19 @@ final class Overload implements Scenario {
     double normalP99 = Figures.of(history, secondHalf(before)).answerToAck().p99();
     card.atMost("recoverySeconds", recoverySeconds(history, after, normalP99), RECOVERY_SECONDS);
     card.checked(rig.check(history, (long) (normalRate * before.seconds())));
+  }
+
+  /** From when the approval was really sent. That of a purchase that had to retry is overdue. */
+  private static Latency sentAnswerToAck(History history, Window window) {
+    return Latency.of(
+        Figures.dueIn(history, window).stream()
+            .filter(story -> !story.replies().isEmpty())
+            .mapToLong(Overload::sentAnswerToAck));
+  }
+
+  private static long sentAnswerToAck(Story story) {
+    long sentAt = story.replies().getFirst().sentAt();
+    return story.outcome().map(outcome -> outcome.seenAt() - sentAt).orElse(Latency.NEVER_MICROS);
   }
 
   /** That of the control group's leader, which every commit needs. */
