@@ -43,6 +43,7 @@ public final class HomeLeader implements Home.Listener {
   private final Alarms alarms;
   private final Audience audience;
   private final Vitals vitals;
+  private final Crowds crowds;
   private final List<Duty> duties;
 
   /** Workflows with a cancel of calls on its way through the log, which an answer may lose to. */
@@ -70,12 +71,14 @@ public final class HomeLeader implements Home.Listener {
     alarms = new Alarms(home.workflows, office, loop);
     audience = new Audience(home.workflows, office, loop);
     vitals = new Vitals(loop, monitor);
+    crowds = new Crowds(loop);
     duties =
         List.of(
             audience,
             scheduler,
             alarms,
             vitals,
+            crowds,
             new Owners(home.workflows, crew, router.liveness(), loop),
             new Watches(router, this::lookAgain),
             new Children(router, office));
@@ -106,7 +109,7 @@ public final class HomeLeader implements Home.Listener {
       case START -> start(request.getStart(), reply);
       case CHILD -> office.propose(command.setStart(request.getChild()).build(), reply);
       case APPEND -> append(request.getAppend(), reply);
-      case INPUT -> screen(request.getInput(), reply);
+      case INPUT -> admit(request.getInput(), reply);
       case RECLAIM -> office.propose(command.setReclaim(request.getReclaim()).build(), reply);
       case CANCEL -> office.propose(command.setCancel(request.getCancel()).build(), reply);
       case AWAIT -> audience.await(request.getAwait(), reply);
@@ -187,13 +190,15 @@ public final class HomeLeader implements Home.Listener {
     }
     if (workflow == null) {
       alarms.set(id, agenda.getDeadline());
+      crowds.note(id, agenda.getInterestsList());
     } else {
       changed(workflow);
     }
   }
 
   private void start(Start start, Consumer<HomeResponse> reply) {
-    if (!office.admitsStart(coordinator.attempts()) && home.workflows.find(start.getWorkflow()) == null) {
+    if (!office.admitsStart(coordinator.attempts())
+        && home.workflows.find(start.getWorkflow()) == null) {
       reply.accept(Home.refusal(Refusal.OVERLOADED));
     } else {
       office.propose(HomeCommand.newBuilder().setStart(start).build(), reply);
@@ -216,6 +221,10 @@ public final class HomeLeader implements Home.Listener {
           }
           reply.accept(response);
         });
+  }
+
+  private void admit(Input input, Consumer<HomeResponse> reply) {
+    crowds.admit(input.getWorkflow(), () -> screen(input, reply));
   }
 
   /** Anyone may post a reply, so one with a made-up token must cost the log nothing. */

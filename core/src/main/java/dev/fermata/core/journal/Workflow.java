@@ -124,6 +124,12 @@ public final class Workflow {
     return record.hasConflict() ? record.getConflict() : null;
   }
 
+  /** Empty unless it sleeps: no worker has anything to do for it, and no call is being sent. */
+  public List<Integer> interests() {
+    boolean asleep = isOpen() && !isRunnable() && calls.owners().isEmpty();
+    return asleep ? record.getInterestsList() : List.of();
+  }
+
   public Contender contender() {
     return record.getContender();
   }
@@ -197,6 +203,7 @@ public final class Workflow {
     progress.getCancelsList().forEach(calls::cancel);
     record.setRevision(revision() + 1).setLastNonce(append.getNonce());
     record.setParked(append.getParked()).clearBlocked().clearConflict();
+    record.clearInterests().addAllInterests(append.getInterestsList());
     if (append.hasBlocked()) {
       record.setBlocked(append.getBlocked());
     }
@@ -286,7 +293,8 @@ public final class Workflow {
       return null;
     }
     boolean active = hasEnded() || isRunnable() || blocked() != null || !calls.owners().isEmpty();
-    return Agenda.newBuilder().setDeadline(calls.deadline()).setActive(active).build();
+    var agenda = Agenda.newBuilder().setDeadline(calls.deadline()).setActive(active);
+    return agenda.addAllInterests(interests()).build();
   }
 
   WorkflowRecord toRecord() {

@@ -152,7 +152,10 @@ final class Run {
       boolean recheck = doubtful && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, append -> append.setParked(true).setBlocked(blocked));
     } else if (parkNow || execution.mustAppend()) {
-      checkAndAppend(execution, false, append -> append.setParked(true));
+      checkAndAppend(
+          execution,
+          false,
+          append -> append.setParked(true).addAllInterests(Interests.of(execution.claims())));
     } else {
       worker.parkLater(this);
     }

@@ -1,9 +1,8 @@
 package dev.fermata.proving.scenario;
 
-import dev.fermata.proving.history.Story;
-import dev.fermata.proving.bench.Latency;
 import dev.fermata.proving.bench.Bench;
 import dev.fermata.proving.bench.Figures;
+import dev.fermata.proving.bench.Latency;
 import dev.fermata.proving.bench.Load;
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.driver.Example;
@@ -16,6 +15,7 @@ import dev.fermata.proving.driver.SlowDisk;
 import dev.fermata.proving.history.Event.Fault;
 import dev.fermata.proving.history.Event.Window;
 import dev.fermata.proving.history.History;
+import dev.fermata.proving.history.Story;
 import dev.fermata.stubs.Behaviour;
 import dev.fermata.stubs.Service;
 import java.io.IOException;

@@ -1,0 +1,111 @@
+package dev.fermata.core.home;
+
+import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.port.Loop;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps thousands of sleepers that are answered together from getting in front of everybody else.
+ * They are known by a channel that they share, and their answers are let in at an even pace that
+ * has the last one in within a second. All other answers pass them.
+ *
+ * <p>An answer waits before it is logged or its workflow is read, so waiting costs next to nothing.
+ * Its sender has no receipt yet, and asks the next leader if this one falls.
+ */
+final class Crowds implements Duty {
+  /** Under the time after which a router asks again. */
+  private static final long SPREAD_MILLIS = 900;
+
+  /** Sleepers of one channel that are answered faster than this, at one home, are a crowd. */
+  private static final long GAP_MILLIS = 2;
+
+  /** So many may come together by chance. */
+  private static final int AT_ONCE = 4;
+
+  private record Waiter(long dueAt, Runnable admit) {}
+
+  private final Loop loop;
+
+  /** The interests of each sleeper that has any. Each waits at most once, which bounds the line. */
+  private final Map<String, List<Integer>> sleepers = new HashMap<>();
+
+  /** For each interest, when its recent answers would be through, at one for each gap. */
+  private final Map<Integer, Long> busyUntil = new HashMap<>();
+
+  private final Queue<Waiter> line = new ArrayDeque<>();
+  private Loop.@Nullable Timer timer;
+  private long pacedAt;
+  private double allowance;
+
+  Crowds(Loop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void attend(Workflow workflow) {
+    note(workflow.id(), workflow.interests());
+  }
+
+  void note(String workflow, List<Integer> interests) {
+    if (interests.isEmpty()) {
+      sleepers.remove(workflow);
+    } else {
+      sleepers.put(workflow, interests);
+    }
+  }
+
+  /** Lets an answer for this workflow in: now, or in its turn if it is one of a crowd. */
+  void admit(String workflow, Runnable admit) {
+    var interests = sleepers.remove(workflow);
+    if (interests == null || !isCrowded(interests)) {
+      admit.run();
+      return;
+    }
+    line.add(new Waiter(loop.millis() + SPREAD_MILLIS, admit));
+    if (timer == null) {
+      pacedAt = loop.millis();
+      allowance = 0;
+      timer = loop.after(1, this::pace);
+    }
+  }
+
+  @Override
+  public void tick() {
+    long now = loop.millis();
+    busyUntil.values().removeIf(until -> until <= now);
+  }
+
+  @Override
+  public void close() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private boolean isCrowded(List<Integer> interests) {
+    long now = loop.millis();
+    boolean crowded = false;
+    for (var interest : interests) {
+      long from = Math.clamp(busyUntil.getOrDefault(interest, now), now, now + SPREAD_MILLIS);
+      busyUntil.put(interest, from + GAP_MILLIS);
+      crowded |= from - now >= AT_ONCE * GAP_MILLIS;
+    }
+    return crowded;
+  }
+
+  private void pace() {
+    long now = loop.millis();
+    double left = Math.max(1, line.element().dueAt - pacedAt);
+    allowance += (now - pacedAt) * Math.max(1.0 / GAP_MILLIS, line.size() / left);
+    pacedAt = now;
+    for (; allowance >= 1 && !line.isEmpty(); allowance--) {
+      line.remove().admit.run();
+    }
+    timer = line.isEmpty() ? null : loop.after(1, this::pace);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.fermata.core.worker;
+
+import dev.fermata.core.schema.Claim;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a home is told of a parked workflow's channels, so that it can tell a crowd from others. */
+final class Interests {
+  private static final int MOST = 4;
+
+  private Interests() {}
+
+  static List<Integer> of(List<Claim> claims) {
+    var interests = new ArrayList<Integer>(MOST);
+    for (int n = 0; n < claims.size() && interests.size() < MOST; n++) {
+      var channel = claims.get(n).getPattern().getChannel();
+      Integer hash = 31 * channel.getName().hashCode() + channel.getKey().hashCode();
+      if (!interests.contains(hash)) {
+        interests.add(hash);
+      }
+    }
+    return interests;
+  }
+}
