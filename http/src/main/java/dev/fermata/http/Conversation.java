@@ -190,13 +190,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       var pipeline = context.pipeline();
       pipeline.addAfter(context.name(), null, session.start());
       pipeline.addAfter(context.name(), null, new Preface(() -> {}, outbox::hangUp));
-      pipeline.remove(Conversation.this).remove(HttpRequestDecoder.class);
-      context.channel().config().setAutoRead(true);
       try {
         stream = session.inherit(method, offer);
       } catch (Http2Exception fault) {
         session.leave(fault.error());
       }
+      context.channel().config().setAutoRead(true);
+      // Last, since the decoder hands the session whatever it has left over.
+      pipeline.remove(Conversation.this).remove(HttpRequestDecoder.class);
     }
 
     Body takeBody() {

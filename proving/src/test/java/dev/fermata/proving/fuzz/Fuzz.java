@@ -1,6 +1,7 @@
 package dev.fermata.proving.fuzz;
 
 import ch.qos.logback.classic.LoggerContext;
+import dev.fermata.http.SessionsTarget;
 import dev.fermata.node.transport.FramesTarget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,14 +15,24 @@ import org.slf4j.LoggerFactory;
 public final class Fuzz {
   static final Map<String, Supplier<Target>> TARGETS =
       Map.of(
-          "http", HttpTarget::new,
-          "frames", FramesTarget::new,
-          "packets", PacketsTarget::new,
-          "json", JsonTarget::new,
-          "cursors", CursorsTarget::new,
-          "tokens", TokensTarget::new,
-          "checkpoints", CheckpointsTarget::new,
-          "disk", DiskTarget::new);
+          "http",
+          HttpTarget::new,
+          "sessions",
+          SessionsTarget::new,
+          "frames",
+          FramesTarget::new,
+          "packets",
+          PacketsTarget::new,
+          "json",
+          JsonTarget::new,
+          "cursors",
+          CursorsTarget::new,
+          "tokens",
+          TokensTarget::new,
+          "checkpoints",
+          CheckpointsTarget::new,
+          "disk",
+          DiskTarget::new);
 
   private static Target target;
 
