@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * state, which has no log of its own. A write that fails ends the process.
  */
 public final class Storage implements Records, AutoCloseable {
-  private static final LongConsumer NO_REST = _ -> {};
-
   private final Path folder;
   private final FileChannel lock;
   private final Tuning tuning;
@@ -50,8 +48,8 @@ public final class Storage implements Records, AutoCloseable {
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
     logSyncs = new DiskThread("log-sync", folder, log::write, rest);
-    stateWrites = new DiskThread("state-write", folder, state::write, NO_REST);
-    stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush(), NO_REST);
+    stateWrites = new DiskThread("state-write", folder, state::write, _ -> {});
+    stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush(), _ -> {});
   }
 
   /**
@@ -60,7 +58,7 @@ public final class Storage implements Records, AutoCloseable {
    * @throws IllegalStateException if it is in use or cannot be written
    */
   public static Storage open(Path dataFolder) {
-    return open(dataFolder, NO_REST);
+    return open(dataFolder, _ -> {});
   }
 
   /**

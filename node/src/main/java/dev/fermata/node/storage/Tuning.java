@@ -8,9 +8,12 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WALRecoveryMode;
 
 /**
@@ -20,6 +23,10 @@ import org.rocksdb.WALRecoveryMode;
 final class Tuning implements AutoCloseable {
   private static final long MB = 1 << 20;
 
+  /** Beyond this many times the size of the live files, old ones are deleted at once after all. */
+  private static final double MOST_TRASH = 3;
+
+  private final SstFileManager files = gentleDeletions();
   private final LRUCache cache = new LRUCache(64 * MB, 3);
   private final BloomFilter filter = new BloomFilter(10);
 
@@ -55,7 +62,19 @@ final class Tuning implements AutoCloseable {
               // Most reads are of keys that are new. With the filters at hand, those cost no more.
               table().setFilterPolicy(filter).setCacheIndexAndFilterBlocks(false));
 
-  private static Options common() {
+  /**
+   * A file system that tells its disk of freed blocks holds up every sync meanwhile, so the files
+   * that a compaction leaves behind go a few megabytes at a time.
+   */
+  private static SstFileManager gentleDeletions() {
+    try {
+      return new SstFileManager(Env.getDefault(), null, 96 * MB, MOST_TRASH, 4 * MB);
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("RocksDB refused its settings", e);
+    }
+  }
+
+  private Options common() {
     // A log file that has gone missing between two others must not pass unnoticed.
     var unwrapped = new Properties();
     unwrapped.setProperty("track_and_verify_wals_in_manifest", "true");
@@ -69,6 +88,7 @@ final class Tuning implements AutoCloseable {
           .setAllowConcurrentMemtableWrite(false)
           .setMaxBackgroundJobs(3)
           .setMaxOpenFiles(512)
+          .setSstFileManager(files)
           // Background files reach the disk in small steps, so that no fsync waits behind a big
           // one.
           .setBytesPerSync(MB)
@@ -87,6 +107,6 @@ final class Tuning implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(log, state, filter, cache).forEach(resource -> resource.close());
+    List.of(log, state, filter, cache, files).forEach(resource -> resource.close());
   }
 }
