@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class Steward {
   public static final long TICK_MILLIS = 100;
 
-  /** How long the preferred node must look well before it gets the lead back. */
+  /** How long the preferred node must look well, and warm up, before it gets the lead back. */
   static final int TICKS_OF_CALM = 150;
 
   /**
-   * A node that has just restarted has compiled none of a leader's code, and all of its shards at
+   * A node that has just restarted has compiled little of a leader's code, and all of its shards at
    * once would stall it. It gets one back, then two more, then four, with this much time between.
    */
   private static final int TICKS_BETWEEN_WAVES = 100;

@@ -1,5 +1,6 @@
 package dev.fermata.core.home;
 
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.GroupInfo;
@@ -19,28 +20,28 @@ final class Crew {
   private final int shard;
   private final Router router;
   private final boolean alwaysElsewhere;
+  private final Apprentice apprentice;
   private View view = View.getDefaultInstance();
   private List<String> hands = List.of();
   private int leaders;
   private int others;
 
-  Crew(int shard, Router router, boolean alwaysElsewhere) {
+  Crew(int shard, Router router, Loop loop, boolean alwaysElsewhere) {
     this.shard = shard;
     this.router = router;
     this.alwaysElsewhere = alwaysElsewhere;
+    this.apprentice = new Apprentice(loop);
   }
 
   /** The same for one workflow as long as nodes stay up, so that it finds its continuation warm. */
   String workerFor(String workflow) {
     refresh();
     int hash = (workflow.hashCode() * 0x9e3779b9) >>> 8;
-    if (!hands.isEmpty() && hash % (leaders + others) >= leaders) {
-      var hand = hands.get(hash / (leaders + others) % hands.size());
-      if (!router.liveness().isSuspect(hand)) {
-        return hand;
-      }
-    }
-    return router.self().getNode();
+    var hand =
+        !hands.isEmpty() && hash % (leaders + others) >= leaders
+            ? hands.get(hash / (leaders + others) % hands.size())
+            : apprentice.takes(hash);
+    return hand == null || router.liveness().isSuspect(hand) ? router.self().getNode() : hand;
   }
 
   void send(String worker, Wake.Builder wake) {
@@ -52,6 +53,7 @@ final class Crew {
       return;
     }
     view = router.view();
+    apprentice.see(view, Groups.ofShard(shard), router.self().getNode());
     var busy =
         view.getGroupsList().stream()
             .skip(1)

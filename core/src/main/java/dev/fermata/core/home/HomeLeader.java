@@ -65,7 +65,7 @@ public final class HomeLeader implements Home.Listener {
     this.office = office;
     this.policy = policy;
     this.loop = loop;
-    var crew = new Crew(shard, router, policy.runElsewhere());
+    var crew = new Crew(shard, router, loop, policy.runElsewhere());
     coordinator = new Coordinator(shard, term, home.attempts, router, positions, office::propose);
     scheduler = new Scheduler(home.workflows, crew, router.liveness(), loop);
     alarms = new Alarms(home.workflows, office, loop);
