@@ -47,3 +47,4 @@
 | **A lost write.** A replica that had left its group and was taken back voted with its empty disk. With a member that had slept through the move and one old disk, that was unanimous. | Reading; then a story in `RulesTest` | [It remembers where its log ended](old-disks.md#a-replica-that-leaves-is-a-lost-disk-too). |
 | An operator's vouch lasted as long as the process, so a later loss of most disks was passed over in silence. | The same | It ends with the group's next commit. |
 | A check without a position left no footprint. A commit to one of its channels could then take a position below an earlier commit to another, so a call had left on a view that no position ever had. | Reading; then `FootprintsTest` | Such a check raises the footprints of all its channels to the latest among them. |
+| HTTP/2 frames that a client sent before its upgrade was accepted could take the stream that the first response needed, and one request was then never told that it had ended. | The `sessions` fuzz target, after 45,000 inputs | The decoder hands over what it has left only once that stream exists. |

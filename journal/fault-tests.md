@@ -112,7 +112,7 @@ No broken promise. Three things that cost time:
 - **A partial partition is not routed around.** Two leaders that can't reach each other both keep their majorities, and the
   commits that need both wait for the repair. This is not fixed, and [docs/promises.md](../docs/promises.md) says so.
 - A connection that arrives in the instant when the gateway begins to listen is closed by Vert.x. It happened four times,
-  and clients ask again. This is not fixed either, but its stack trace is kept out of the log.
+  and clients ask again. That went away when the gateway [left Vert.x](http.md).
 
 ## Not tested
 

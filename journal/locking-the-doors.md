@@ -62,7 +62,8 @@ order's tuple of 294 bytes takes 2.2 µs. That is paid with security off too.
   that sends nonsense halts its followers. Checking would mean parsing every command twice.
 - A response counts only with the random id of an open request, which the fuzzer does not hit. Responses are not checked.
 - A failure that MicroRaft or a worker catches and logs is not a finding. Nor is a wrong answer after a well-formed lie.
-- `http` speaks HTTP/1.1 without TLS. The parsers of HTTP/2 and TLS are Netty's and the JDK's.
+- `http` speaks HTTP/1.1 without TLS. The parsers of HTTP/2 and TLS are Netty's and the JDK's. What we keep of an HTTP/2
+  connection has a later target, `sessions` ([http.md](http.md)), with no gateway behind it.
 - `disk` damages the log's records. A state's values are guarded by RocksDB's checksums alone, and JARs are not fuzzed.
 - Inputs are small. The limits on large ones have tests of their own.
 

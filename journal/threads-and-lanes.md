@@ -18,7 +18,7 @@ for the log's fsync, and when its shard lives on another lane than its connectio
 | How `soon` yields | Our own queue, cut off after 2 ms and continued as a *scheduled* task | `runOnContext` for each task | Netty runs executed tasks before it looks at the sockets again, so a task that resubmits itself would keep them waiting. `LaneLoopTest` has that task. |
 | Links | One for each pair of *lanes* that talk | One for each pair of nodes | A shared link costs a hand-off at each end for most Raft messages. With one lane the two are the same; with four, a pair of nodes has up to four sockets. Reasoned, not measured. |
 | Peer sockets | Netty on Vert.x's loops | Vert.x's `NetSocket` | An accepted socket has to move to the lane that its hello names. |
-| Outside calls | Our own small pool over Vert.x's connections | Vert.x's pool | We must hang up *before* the server's idle timeout, or once calls are lost with no fault; and services must share the process's descriptors fairly. |
+| Outside calls | Our own small pool, at first over Vert.x's connections and [now over our own](http.md) | Vert.x's pool | We must hang up *before* the server's idle timeout, or once calls are lost with no fault; and services must share the process's descriptors fairly. |
 | Stopping | Hand over the leads, then just exit | Closing the stores | A stop and a crash come back the same way, so that way is tested all the time. |
 | Finding a node's process | Its `--id` and `--data` on a command line | The recorded pid | Pids are reused, and a restart by hand makes a new one. |
 
