@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * the code that a node does.
  */
 final class Relay implements Request.Handler {
-  private static final int MOST_SOCKETS = 16_384;
+  private static final int MOST_SOCKETS = 8_192;
 
   private final LaneLoop loop;
   private final Outside outside;
