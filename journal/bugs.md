@@ -48,3 +48,6 @@
 | An operator's vouch lasted as long as the process, so a later loss of most disks was passed over in silence. | The same | It ends with the group's next commit. |
 | A check without a position left no footprint. A commit to one of its channels could then take a position below an earlier commit to another, so a call had left on a view that no position ever had. | Reading; then `FootprintsTest` | Such a check raises the footprints of all its channels to the latest among them. |
 | HTTP/2 frames that a client sent before its upgrade was accepted could take the stream that the first response needed, and one request was then never told that it had ended. | The `sessions` fuzz target, after 45,000 inputs | The decoder hands over what it has left only once that stream exists. |
+| An HTTP/2 service that says goodbye after 1,000 requests, as nginx does, dropped the calls on their way. With Node's server set up so, 94 of 2,000 purchases lost a once call, and nothing was at fault. | Calling other people's servers | A pool learns that number from the first time, and leaves at half of it. What such a server says it has not taken is still not sent again. |
+| An HTTP/2 connection whose other end had vanished kept getting calls until TCP gave up. | Reading; then `OddServicesTest` | It gets no more once it has been silent for a whole call's patience. |
+| A client that kept its HTTP/2 window shut could make a node hold any amount of responses. | Reading | Beyond 128 MiB on a connection, further responses are reset (`ServerTest`). |

@@ -19,6 +19,7 @@ public final class ClientSession extends Session {
   private long mostStreams = Long.MAX_VALUE;
   private int nextId = 1;
   private boolean dismissed;
+  private int cutOffAfter;
 
   /**
    * Says nothing until it is {@linkplain #start started}.
@@ -45,6 +46,15 @@ public final class ClientSession extends Session {
 
   public boolean hasRoom() {
     return !isSpent() && size() < mostStreams;
+  }
+
+  public int asked() {
+    return nextId >>> 1;
+  }
+
+  /** How many requests the server took before it left others untaken; 0 if it has not. */
+  public int cutOffAfter() {
+    return cutOffAfter;
   }
 
   public void ask(Stream stream, Http2Headers headers, ByteString body) {
@@ -78,6 +88,7 @@ public final class ClientSession extends Session {
     dismissed = true;
     for (var stream : streams()) {
       if (stream.id > lastId) {
+        cutOffAfter = (lastId + 1) / 2;
         breakOff(stream, "the server went away without taking the request");
       }
     }

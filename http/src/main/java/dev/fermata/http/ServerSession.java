@@ -17,6 +17,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.EmptyHttp2Headers;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ServerSession extends Session {
   /** So that all of a client's waits can share one connection. */
   private static final int MOST_STREAMS = 200_000;
+
+  /** Responses are held until the client lets them go, which it need never do. */
+  private static final long MOST_UNSENT_BYTES = 128 << 20;
 
   private static final Http2Headers CONTINUE =
       ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.CONTINUE.codeAsText());
@@ -164,7 +168,10 @@ final class ServerSession extends Session {
     @Override
     public void respond(Response response) {
       answered = true;
-      if (isOpen(this)) {
+      if (outflow.unsentBytes() > MOST_UNSENT_BYTES) {
+        reset(this, Http2Error.ENHANCE_YOUR_CALM);
+        takeBody().cut();
+      } else if (isOpen(this)) {
         say(this, response.fields(), method.equals("HEAD") ? ByteString.EMPTY : response.body());
       }
     }

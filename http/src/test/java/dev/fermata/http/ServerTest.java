@@ -17,6 +17,7 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.internal.VertxInternal;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -175,6 +176,27 @@ class ServerTest implements Request.Handler {
         assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
         assertThat(response.body().equals("/a" + body)).isTrue();
       }
+    }
+  }
+
+  @Test
+  void answersDoNotPileUpForAClientThatKeepsItsWindowShut() throws Exception {
+    var requests = new StringBuilder(PREFACE).append(frame(4, 0, 0, "\0\4\0\0\0\0"));
+    for (int stream = 1; stream < 400; stream += 2) {
+      requests.append(frame(1, 5, stream, GET_ROOT));
+    }
+    var large = new Response(200, "text/plain", List.of(), ByteString.copyFrom(new byte[1 << 20]));
+    try (var socket = send(requests.toString())) {
+      for (int i = 0; i < 200; i++) {
+        var request = held.take();
+        loop.execute(() -> request.respond(large));
+      }
+      var calmDown = frame(3, 0, 399, "\0\0\0\13");
+      var heard = new StringBuilder();
+      while (heard.indexOf(calmDown) < 0) {
+        heard.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
+      }
+      assertThat(heard).doesNotContain(frame(3, 0, 1, "\0\0\0\13"));
     }
   }
 

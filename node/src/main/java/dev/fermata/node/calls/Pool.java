@@ -25,6 +25,7 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   private final Dialler dialler;
   private final LaneLoop loop;
   private final IntSupplier spareSockets;
+  private final Quota quota = new Quota();
   private final Deque<Posting> waiting = new ArrayDeque<>();
   private final Set<Line> lines = new HashSet<>();
   private final SequencedSet<Line> withRoom = new LinkedHashSet<>();
@@ -91,7 +92,9 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   public void connected(Channel channel, boolean multiplexed) {
     dialling--;
     var line =
-        multiplexed ? new SharedLine(channel, loop, this) : new SerialLine(channel, loop, this);
+        multiplexed
+            ? new SharedLine(channel, loop, this, quota)
+            : new SerialLine(channel, loop, this);
     lines.add(line);
     greeting.add(line);
     channel.pipeline().addLast(line);

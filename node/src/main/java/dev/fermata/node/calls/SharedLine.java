@@ -15,9 +15,17 @@ final class SharedLine extends Line {
   private static final int MOST_STREAMS = 10_000;
 
   private final ClientSession session;
+  private final Quota quota;
+  private long answers;
 
-  SharedLine(Channel channel, LaneLoop loop, Keeper keeper) {
+  /**
+   * It answered nothing for as long as some call could wait, so the other end may have vanished.
+   */
+  private boolean silent;
+
+  SharedLine(Channel channel, LaneLoop loop, Keeper keeper, Quota quota) {
     super(channel, loop, keeper);
+    this.quota = quota;
     // No call leaves before the server has said how many it takes, since one too many is lost.
     this.session = new ClientSession(outbox, Heads::isUnindexed, this::heardFromServer);
   }
@@ -34,12 +42,12 @@ final class SharedLine extends Line {
 
   @Override
   boolean hasRoom() {
-    return session.hasRoom() && session.size() < MOST_STREAMS;
+    return !isSpent() && session.hasRoom() && session.size() < MOST_STREAMS;
   }
 
   @Override
   boolean isSpent() {
-    return session.isSpent();
+    return session.isSpent() || silent || quota.isUsedUpBy(session.asked());
   }
 
   @Override
@@ -56,6 +64,7 @@ final class SharedLine extends Line {
   void expire(long nowMillis) {
     for (var stream : session.streams()) {
       if (stream instanceof Call call && call.posting.expire(nowMillis)) {
+        silent |= call.answersBefore == answers;
         call.cancel();
       }
     }
@@ -68,6 +77,7 @@ final class SharedLine extends Line {
 
   private final class Call extends Stream {
     final Posting posting;
+    final long answersBefore = answers;
     private int status;
 
     Call(Posting posting) {
@@ -76,6 +86,7 @@ final class SharedLine extends Line {
 
     @Override
     protected boolean begin(Http2Headers headers) {
+      answers++;
       var text = headers.status();
       status = text == null || text.length() != 3 ? -1 : (int) Numerals.parse(text);
       return status >= 200;
@@ -98,6 +109,7 @@ final class SharedLine extends Line {
 
     @Override
     protected void broke(String why) {
+      quota.learn(session.cutOffAfter());
       posting.fail(why);
       changed();
     }

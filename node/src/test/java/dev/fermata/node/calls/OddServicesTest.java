@@ -14,12 +14,14 @@ import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +71,12 @@ class OddServicesTest {
   }
 
   private CompletableFuture<Result> call(String url, String operation, ByteString body) {
-    var post = new Post("odd", url, operation, "po-1", "key", "token", "", body, 0);
+    return call(url, operation, body, 0);
+  }
+
+  private CompletableFuture<Result> call(
+      String url, String operation, ByteString body, long patience) {
+    var post = new Post("odd", url, operation, "po-1", "key", "token", "", body, patience);
     var result = new CompletableFuture<Result>();
     loop.execute(() -> outside.send(post, once -> assertThat(result.complete(once)).isTrue()));
     return result;
@@ -118,6 +125,47 @@ class OddServicesTest {
     assertThat(call(url, "echo", BODY).join()).isEqualTo(ECHO);
     assertThat(held).hasSize(3);
     assertThat(held.getLast().connection()).isNotSameAs(held.getFirst().connection());
+  }
+
+  /** So does nginx, after a thousand requests. */
+  @Test
+  void aServerThatTakesOnlySoManyOnAConnectionLosesCallsOnlyOnce() {
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              if (request.streamId() == 799) {
+                request.connection().goAway(0, 599);
+              }
+              if (request.streamId() <= 599) {
+                echo(request);
+              }
+            });
+    IntStream.range(0, 400)
+        .mapToObj(_ -> call(url, "echo", BODY))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    var calls = IntStream.range(0, 2_000).mapToObj(_ -> call(url, "echo", BODY)).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  /** As when the server's machine vanishes, which TCP takes a quarter of an hour to notice. */
+  @Test
+  void aConnectionThatHasFallenSilentGetsNoMoreCalls() {
+    var deaf = new AtomicReference<HttpConnection>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              deaf.compareAndSet(null, request.connection());
+              if (request.connection() != deaf.get()) {
+                echo(request);
+              }
+            });
+
+    assertThat(call(url, "echo", BODY, 1_000).join()).isInstanceOf(Broken.class);
+    assertThat(call(url, "echo", BODY, 10_000).join()).isEqualTo(ECHO);
   }
 
   @Test
