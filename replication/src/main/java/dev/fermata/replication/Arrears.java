@@ -18,8 +18,13 @@ final class Arrears {
   /** A leader saves well before it has applied this much. */
   private static final long MAX_BYTES = 2 * Applier.SAVE_BYTES;
 
-  /** Entries wait for a diff as long as this many saves should take. */
-  private static final int SAVES_OF_PATIENCE = 4;
+  /**
+   * Entries wait for a diff as long as this many saves should take. A leader that is overloaded
+   * saves late, and applying would then add to the load.
+   */
+  private static final int SAVES_OF_PATIENCE = 12;
+
+  private static final int MAX_DIFFS = 6;
 
   /** Entries are applied in this share of a batch at a time, with the loop's other work between. */
   private static final int SLICES_IN_A_BATCH = 8;
@@ -75,7 +80,7 @@ final class Arrears {
   }
 
   void onDiff(ByteString sealed) {
-    if (applier.savesAlike && unpacking < SAVES_OF_PATIENCE) {
+    if (applier.savesAlike && unpacking < MAX_DIFFS) {
       unpacking++;
       host.loop.offload(() -> Diffs.unpack(sealed, applier.store::placeOf), this::onUnpacked);
     }
@@ -85,7 +90,7 @@ final class Arrears {
     unpacking--;
     if (diff != null) {
       diffsByFrom.put(diff.from(), diff);
-      if (diffsByFrom.size() > SAVES_OF_PATIENCE) {
+      if (diffsByFrom.size() > MAX_DIFFS) {
         diffsByFrom.pollFirstEntry();
       }
       resume.run();
