@@ -5,11 +5,14 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Reclaim;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -55,8 +58,25 @@ public final class Caller {
     this.outside = outside;
   }
 
-  /** Sends a call whose intent has just been recorded. */
-  public void send(String workflow, String trace, Intent intent) {
+  /** Takes an append to its home, and sends the calls that the home gives to this process. */
+  public void appendAndSend(Append append, String trace, Consumer<Appended> then) {
+    router.askHome(
+        append.getWorkflow(),
+        HomeRequest.newBuilder().setAppend(append),
+        owing(
+            response -> {
+              // Whatever has become of the run that asked, nobody else will send these.
+              var given = new HashSet<>(response.getAppended().getCallsList());
+              for (var intent : append.getProgress().getIntentsList()) {
+                if (given.remove(intent.getCall())) {
+                  send(append.getWorkflow(), trace, intent);
+                }
+              }
+              then.accept(response.getAppended());
+            }));
+  }
+
+  private void send(String workflow, String trace, Intent intent) {
     if (router.view().containsServices(intent.getService())) {
       lastFirstSendAt = loop.millis();
       post(workflow, trace, intent, 0);
@@ -78,7 +98,7 @@ public final class Caller {
   }
 
   /** Wraps the callback of a request to a home, without which a call may be lost. */
-  public <T> Consumer<T> owing(Consumer<T> callback) {
+  private <T> Consumer<T> owing(Consumer<T> callback) {
     debts++;
     return value -> {
       callback.accept(value);

@@ -8,7 +8,6 @@ import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Agenda;
-import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Decisions;
@@ -23,13 +22,9 @@ import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Purge;
-import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Start;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** What a home's leader does, for one term. */
@@ -44,10 +39,8 @@ public final class HomeLeader implements Home.Listener {
   private final Audience audience;
   private final Vitals vitals;
   private final Crowds crowds;
+  private final Inputs inputs;
   private final List<Duty> duties;
-
-  /** Workflows with a cancel of calls on its way through the log, which an answer may lose to. */
-  private final Set<String> cancelling = new HashSet<>();
 
   private boolean purging;
 
@@ -72,6 +65,7 @@ public final class HomeLeader implements Home.Listener {
     audience = new Audience(home.workflows, office, loop);
     vitals = new Vitals(loop, monitor);
     crowds = new Crowds(loop);
+    inputs = new Inputs(home.workflows, office, scheduler, vitals, loop);
     duties =
         List.of(
             audience,
@@ -207,14 +201,11 @@ public final class HomeLeader implements Home.Listener {
 
   private void append(Append asked, Consumer<HomeResponse> reply) {
     var append = asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked;
-    boolean cancels =
-        append.getProgress().getCancelsCount() > 0 && cancelling.add(append.getWorkflow());
+    var applied = inputs.beware(append);
     office.propose(
         HomeCommand.newBuilder().setAppend(append).build(),
         response -> {
-          if (cancels) {
-            cancelling.remove(append.getWorkflow());
-          }
+          applied.run();
           if (append.hasAttempt()) {
             coordinator.appended(append.getAttempt());
             vitals.attempted(append);
@@ -224,64 +215,7 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private void admit(Input input, Consumer<HomeResponse> reply) {
-    crowds.admit(input.getWorkflow(), () -> screen(input, reply));
-  }
-
-  /** Anyone may post a reply, so one with a made-up token must cost the log nothing. */
-  private void screen(Input input, Consumer<HomeResponse> reply) {
-    if (namesACall(input)) {
-      input(input, reply);
-      return;
-    }
-    office.confirm(
-        () -> {
-          if (namesACall(input)) {
-            input(input, reply);
-          } else {
-            reply.accept(Home.refusalOfStranger(home.workflows.find(input.getWorkflow())));
-          }
-        });
-  }
-
-  private boolean namesACall(Input input) {
-    var workflow = home.workflows.find(input.getWorkflow());
-    return workflow != null
-        && input.getAnswersCount() > 0
-        && workflow.calls().has(input.getAnswers(0).getCall());
-  }
-
-  private void input(Input input, Consumer<HomeResponse> reply) {
-    var workflow = home.workflows.find(input.getWorkflow());
-    var command = HomeCommand.newBuilder().setInput(input).build();
-    var likely = workflow == null ? List.<Answer>of() : likelyToStand(workflow, input);
-    if (workflow == null || likely.isEmpty()) {
-      office.proposeAtLeisure(command, reply);
-      return;
-    }
-    long arrivedAt = loop.millis();
-    var applied = scheduler.foretell(workflow, likely);
-    // If the program has anything to do about the answers, its append takes them along.
-    office.proposeAtLeisure(
-        command,
-        response -> {
-          applied.run();
-          if (response.getReceipt() == Receipt.RECORDED && !workflow.hasEnded()) {
-            vitals.answered(input.getWorkflow(), arrivedAt);
-          }
-          reply.accept(response);
-        });
-  }
-
-  private List<Answer> likelyToStand(Workflow workflow, Input input) {
-    var likely = new ArrayList<Answer>();
-    if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
-      for (var answer : input.getAnswersList()) {
-        if (answer.getKind() != Answer.Kind.ACCEPTED && workflow.calls().isOpen(answer.getCall())) {
-          likely.add(answer);
-        }
-      }
-    }
-    return likely;
+    crowds.admit(input.getWorkflow(), () -> inputs.serve(input, reply));
   }
 
   private Extracted extract(Extract extract) {

@@ -72,7 +72,7 @@ final class Scheduler implements Duty {
       assignment.lookAgain = false;
       assignment.woken &= workflow.conflict() == null;
       // A timer can be answered again after it was cancelled.
-      assignment.told.retainAll(new HashSet<>(callsOf(workflow.calls().unseen())));
+      assignment.told.retainAll(callsOf(workflow.calls().unseen()));
     }
     if (workflow.hasEnded()) {
       dismiss(workflow);
@@ -125,7 +125,7 @@ final class Scheduler implements Duty {
     var unseen = workflow.calls().unseen();
     unseen.forEach(answer -> loaded.addUnseen(Answers.seen(answer)));
     // Whatever was foretold may have gone with the execution that this load replaces.
-    assignment.told.retainAll(new HashSet<>(callsOf(unseen)));
+    assignment.told.retainAll(callsOf(unseen));
     var conflict = workflow.conflict();
     return (conflict == null ? loaded : loaded.setConflict(conflict)).build();
   }
@@ -206,7 +206,9 @@ final class Scheduler implements Duty {
     crew.send(worker, Wake.newBuilder().setWorkflow(workflow.id()).setEnded(true));
   }
 
-  private static List<ByteString> callsOf(List<Answer> answers) {
-    return answers.stream().map(Answer::getCall).toList();
+  private static Set<ByteString> callsOf(List<Answer> answers) {
+    var calls = new HashSet<ByteString>();
+    answers.forEach(answer -> calls.add(answer.getCall()));
+    return calls;
   }
 }

@@ -1,10 +1,10 @@
 package dev.fermata.core.space;
 
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Read;
+import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +47,7 @@ final class Footprints {
   }
 
   void read(Read read) {
-    var channel = read.getQuery().getPattern().getChannel();
-    tread(read.getQuery().getEveryKey() ? ofEveryKey(channel) : of(channel), read.getPosition());
+    tread(ChannelHashes.of(read.getQuery()), read.getPosition());
   }
 
   void checked(Check check) {
@@ -59,14 +58,14 @@ final class Footprints {
   void checkedNow(Check check) {
     var position = Position.getDefaultInstance();
     for (var claim : check.getClaimsList()) {
-      position = SerialOrder.later(position, latest[of(claim.getPattern().getChannel())]);
+      position = SerialOrder.later(position, at(ChannelHashes.of(claim.getPattern().getChannel())));
     }
     checked(check, position);
   }
 
   void committed(Hold hold, Position position) {
     for (var stake : hold.stakes()) {
-      tread(of(stake.channel()), position);
+      tread(ChannelHashes.of(stake.channel()), position);
     }
   }
 
@@ -75,8 +74,8 @@ final class Footprints {
     var under = ground;
     if (under != null) {
       for (var stake : hold.stakes()) {
-        under = SerialOrder.later(under, latest[of(stake.channel())]);
-        under = SerialOrder.later(under, latest[ofEveryKey(stake.channel())]);
+        under = SerialOrder.later(under, at(ChannelHashes.of(stake.channel())));
+        under = SerialOrder.later(under, at(ChannelHashes.ofEveryKey(stake.channel())));
       }
     }
     return under;
@@ -84,19 +83,15 @@ final class Footprints {
 
   private void checked(Check check, Position position) {
     for (var claim : check.getClaimsList()) {
-      tread(of(claim.getPattern().getChannel()), position);
+      tread(ChannelHashes.of(claim.getPattern().getChannel()), position);
     }
   }
 
-  private void tread(int slot, Position position) {
-    latest[slot] = SerialOrder.later(latest[slot], position);
+  private void tread(int hash, Position position) {
+    latest[Math.floorMod(hash, SLOTS)] = SerialOrder.later(at(hash), position);
   }
 
-  private static int of(ChannelId channel) {
-    return Math.floorMod(31 * channel.getName().hashCode() + channel.getKey().hashCode(), SLOTS);
-  }
-
-  private static int ofEveryKey(ChannelId channel) {
-    return Math.floorMod(channel.getName().hashCode(), SLOTS);
+  private Position at(int hash) {
+    return latest[Math.floorMod(hash, SLOTS)];
   }
 }

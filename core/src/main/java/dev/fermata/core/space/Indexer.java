@@ -72,6 +72,8 @@ final class Indexer {
   }
 
   private static List<Pattern> patternsOf(List<Claim> claims) {
-    return claims.stream().map(Claim::getPattern).toList();
+    var patterns = new ArrayList<Pattern>(claims.size());
+    claims.forEach(claim -> patterns.add(claim.getPattern()));
+    return patterns;
   }
 }

@@ -3,13 +3,13 @@ package dev.fermata.core.space;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;
-import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.DeltaSegment;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.SegmentSummary;
 import dev.fermata.core.space.channel.Tables;
+import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -108,8 +108,7 @@ final class RecentDeltas {
 
   /** Visits the deltas above a position that may matter to a query, and perhaps others. */
   void above(Position position, Query query, Consumer<Delta> visitor) {
-    var channel = query.getPattern().getChannel();
-    int hash = query.getEveryKey() ? channel.getName().hashCode() : hash(channel);
+    int hash = ChannelHashes.of(query);
     above(position, hashes -> Arrays.binarySearch(hashes, hash) >= 0, visitor);
   }
 
@@ -168,7 +167,9 @@ final class RecentDeltas {
           commits.stream()
               .flatMap(commit -> commit.getDeltasList().stream())
               .map(Delta::getChannel)
-              .flatMapToInt(channel -> IntStream.of(hash(channel), channel.getName().hashCode()))
+              .flatMapToInt(
+                  channel ->
+                      IntStream.of(ChannelHashes.of(channel), ChannelHashes.ofEveryKey(channel)))
               .sorted()
               .distinct()
               .toArray();
@@ -206,9 +207,5 @@ final class RecentDeltas {
     var segment = DeltaSegment.newBuilder().setTime(openTime);
     open.forEach(entry -> segment.addCommits(entry.commit()));
     return segment.build().toByteArray();
-  }
-
-  private static int hash(ChannelId channel) {
-    return 31 * channel.getName().hashCode() + channel.getKey().hashCode();
   }
 }

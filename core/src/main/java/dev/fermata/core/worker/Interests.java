@@ -1,6 +1,7 @@
 package dev.fermata.core.worker;
 
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.tuple.ChannelHashes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,8 +14,7 @@ final class Interests {
   static List<Integer> of(List<Claim> claims) {
     var interests = new ArrayList<Integer>(MOST);
     for (int n = 0; n < claims.size() && interests.size() < MOST; n++) {
-      var channel = claims.get(n).getPattern().getChannel();
-      Integer hash = 31 * channel.getName().hashCode() + channel.getKey().hashCode();
+      Integer hash = ChannelHashes.of(claims.get(n).getPattern().getChannel());
       if (!interests.contains(hash)) {
         interests.add(hash);
       }

@@ -1,7 +1,5 @@
 package dev.fermata.core.worker;
 
-import com.google.protobuf.ByteString;
-import dev.fermata.core.journal.Answers;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Blocked;
@@ -13,14 +11,10 @@ import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,12 +40,7 @@ final class Run {
   private final Contest contest;
   private final Looks looks;
 
-  /** The answers that the execution has had since the last append. */
-  private final Map<ByteString, Seen> seen = new LinkedHashMap<>();
-
-  /** Gathers the counts that the next append reports. */
-  private Append.Builder next = Append.newBuilder();
-
+  private Draft draft = new Draft();
   private @Nullable Execution execution;
   private String trace = "";
   private long revision;
@@ -109,7 +98,7 @@ final class Run {
   private void feed(Execution execution) {
     parked &= !inbox.takeWoken();
     for (var answer : inbox.takeAnswers()) {
-      seen.putIfAbsent(answer.getCall(), Answers.seen(answer));
+      draft.saw(answer);
       execution.answer(answer);
     }
     if (inbox.takeLookAgain()) {
@@ -127,7 +116,7 @@ final class Run {
       case Pause.Looking(var find) -> look(execution, find);
       case Pause.Yielded() -> {
         yielded = true;
-        checkAndAppend(execution, false, _ -> {});
+        checkAndAppend(execution, false, Append.newBuilder());
       }
       case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
       case Pause.Returned returned -> commit(execution, returned);
@@ -150,12 +139,11 @@ final class Run {
     if (!blockedOn.isEmpty()) {
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = doubtful && blocked.getClaimsCount() > 0;
-      checkAndAppend(execution, recheck, append -> append.setParked(true).setBlocked(blocked));
+      checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));
     } else if (parkNow || execution.mustAppend()) {
+      var interests = Interests.of(execution.claims());
       checkAndAppend(
-          execution,
-          false,
-          append -> append.setParked(true).addAllInterests(Interests.of(execution.claims())));
+          execution, false, Append.newBuilder().setParked(true).addAllInterests(interests));
     } else {
       worker.parkLater(this);
     }
@@ -163,7 +151,7 @@ final class Run {
 
   private void commit(Execution execution, Pause.Returned returned) {
     if (returned.deltas().isEmpty()) {
-      check(execution, position -> end(execution, at(position, returned.ending())));
+      check(execution, position -> end(execution, Endings.at(position, returned.ending())));
       return;
     }
     var parts = contest.parts(execution.claims(), returned.deltas());
@@ -174,12 +162,15 @@ final class Run {
             .filter(part -> conflict != null && part.getShard() == conflict.getShard())
             .findFirst();
     if (verdict == Verdict.OVERFLOW) {
-      end(execution, failure("overflow", "A tuple would be counted more than 2^53 times."));
+      end(execution, Endings.OVERFLOW);
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       contest.queue(contested.get(), then(stale -> takeTurn(execution, stale)));
     } else {
-      next.setContender(contest.attempt(parts, worker.loop.wallMillis())).addAllParts(parts);
-      end(execution, returned.ending());
+      var contender = contest.attempt(parts, worker.loop.wallMillis());
+      end(
+          execution,
+          returned.ending(),
+          Append.newBuilder().setContender(contender).addAllParts(parts));
     }
   }
 
@@ -196,21 +187,21 @@ final class Run {
     if (execution.claims().isEmpty()) {
       end(execution, ending);
     } else {
-      check(execution, position -> end(execution, at(position, ending)));
+      check(execution, position -> end(execution, Endings.at(position, ending)));
     }
   }
 
   private void end(Execution execution, Ending ending) {
-    contest.leave();
-    append(next.setProgress(execution.drain()).setEnding(ending));
+    end(execution, ending, Append.newBuilder());
   }
 
-  private void checkAndAppend(Execution execution, boolean always, Consumer<Append.Builder> how) {
-    Runnable append =
-        () -> {
-          how.accept(next.setProgress(execution.drain()));
-          append(next);
-        };
+  private void end(Execution execution, Ending ending, Append.Builder attempt) {
+    contest.leave();
+    append(attempt.setProgress(execution.drain()).setEnding(ending));
+  }
+
+  private void checkAndAppend(Execution execution, boolean always, Append.Builder how) {
+    Runnable append = () -> append(how.setProgress(execution.drain()));
     if (always || execution.needsCheck() || looks.restOnHunch()) {
       verify(execution, append);
     } else {
@@ -247,7 +238,7 @@ final class Run {
   private void rewind(Execution from, List<Claim> stale) {
     long event = from.firstEventBehind(stale);
     if (!looks.refuted(stale)) {
-      next.setRewinds(next.getRewinds() + 1);
+      draft.rewound();
     }
     contest.takeConflict();
     execution = from.rewind(event);
@@ -258,35 +249,15 @@ final class Run {
 
   private void append(Append.Builder builder) {
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
-    builder.setNonce(worker.loop.random().nextLong() | 1).addAllSeen(seen.values());
-    var append = builder.build();
-    next = Append.newBuilder();
+    var append = draft.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
     if (append.getSerializedSize() > MOST_APPEND_BYTES) {
-      giveUp(failure("too-large", "What it staged or asked in one step is over 12 MiB."));
+      giveUp(Endings.TOO_LARGE);
       return;
     }
-    seen.clear();
+    draft = new Draft();
     parkNow = false;
     worker.appending(this);
-    Consumer<Appended> appended = then(result -> onAppended(append, result));
-    worker.router.askHome(
-        id,
-        HomeRequest.newBuilder().setAppend(append),
-        worker.caller.owing(
-            response -> {
-              // Whatever has become of this run, nobody else will send these.
-              sendCalls(append, response.getAppended());
-              appended.accept(response.getAppended());
-            }));
-  }
-
-  private void sendCalls(Append append, Appended appended) {
-    var calls = new HashSet<>(appended.getCallsList());
-    for (var intent : append.getProgress().getIntentsList()) {
-      if (calls.remove(intent.getCall())) {
-        worker.caller.send(id, trace, intent);
-      }
-    }
+    worker.caller.appendAndSend(append, trace, then(appended -> onAppended(append, appended)));
   }
 
   private void onAppended(Append append, Appended appended) {
@@ -332,8 +303,7 @@ final class Run {
     }
     revision = loaded.getRevision();
     committing = false;
-    seen.clear();
-    loaded.getUnseenList().forEach(answer -> seen.put(answer.getCall(), answer));
+    draft.sawInstead(loaded.getUnseenList());
     contest.restore(loaded.getContender());
     if (loaded.hasConflict() && !load.hasUntil()) {
       contest.met(loaded.getConflict());
@@ -352,8 +322,7 @@ final class Run {
               try {
                 execution = Execution.resume(program, history);
                 if (load != null) {
-                  next.setResumes(next.getResumes() + 1);
-                  next.setMostReplayed(Math.max(next.getMostReplayed(), execution.replayed()));
+                  draft.resumed(execution.replayed());
                 }
               } catch (Execution.DamagedCheckpoint e) {
                 long at = history.getCheckpoint().getAt();
@@ -383,23 +352,12 @@ final class Run {
       step.run();
     } catch (RuntimeException e) {
       LOG.error("{}: the interpreter failed", id, e);
-      giveUp(failure("internal-error", "A bug in Fermata stopped this workflow: " + e));
+      giveUp(Endings.ofBug(e));
     }
   }
 
   private void giveUp(Ending ending) {
     contest.leave();
     append(Append.newBuilder().setEnding(ending));
-  }
-
-  private static Ending at(Position position, Ending ending) {
-    return ending.toBuilder().setPosition(position).build();
-  }
-
-  private static Ending failure(String reason, String detail) {
-    return Ending.newBuilder()
-        .setReason(reason)
-        .setDetail(detail + " Nothing was committed.")
-        .build();
   }
 }

@@ -1,0 +1,100 @@
+package dev.fermata.core.home;
+
+import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.journal.Workflows;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Receipt;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Takes outside answers to the log, and those that are likely to stand to a worker ahead of it. */
+final class Inputs {
+  private final Workflows workflows;
+  private final Office office;
+  private final Scheduler scheduler;
+  private final Vitals vitals;
+  private final Loop loop;
+
+  /** Workflows with a cancel of calls on its way through the log, which an answer may lose to. */
+  private final Set<String> cancelling = new HashSet<>();
+
+  Inputs(Workflows workflows, Office office, Scheduler scheduler, Vitals vitals, Loop loop) {
+    this.workflows = workflows;
+    this.office = office;
+    this.scheduler = scheduler;
+    this.vitals = vitals;
+    this.loop = loop;
+  }
+
+  /** An append is about to be proposed. Returns what to run once it has been applied. */
+  Runnable beware(Append append) {
+    var id = append.getWorkflow();
+    boolean cancels = append.getProgress().getCancelsCount() > 0 && cancelling.add(id);
+    return cancels ? () -> cancelling.remove(id) : () -> {};
+  }
+
+  /** Anyone may post a reply, so one with a made-up token must cost the log nothing. */
+  void serve(Input input, Consumer<HomeResponse> reply) {
+    if (namesACall(input)) {
+      record(input, reply);
+      return;
+    }
+    office.confirm(
+        () -> {
+          if (namesACall(input)) {
+            record(input, reply);
+          } else {
+            reply.accept(Home.refusalOfStranger(workflows.find(input.getWorkflow())));
+          }
+        });
+  }
+
+  private boolean namesACall(Input input) {
+    var workflow = workflows.find(input.getWorkflow());
+    return workflow != null
+        && input.getAnswersCount() > 0
+        && workflow.calls().has(input.getAnswers(0).getCall());
+  }
+
+  private void record(Input input, Consumer<HomeResponse> reply) {
+    var workflow = workflows.find(input.getWorkflow());
+    var command = HomeCommand.newBuilder().setInput(input).build();
+    var likely = workflow == null ? List.<Answer>of() : likelyToStand(workflow, input);
+    if (workflow == null || likely.isEmpty()) {
+      office.proposeAtLeisure(command, reply);
+      return;
+    }
+    long arrivedAt = loop.millis();
+    var applied = scheduler.foretell(workflow, likely);
+    // If the program has anything to do about the answers, its append takes them along.
+    office.proposeAtLeisure(
+        command,
+        response -> {
+          applied.run();
+          if (response.getReceipt() == Receipt.RECORDED && !workflow.hasEnded()) {
+            vitals.answered(input.getWorkflow(), arrivedAt);
+          }
+          reply.accept(response);
+        });
+  }
+
+  private List<Answer> likelyToStand(Workflow workflow, Input input) {
+    var likely = new ArrayList<Answer>();
+    if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
+      for (var answer : input.getAnswersList()) {
+        if (answer.getKind() != Answer.Kind.ACCEPTED && workflow.calls().isOpen(answer.getCall())) {
+          likely.add(answer);
+        }
+      }
+    }
+    return likely;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.fermata.core.worker;
+
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Position;
+
+/** The endings that a worker, and not a program, gives a workflow. */
+final class Endings {
+  static final Ending OVERFLOW =
+      failure("overflow", "A tuple would be counted more than 2^53 times.");
+
+  static final Ending TOO_LARGE =
+      failure("too-large", "What it staged or asked in one step is over 12 MiB.");
+
+  private Endings() {}
+
+  static Ending ofBug(RuntimeException bug) {
+    return failure("internal-error", "A bug in Fermata stopped this workflow: " + bug);
+  }
+
+  static Ending at(Position position, Ending ending) {
+    return ending.toBuilder().setPosition(position).build();
+  }
+
+  private static Ending failure(String reason, String detail) {
+    return Ending.newBuilder()
+        .setReason(reason)
+        .setDetail(detail + " Nothing was committed.")
+        .build();
+  }
+}
