@@ -49,3 +49,4 @@ that was busy with other work; the pages say which.
 | [Looking inside](looking-inside.md) | The console, and replay |
 | [Locking the doors](locking-the-doors.md) | TLS, tokens and fuzzing |
 | [Backup](backup.md) | A cut at one position |
+| [Rehearsals](rehearsals.md) | The README, the runbook and the alerts, followed to the letter |

@@ -75,7 +75,21 @@ repeated, and every rule held. It also passed with `-Ddawdle=40`, where the read
 
 By hand, once, on a busy machine: an idle cluster with 153 MB was backed up in 7.0 s to a file of 88 MB, and loaded in 8.4 s.
 A node that was killed during a second backup made it start again, and that file restored all 75,000 tuples and a waiting
-workflow. What a backup does to answer-to-ack at full load has not been measured.
+workflow.
+
+## What it costs the purchases
+
+One run at 4406f6e: three nodes on 12 cores, `fermata load --rate 1000 --ramp 20 --duration 90`, and two backups from other
+cores. Answer-to-ack is in ms, for windows of 5 s. Nothing was refused.
+
+| | p50 | p99 | Most |
+| --- | --- | --- | --- |
+| While 163 MB were read, in 3.2 s | 18.6 | 97 | 147 |
+| While 230 MB were read, in 4.1 s (two windows) | 22.1, 17.2 | 41, 40 | 69 |
+| The 15 other windows | 10.9 to 15.9 | 20 to 33 in twelve; 60, 68 and 76 | 104 |
+
+So the median rises by about half and the p99 two to four times, for as long as the reading lasts. The three odd windows
+show that one run cannot say more. At the highest sustained rate it has not been measured.
 
 ## Limits
 

@@ -117,6 +117,5 @@ No broken promise. Three things that cost time:
 ## Not tested
 
 - Real machines with five replicas, a real reboot, or a disk that tears a block.
-- A cluster with TLS and tokens.
 - On real machines, any change after c8244d8, such as the worker's wait for a leader that is behind (4057261).
   Runs 1 and 2 were also before the 503 above.

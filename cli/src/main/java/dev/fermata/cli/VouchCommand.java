@@ -45,7 +45,7 @@ final class VouchCommand implements Callable<Integer> {
             .orElseThrow(
                 () -> new IllegalArgumentException("The cluster has no node '" + node + "'."));
     if (!yes) {
-      ClusterText.groupsOf(overview).forEach(this::tellIfWaiting);
+      System.err.print(ClusterText.obstacles(overview, node::equals));
       throw new IllegalStateException(
           "Nothing was done. Add --yes only if the disk of "
               + node
@@ -64,12 +64,6 @@ final class VouchCommand implements Callable<Integer> {
   private JsonNode overview() {
     try (var client = cluster.connect()) {
       return client.cluster();
-    }
-  }
-
-  private void tellIfWaiting(String name, JsonNode group) {
-    if (group.path("waiting").has(node)) {
-      Output.tell("%s: %s", name, group.path("waiting").path(node).asText());
     }
   }
 }

@@ -3,16 +3,44 @@ package dev.fermata.cli.text;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The answers of {@code /v1/cluster} and {@code /v1/activity}. */
 public final class ClusterText {
   private ClusterText() {}
 
   public static String of(JsonNode cluster, JsonNode activity) {
-    return String.join("\n", nodes(cluster), groups(cluster), activity(activity));
+    return Stream.of(
+            nodes(cluster), groups(cluster), obstacles(cluster, _ -> true), activity(activity))
+        .filter(section -> !section.isEmpty())
+        .collect(joining("\n"));
+  }
+
+  /** Why the replicas of some nodes wait. They mostly have one reason, so each is told once. */
+  public static String obstacles(JsonNode cluster, Predicate<String> nodes) {
+    var groupsByReason = new TreeMap<String, List<String>>();
+    for (var group : groupsOf(cluster).entrySet()) {
+      for (var why : group.getValue().path("waiting").properties()) {
+        if (nodes.test(why.getKey())) {
+          var reason = why.getKey() + ": " + Table.text(why.getValue());
+          groupsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(group.getKey());
+        }
+      }
+    }
+    var text = new StringBuilder();
+    groupsByReason.forEach(
+        (reason, groups) ->
+            text.append(
+                "%s\n  in %s\n"
+                    .formatted(reason, String.join(", ", groups).replace(", shard ", ", "))));
+    return text.toString();
   }
 
   /** Each shard, and the sequencer, by its name for people. */
@@ -47,8 +75,7 @@ public final class ClusterText {
   }
 
   private static String groups(JsonNode cluster) {
-    var table =
-        new Table("GROUP", "LEADER", "REPLICAS (LAG)", "RUNNING", "COMMITTING", "WAITING FOR");
+    var table = new Table("GROUP", "LEADER", "REPLICAS (LAG)", "RUNNING", "COMMITTING", "WAITING");
     groupsOf(cluster)
         .forEach(
             (name, group) ->
@@ -71,11 +98,7 @@ public final class ClusterText {
   }
 
   private static String waiting(JsonNode group) {
-    return group
-        .path("waiting")
-        .propertyStream()
-        .map(why -> why.getKey() + ": " + why.getValue().asText())
-        .collect(joining("; "));
+    return group.path("waiting").propertyStream().map(Map.Entry::getKey).collect(joining(" "));
   }
 
   private static String activity(JsonNode activity) {

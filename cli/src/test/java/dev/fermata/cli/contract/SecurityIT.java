@@ -191,4 +191,12 @@ class SecurityIT {
   private static String url() {
     return cluster.urls().getFirst();
   }
+
+  @Test
+  void aNodeRefusesAnotherHostsCertificate() {
+    var foreign = authority.certify("elsewhere.example", Duration.ofDays(90));
+    var node = fermata("node", "--id", "n9", "--data", dir.resolve("n9"), "--security", foreign);
+
+    assertThat(node.fails()).contains("is for elsewhere.example", "--host is 127.0.0.1");
+  }
 }

@@ -43,7 +43,7 @@ final class Locks {
       if (insecure) {
         throw new IllegalArgumentException("Give either --security or --insecure, not both.");
       }
-      return new Door.Locked(load(folder));
+      return new Door.Locked(load(folder, host));
     }
     if (!insecure && !own.isLoopbackAddress()) {
       throw new IllegalStateException(
@@ -58,8 +58,9 @@ final class Locks {
     return serviceHeaders == null ? ServiceHeaders.NONE : ServiceHeaders.read(serviceHeaders);
   }
 
-  private static Security load(Path folder) {
+  private static Security load(Path folder, String host) {
     var security = Security.load(folder);
+    security.requireFor(host);
     if (security.expiry().isBefore(Instant.now().plus(NOTICE))) {
       LoggerFactory.getLogger(Locks.class)
           .warn("The certificate expires at {}. Run 'fermata certify' again.", security.expiry());

@@ -1,6 +1,7 @@
 package dev.fermata.node.process;
 
 import dev.fermata.node.loop.Halt;
+import dev.fermata.node.storage.DiskFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
@@ -21,7 +22,8 @@ import picocli.CommandLine.Mixin;
     exitCodeList = {
       "1:it cannot run like this, and says why",
       "2:the command line is wrong",
-      Halt.EXIT_CODE + ":it stopped itself to keep a failure from spreading; start it again"
+      Halt.EXIT_CODE + ":it stopped itself to keep a failure from spreading; start it again",
+      DiskFailure.EXIT_CODE + ":its disk is full or has failed"
     },
     footer = {
       "%nExample, on each of three machines, followed once by 'fermata found':",

@@ -1,12 +1,14 @@
 package dev.fermata.node.security;
 
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -28,6 +30,7 @@ public final class Security {
 
   private final Tokens tokens;
   private final Instant expiry;
+  private final List<String> hosts;
 
   private Security(Folder folder) throws GeneralSecurityException, IOException {
     var chain = Pem.certificates(folder.read(Folder.CERTIFICATE));
@@ -35,6 +38,7 @@ public final class Security {
     if (expiry.isBefore(Instant.now())) {
       throw new GeneralSecurityException("its certificate expired at " + expiry);
     }
+    hosts = hostsIn(chain.getFirst());
     var key = Pem.key(folder.read(Folder.KEY), chain.getFirst());
     var store = emptyStore();
     store.setKeyEntry("node", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
@@ -69,6 +73,30 @@ public final class Security {
   /** When its certificate runs out. */
   public Instant expiry() {
     return expiry;
+  }
+
+  /** Refuses a host whose peers and clients would all refuse this certificate. */
+  public void requireFor(String host) {
+    if (hosts.stream().noneMatch(named -> named.contains("*") || isSame(named, host))) {
+      throw new IllegalArgumentException(
+          "The certificate is for %s, but --host is %s. Give --security that host's own folder."
+              .formatted(String.join(", ", hosts), host));
+    }
+  }
+
+  private static boolean isSame(String named, String host) {
+    var address = NetUtil.createByteArrayFromIpAddressString(host);
+    return address == null
+        ? named.equalsIgnoreCase(host)
+        : Arrays.equals(address, NetUtil.createByteArrayFromIpAddressString(named));
+  }
+
+  private static List<String> hostsIn(X509Certificate certificate) throws GeneralSecurityException {
+    var names = certificate.getSubjectAlternativeNames();
+    if (names == null) {
+      throw new GeneralSecurityException("its certificate names no host");
+    }
+    return names.stream().map(name -> String.valueOf(name.get(1))).toList();
   }
 
   /** TLS for a peer that has called, and that must show a node's certificate. */

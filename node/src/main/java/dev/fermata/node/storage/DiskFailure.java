@@ -4,8 +4,8 @@ import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /** Ends the process when its disk fails. After a failed fsync, no later one can be believed. */
-final class DiskFailure {
-  private static final int IO_ERROR = 74;
+public final class DiskFailure {
+  public static final int EXIT_CODE = 74;
 
   private DiskFailure() {}
 
@@ -18,7 +18,7 @@ final class DiskFailure {
       LoggerFactory.getLogger(Storage.class).error(message, cause);
       System.err.println(message);
     } finally {
-      Runtime.getRuntime().halt(IO_ERROR);
+      Runtime.getRuntime().halt(EXIT_CODE);
     }
     return new AssertionError(cause);
   }

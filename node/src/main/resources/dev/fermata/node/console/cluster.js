@@ -11,17 +11,19 @@ const series = { commits: new Series(), latency: new Series(), running: new Seri
 
 export function clusterPage() {
   const figures = div('view');
+  const obstacles = view(obstaclesCard);
   const shards = view(shardsCard);
   const nodes = view(nodesCard);
   const hottest = view(hottestCard);
   return {
-    element: div('view', figures, div('columns', shards, div('view', nodes, hottest))),
+    element: div('view', figures, div('columns', div('view', obstacles, shards), div('view', nodes, hottest))),
     async refresh() {
       const cluster = await get('/v1/cluster');
+      obstacles.show(cluster);
       shards.show(cluster);
       nodes.show(cluster);
       const activity = await get('/v1/activity');
-      fill(figures, silence(activity.silent), tiles(activity));
+      fill(figures, silence(activity.silent), activity.silent.length < cluster.shards.length && tiles(activity));
       hottest.show(activity.hottest);
       return REFRESH_MILLIS;
     },
@@ -53,15 +55,25 @@ function shardsCard({ shards, sequencer }) {
     note('The leader is filled in. Lag is in log entries, for the replica that is furthest behind.'));
 }
 
-function replica(node, { leader, waiting }) {
+/** A replica that has reported its lag is there, even if it waits. */
+function replica(node, { leader, waiting, lag }) {
   if (node === leader) return badge('leader', node);
-  return badge(Object.hasOwn(waiting, node) ? 'down' : 'follower', node);
+  if (!Object.hasOwn(waiting, node)) return badge('follower', node);
+  return badge(Object.hasOwn(lag, node) ? 'waiting' : 'down', node);
 }
 
 function health({ leader, replicas, waiting }) {
-  const reasons = Object.entries(waiting).map(([node, why]) => div('note', `${node}: ${why}`));
-  if (!leader) return [badge('down', 'no leader'), reasons];
-  return [2 * reasons.length < replicas.length ? badge('up', 'serving') : badge('down', 'no majority'), reasons];
+  if (!leader) return badge('down', 'no leader');
+  return 2 * Object.keys(waiting).length < replicas.length ? badge('up', 'serving') : badge('down', 'no majority');
+}
+
+/** A node's replicas mostly wait for the same thing, so each reason is told once. */
+function obstaclesCard({ shards, sequencer }) {
+  const all = [...shards, sequencer].flatMap(({ id = 'sequencer', waiting }) =>
+    Object.entries(waiting).map(([node, why]) => ({ id, reason: `${node}: ${why}` })));
+  const rows = [...Map.groupBy(all, ({ reason }) => reason)].sort()
+    .map(([reason, groups]) => [reason, span('note', groups.map(({ id }) => id).join(', '))]);
+  return rows.length > 0 && card('Why replicas wait', table(['Node and reason', 'Shards'], rows));
 }
 
 function nodesCard({ nodes, shards, sequencer }) {

@@ -6,7 +6,7 @@ import { address, card, code, div, field, fill, form, h, link, note, table } fro
 const ROWS = 100;
 
 export function tuplesPage({ channel = '', key = '', match = '' }) {
-  const results = div('view');
+  const results = div('view', channel ? null : note('Name a channel, or follow a link from the hottest channels or from a workflow.'));
   const rows = [];
 
   async function read(after) {

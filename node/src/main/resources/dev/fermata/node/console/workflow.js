@@ -78,13 +78,13 @@ function timeline({ branches, forked, from, until, journal: entries }, isRunning
         own.map(({ event, need: { verb, subject } }) =>
           h('i', { title: `${event}: ${verb} ${subject}`, style: { left: percent(event + 1) } }))),
       badge(state),
-      need && span(waits ? 'need' : 'note', waits ? '' : 'after ', describe(need)),
+      need && span(waits ? 'need' : 'note', waits || !isRunning ? '' : 'after ', describe(need)),
       need && span(waits ? 'line' : 'note', code(need.at)),
     ];
   });
   const hidden = forked - branches.length;
   return card('Branches',
-    table(['Branch', `Events ${from} to ${until}`, 'State', 'Waits for', 'At'], rows),
+    table(['Branch', `Events ${from} to ${until}`, 'State', isRunning ? 'Waits for' : 'Last wait', 'At'], rows),
     hidden > 0 && note(`${count(hidden)} more are not shown.`));
 }
 
