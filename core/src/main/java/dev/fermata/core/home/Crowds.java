@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps thousands of sleepers that are answered together from getting in front of everybody else.
  * They are known by a channel that they share, and their answers are let in at an even pace that
- * has the last one in within a second. All other answers pass them.
+ * has the last one in after a second or so. All other answers pass them.
  *
  * <p>An answer waits before it is logged or its workflow is read, so waiting costs next to nothing.
  * Its sender has no receipt yet, and asks the next leader if this one falls.
  */
 final class Crowds implements Duty {
-  /** Under the time after which a router asks again. */
-  private static final long SPREAD_MILLIS = 900;
+  /** As long as a crowd can afford, if it is to be settled in 1.5 s. See journal/crowds.md. */
+  private static final long SPREAD_MILLIS = 1_200;
 
   /** Sleepers of one channel that are answered faster than this, at one home, are a crowd. */
   private static final long GAP_MILLIS = 2;
