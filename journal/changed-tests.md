@@ -28,4 +28,10 @@ version was never committed, the one that stands was judged against the design a
 | The mends of `ONE_STATE` and of chaos's load, above | Both put strictness back. | **Right**, on a third reading. |
 | The nodes' log filter `EarlyBirds` | It hides the stack trace of a connection that arrives just before the gateway serves. | **Right, and narrow**: one logger, one message, one exception. The tests' search of the logs is unchanged. The connection is still closed, which a client takes as unknown. |
 | The integration tests' default timeout | 10 minutes, not 3. | **Right.** No test had failed on it, and it is not a limit of any fault test's own. |
-| The simulation's `ONE_STATE` and `ONE_LOG`, when followers stopped applying | No test had failed. A follower counts as current by what its store holds. The recent deltas are now compared too, and each shard's whole log is applied again by a machine that never saves, whose results and bytes must match. | Awaits a second opinion. |
+| The simulation's `ONE_STATE` and `ONE_LOG`, when followers stopped applying | No test had failed. A follower counts as current by what its store holds. The recent deltas are now compared too, and each shard's whole log is applied again by a machine that never saves, whose results and bytes must match. | **As strict, and in part stricter.** Two more tables are compared. The second machine takes over what followers used to prove, that any replica gets the same results, and its own go through `ONE_LOG`. Followers' stores are still compared with the leader's. The group's own simulation keeps all seven runs without diffs, and adds three with. |
+| Simulation, `PARTIAL` and `HOLE`, when detours came | A partial cut now also drops detours. A new fault breaks one link for good. | **Right, and stricter.** Without the first, detours would have mended a cut that the protocols used to face. A hole is excused as a fault only for a while, though it stays. |
+| `FailedWritesTest`, and the filter `EarlyBirds` | Both went with Vert.x's HTTP server. | **Right, and stricter.** The test tried one handler that no longer exists. `ServerTest` now has the harm itself: a client that vanishes with 100,000 waits. The logs hide less. |
+| The planted `position-before-prepare`, `resent-once-call`, `timers-by-wall-clock`, `timers-fire-early`, `new-leader-forgets-alarms` and `unproven-votes-count` | They were made again on the new code. | **The same mistakes.** |
+| The planted `unconfirmed-sequencer` | It now spoils the witnesses' poll, not the leader's own confirmation. | **Was weaker; mended.** That confirmation is still the fall-back, and had lost its planted bug. `unconfirmed-fallback` is the old mistake, and is caught. |
+| `RulesTest`, `promotes` | It knows a promotion by D's being a voter, not by there being four. | **The same** in the one story that used it. |
+| `ArchitectureTest` | `node`, `stubs` and `proving` may use the new module `http`, which may use nothing. | **Right.** No other edge is new. The stubs now share their HTTP code with the node, so an error common to both ends would not show there; `ServerTest` and `OddServicesTest` use other people's. |

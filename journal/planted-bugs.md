@@ -26,6 +26,7 @@ roughly how many it takes; any change to the code deals the cards anew.
 | `timers-by-wall-clock` | Shard time follows the wall clock. | `ONE_OUTCOME` | 33 |
 | `timers-fire-early` | A new leader counts the time since its replica started as not yet logged. | `TRUE_RESULT` | 18 |
 | `trusted-old-disk` | A replica believes whatever disk it starts on. | `ONE_LOG` | 8 |
+| `unconfirmed-fallback` | A position that no witnesses vouch for is handed out without confirming the lead. | `REAL_TIME` | 38 |
 | `unconfirmed-sequencer` | Positions are handed out without confirming the lead. | `HONEST_ANSWERS` | 16 |
 | `unconfirmed-shard-leader` | A shard answers a read without confirming that it still leads. | `SERIAL_ORDER` | 30 |
 | `unconfirmed-status` | A home says that a workflow is running, or unknown, without confirming the lead. | `HONEST_ANSWERS` | 8 |
