@@ -32,7 +32,7 @@ Secured nodes from `./fermata dist` and `fermata certify`, each on an address of
 
 | Entry | How it went |
 | --- | --- |
-| Crashed, frozen; a lost or damaged disk; a machine gone for good; a rolling restart | As written. Each node was ready again within 5 s. |
+| Crashed, frozen; a lost or damaged disk; a machine gone for good; a rolling restart | As written. Each node was ready again in about 5 s. |
 | A full disk | The exit code is 74, which nothing listed. Exit code 70 was not rehearsed. |
 | A split | As written, but a read on the small side had waited 10 s for its 503. Now it takes 1.3 to 2.5 s. |
 | No majority; a power cut | As written. `status` and the console repeated a reason of 200 characters for every shard, and now tell each once. |

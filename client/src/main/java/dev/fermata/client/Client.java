@@ -1,21 +1,14 @@
 package dev.fermata.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
+import static dev.fermata.client.Requests.TO_ANSWER;
+import static dev.fermata.client.Requests.TO_WORK;
+import static dev.fermata.client.Requests.encode;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.fermata.client.Nodes.Request;
 import dev.fermata.client.Snapshot.Row;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class Client implements AutoCloseable {
-  /** A program that the cluster has stored, and the workflow types that it now runs. */
-  public record Deployed(String hash, List<String> types) {}
-
   private record Start(String type, @Nullable Object input) {}
 
   private record Read(List<Query> queries, int limit, @Nullable String after) {}
@@ -44,20 +34,15 @@ public final class Client implements AutoCloseable {
   private record Page(String position, List<List<Row>> results, @Nullable String next) {}
 
   private static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
-  private static final Duration TO_ANSWER = Duration.ofSeconds(15);
-  private static final Duration TO_ADMINISTER = Duration.ofSeconds(90);
   private static final Duration LONG_POLL = Duration.ofSeconds(20);
   private static final int PAGE_ROWS = 10_000;
   private static final int PAGE_WORKFLOWS = 250;
-  private static final ObjectMapper JSON =
-      new ObjectMapper()
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-
   private final Nodes nodes;
+  private final Requests requests;
 
   private Client(Nodes nodes) {
     this.nodes = nodes;
+    this.requests = new Requests(nodes);
   }
 
   public static Client of(List<String> urls) {
@@ -75,7 +60,7 @@ public final class Client implements AutoCloseable {
   }
 
   public static Client of(List<String> urls, Duration patience, Credentials credentials) {
-    return new Client(new Nodes(urls, patience, credentials, JSON));
+    return new Client(new Nodes(urls, patience, credentials));
   }
 
   /** Hears what the trouble is, once for each call that has gone on failing for two seconds. */
@@ -85,7 +70,7 @@ public final class Client implements AutoCloseable {
 
   /** Returns once the workflow is durable. The same id and input again are the same workflow. */
   public Status start(String id, String type, @Nullable Object input) {
-    return ask("PUT", workflow(id), new Start(type, input), TO_ANSWER, Status.class);
+    return requests.ask("PUT", workflow(id), new Start(type, input), TO_ANSWER, Status.class);
   }
 
   public Status status(String id) {
@@ -95,7 +80,7 @@ public final class Client implements AutoCloseable {
   /** Waits for the workflow to end, but no longer than given, which is at most a minute. */
   public Status await(String id, Duration wait) {
     var path = workflow(id) + "?wait=" + wait.toMillis() + "ms";
-    return ask("GET", path, null, TO_ANSWER.plus(wait), Status.class);
+    return requests.ask("GET", path, null, TO_ANSWER.plus(wait), Status.class);
   }
 
   /** Waits for the workflow to end, however long that takes. */
@@ -109,11 +94,11 @@ public final class Client implements AutoCloseable {
 
   /** Aborts the workflow unless it has ended, and says how it did end. */
   public Status cancel(String id) {
-    return ask("DELETE", workflow(id), null, TO_ANSWER, Status.class);
+    return requests.ask("DELETE", workflow(id), null, TO_ANSWER, Status.class);
   }
 
   public Status transact(String id, Transaction transaction) {
-    return ask(
+    return requests.ask(
         "PUT", "/v1/transactions/" + encode(id), transaction.body(), TO_ANSWER, Status.class);
   }
 
@@ -126,7 +111,7 @@ public final class Client implements AutoCloseable {
     String after = null;
     while (true) {
       var read = new Read(List.of(queries), PAGE_ROWS, after);
-      var page = ask("POST", "/v1/reads", read, TO_ANSWER, Page.class);
+      var page = requests.ask("POST", "/v1/reads", read, TO_ANSWER, Page.class);
       for (int query = 0; query < queries.length; query++) {
         results.get(query).addAll(page.results().get(query));
       }
@@ -139,23 +124,23 @@ public final class Client implements AutoCloseable {
 
   /** Answers a call that a service had accepted with 202. Refused with 410 if it comes too late. */
   public void reply(String token, Object answer) {
-    ask("POST", "/v1/replies/" + encode(token), answer, TO_ANSWER, JsonNode.class);
+    requests.ask("POST", "/v1/replies/" + encode(token), answer, TO_ANSWER, JsonNode.class);
   }
 
   /** Answers such a call with a failure. */
   public void replyFailure(String token, int status, Object answer) {
     var path = "/v1/replies/" + encode(token) + "?status=" + status;
-    ask("POST", path, answer, TO_ANSWER, JsonNode.class);
+    requests.ask("POST", path, answer, TO_ANSWER, JsonNode.class);
   }
 
   /** Nodes, shards and leaders, as {@code GET /v1/cluster} gives them. */
   public JsonNode cluster() {
-    return ask("GET", "/v1/cluster", null, TO_ANSWER, JsonNode.class);
+    return requests.ask("GET", "/v1/cluster", null, TO_ANSWER, JsonNode.class);
   }
 
   /** Rates, latency and the hottest channels, as {@code GET /v1/activity} gives them. */
   public JsonNode activity() {
-    return ask("GET", "/v1/activity", null, TO_ANSWER, JsonNode.class);
+    return requests.ask("GET", "/v1/activity", null, TO_ANSWER, JsonNode.class);
   }
 
   /** One page of {@code GET /v1/workflows}. Its {@code next} is where the page after it begins. */
@@ -167,87 +152,23 @@ public final class Client implements AutoCloseable {
             + parameter("type", filter.type())
             + parameter("prefix", filter.prefix())
             + parameter("after", after);
-    return ask("GET", path, null, TO_ANSWER, JsonNode.class);
+    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
   }
 
   /** A workflow's branches, staged effects and journal, as {@code GET /v1/inspections} has them. */
   public JsonNode inspect(String id) {
-    return ask("GET", "/v1/inspections/" + encode(id), null, TO_ADMINISTER, JsonNode.class);
-  }
-
-  /** A workflow's journal and program, for a replay. Whoever has it can answer its open calls. */
-  public byte[] export(String id) {
-    var path = "/v1/admin/journals/" + encode(id);
-    return nodes.ask(new Request("GET", path, "application/json", new byte[0], TO_ADMINISTER));
-  }
-
-  /** Vouches for the disk of whichever node answers, so give this client only one. */
-  public JsonNode vouch() {
-    return ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);
+    return requests.ask("GET", "/v1/inspections/" + encode(id), null, TO_WORK, JsonNode.class);
   }
 
   /** The shard of a channel's key, or the home of a workflow's id. */
   public int shardOf(String keyOrId) {
     var path = "/v1/placement?key=" + encode(keyOrId);
-    return ask("GET", path, null, TO_ANSWER, JsonNode.class).path("shard").asInt();
+    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class).path("shard").asInt();
   }
 
-  /** Stores a program, and the base URLs of its services. Returns once any node can run it. */
-  public Deployed deploy(byte[] jar, Map<String, String> services) {
-    var path =
-        services.entrySet().stream()
-            .map(service -> "service=" + encode(service.getKey() + "=" + service.getValue()))
-            .collect(joining("&", "/v1/admin/programs?", ""));
-    var request = new Request("POST", path, "application/java-archive", jar, TO_ADMINISTER);
-    return parse(nodes.ask(request), Deployed.class);
-  }
-
-  /** Founds a cluster of blank nodes, given by their peer addresses, and returns its id. */
-  public String found(List<String> peers, int shards, int replicas) {
-    return found(Map.of("peers", peers, "shards", shards, "replicas", replicas));
-  }
-
-  /** Founds a cluster that serves nobody until it has been loaded from the backup of this name. */
-  public String foundFrom(String origin, List<String> peers, int shards, int replicas) {
-    return found(Map.of("peers", peers, "shards", shards, "replicas", replicas, "origin", origin));
-  }
-
-  /** One step of a backup or a restore: a request of {@code backup.proto}, and its response. */
-  public byte[] backupStep(byte[] step) {
-    var type = "application/x-protobuf";
-    return nodes.ask(new Request("POST", "/v1/admin/backups", type, step, TO_ANSWER));
-  }
-
-  private String found(Map<String, ?> order) {
-    return ask("POST", "/v1/admin/founding", order, TO_ADMINISTER, JsonNode.class)
-        .path("id")
-        .asText();
-  }
-
-  /** Begins or ends the moving of replicas off a node, and says how many it still has. */
-  public int drain(String node, boolean draining) {
-    var path = "/v1/admin/drains/" + encode(node);
-    var answer = ask(draining ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
-    return answer.path("replicas").asInt();
-  }
-
-  private <T> T ask(
-      String method, String path, @Nullable Object body, Duration timeout, Class<T> answer) {
-    try {
-      var bytes = body == null ? new byte[0] : JSON.writeValueAsBytes(body);
-      return parse(
-          nodes.ask(new Request(method, path, "application/json", bytes, timeout)), answer);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("Cannot write this as JSON: " + e.getMessage(), e);
-    }
-  }
-
-  private static <T> T parse(byte[] body, Class<T> type) {
-    try {
-      return JSON.readValue(body, type);
-    } catch (IOException e) {
-      throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
-    }
+  /** What only an admin may do. It shares this client's connections. */
+  public Admin admin() {
+    return new Admin(requests);
   }
 
   private static String workflow(String id) {
@@ -256,10 +177,6 @@ public final class Client implements AutoCloseable {
 
   private static String parameter(String name, @Nullable String value) {
     return value == null ? "" : "&" + name + "=" + encode(value);
-  }
-
-  private static String encode(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.fermata.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -40,7 +39,6 @@ final class Nodes implements AutoCloseable {
 
   private final List<String> urls;
   private final Duration patience;
-  private final ObjectMapper json;
   private final Credentials credentials;
   private final HttpClient http;
 
@@ -49,7 +47,7 @@ final class Nodes implements AutoCloseable {
 
   private volatile Consumer<String> delayListener = _ -> {};
 
-  Nodes(List<String> urls, Duration patience, Credentials credentials, ObjectMapper json) {
+  Nodes(List<String> urls, Duration patience, Credentials credentials) {
     if (urls.isEmpty() || !urls.stream().allMatch(url -> url.matches("https?://[^/]+/?"))) {
       throw new IllegalArgumentException(
           "Give the URL of at least one node, such as http://127.0.0.1:7100, not " + urls + ".");
@@ -57,7 +55,6 @@ final class Nodes implements AutoCloseable {
     this.urls = urls.stream().map(url -> url.replaceAll("/$", "")).toList();
     this.patience = patience;
     this.credentials = credentials;
-    this.json = json;
     boolean tls = urls.stream().anyMatch(Nodes::isTls);
     var builder = HttpClient.newBuilder().connectTimeout(tls ? TO_SHAKE_HANDS : TO_CONNECT);
     if (tls && credentials.authority() != null) {
@@ -160,9 +157,12 @@ final class Nodes implements AutoCloseable {
     return http.send(built.build(), BodyHandlers.ofByteArray());
   }
 
-  private String detail(HttpResponse<byte[]> response) {
+  private static String detail(HttpResponse<byte[]> response) {
     try {
-      return json.readTree(response.body()).path("detail").asText("HTTP " + response.statusCode());
+      return Requests.JSON
+          .readTree(response.body())
+          .path("detail")
+          .asText("HTTP " + response.statusCode());
     } catch (IOException _) {
       return "HTTP %d: %.200s".formatted(response.statusCode(), new String(response.body(), UTF_8));
     }

@@ -22,6 +22,8 @@ class ClientTest {
   private final List<HttpServer> nodes = new ArrayList<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
 
+  private final List<String> queries = new CopyOnWriteArrayList<>();
+
   private String node(int status, String body) throws IOException {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
@@ -29,6 +31,7 @@ class ClientTest {
         exchange -> {
           var sent = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
           requests.add(exchange.getRequestURI().getRawPath() + " " + sent);
+          queries.add(String.valueOf(exchange.getRequestURI().getRawQuery()));
           if (status != HANG_UP) {
             exchange.getResponseHeaders().add("Retry-After", "1");
             exchange.sendResponseHeaders(status, 0);
@@ -101,5 +104,14 @@ class ClientTest {
       assertThatThrownBy(client::cluster).hasMessageContaining("Nothing listens there");
       assertThat(told).containsExactly(url + ": Nothing listens there. Is the cluster up?");
     }
+  }
+
+  @Test
+  void aFailureIsRepliedWithItsStatus() throws IOException {
+    try (var client = Client.of(List.of(node(200, "{}")))) {
+      client.replyFailure("t1", 502, Map.of("why", "closed"));
+    }
+    assertThat(queries).containsExactly("status=502");
+    assertThat(requests).containsExactly("/v1/replies/t1 {\"why\":\"closed\"}");
   }
 }

@@ -22,7 +22,7 @@ public record Restore(Path file, Manifest manifest) {
   /** Returns the new cluster's id, or refuses if the nodes are in one that has another origin. */
   public String found(Client client, List<String> peers, int replicas) {
     var origin = Backups.text(manifest.getOrigin());
-    return client.foundFrom(origin, peers, manifest.getShards(), replicas);
+    return client.admin().foundFrom(origin, peers, manifest.getShards(), replicas);
   }
 
   /** Each shard has one piece on its way at a time. */

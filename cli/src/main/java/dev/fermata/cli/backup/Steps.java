@@ -17,7 +17,7 @@ record Steps(Client client) {
 
   BackupResponse take(BackupRequest.Builder step) {
     try {
-      return BackupResponse.parseFrom(client.backupStep(step.build().toByteArray()));
+      return BackupResponse.parseFrom(client.admin().backupStep(step.build().toByteArray()));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
     }

@@ -87,7 +87,7 @@ class LookingIT {
 
   private byte[] export(String id) {
     try (var client = Client.of(rig.cluster.urls())) {
-      return client.export(id);
+      return client.admin().export(id);
     }
   }
 

@@ -124,7 +124,7 @@ class BackupIT {
   private static Afterlife backUp() throws IOException {
     try (var shop = new Shop(scratch, KEYED);
         var old = Client.of(shop.rig.processes().cluster().urls())) {
-      old.deploy(Example.CLASSICS.jar(), Map.of());
+      old.admin().deploy(Example.CLASSICS.jar(), Map.of());
       shop.tradeSome();
       old.start("nap", "nap", Map.of("millis", 5_000));
       for (int relay = 0; relay < RELAYS; relay++) {

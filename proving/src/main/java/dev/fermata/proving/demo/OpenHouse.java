@@ -36,7 +36,7 @@ final class OpenHouse {
     try (var client = Client.of(cluster.urls())) {
       var approvals = new Approvals(client, () -> wishOf(visitor));
       try (var site = new ApproverSite(approvals, console)) {
-        client.deploy(Example.TIDEWELL.jar(), Map.of("approver", site.url()));
+        client.admin().deploy(Example.TIDEWELL.jar(), Map.of("approver", site.url()));
         Patience.require(
             "all nodes to be back",
             () -> !client.cluster().findValuesAsText("up").contains("false"));

@@ -152,7 +152,9 @@ public final class Rig implements AutoCloseable {
 
   private void deploy(byte[] jar, String scheme) {
     try (var client = Client.of(urls.stream().map(URI::toString).toList(), credentials)) {
-      client.deploy(jar, Stubs.services(URI.create(scheme + "://" + stubs.url().getAuthority())));
+      client
+          .admin()
+          .deploy(jar, Stubs.services(URI.create(scheme + "://" + stubs.url().getAuthority())));
     }
   }
 

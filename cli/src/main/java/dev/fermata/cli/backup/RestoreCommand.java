@@ -1,0 +1,116 @@
+package dev.fermata.cli.backup;
+
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.client.Client;
+import dev.fermata.core.backup.Backups;
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.local.Member;
+import dev.fermata.node.local.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Founds a new cluster from a backup: of blank nodes that are running, or on this machine.",
+      "It serves nobody until all is loaded. If it is interrupted, run it again.",
+      "Then its workflows go on and CALL THEIR SERVICES, so for a drill name others with --service."
+    },
+    footer = {
+      "%nExamples:",
+      "  fermata restore monday.backup --dir /tmp/drill --service bank=http://127.0.0.1:9000",
+      "  fermata restore monday.backup --cluster http://10.0.0.1:7100 \\",
+      "      --peers 10.0.0.1:7101,10.0.0.2:7101,10.0.0.3:7101"
+    })
+public final class RestoreCommand implements Callable<Integer> {
+  private static final int FEWEST_LOCAL_NODES = 3;
+
+  @Parameters(paramLabel = "FILE", showDefaultValue = Visibility.NEVER, description = "The backup.")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      showDefaultValue = Visibility.NEVER,
+      description = "The peer addresses of the blank nodes, as for 'found'.")
+  private List<String> peers = new ArrayList<>();
+
+  @Option(names = "--dir", description = "In place of --peers: starts nodes here, as 'up' does.")
+  private @Nullable Path dir;
+
+  @Option(names = "--port", description = "With --dir: the first of two a node; 0 finds free ones.")
+  private int port = 7100;
+
+  @Option(names = "--replicas", description = "1, 3 or 5. Default: as it was.")
+  private @Nullable Integer replicas;
+
+  @Option(
+      names = "--service",
+      paramLabel = "NAME=BASE_URL",
+      showDefaultValue = Visibility.NEVER,
+      description = "Another address for a service than the backup has.")
+  private Map<String, String> services = new LinkedHashMap<>();
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+
+  @Override
+  public Integer call() throws IOException {
+    if (peers.isEmpty() == (dir == null)) {
+      throw new IllegalArgumentException("Say where to restore, with either --peers or --dir.");
+    }
+    Output.tell("Checking %s...", file);
+    var restore = Restore.of(file);
+    int copies = replicas == null ? restore.manifest().getReplicas() : replicas;
+    if (dir == null) {
+      try (var client = cluster.connect()) {
+        run(restore, client, peers, copies);
+      }
+    } else {
+      var local = up(dir, restore, copies);
+      try (var client = cluster.connectTo(local.urls())) {
+        run(restore, client, peersOf(local), copies);
+      }
+      System.out.println("It is at " + String.join(",", local.urls()));
+    }
+    return 0;
+  }
+
+  private LocalCluster up(Path folder, Restore restore, int copies) {
+    var plan = Plan.of(folder).port(port).nodes(Math.max(FEWEST_LOCAL_NODES, copies));
+    return LocalCluster.up(
+        plan.shards(restore.manifest().getShards()).replicas(copies),
+        blank -> {
+          try (var client = cluster.connectTo(blank.urls())) {
+            return restore.found(client, peersOf(blank), copies);
+          }
+        });
+  }
+
+  private void run(Restore restore, Client client, List<String> nodes, int copies)
+      throws IOException {
+    var id = restore.found(client, nodes, copies);
+    var meter = new Meter();
+    restore.load(client, meter);
+    Output.tell("Loaded %s.", meter);
+    restore.finish(client, services);
+    var origin = Backups.text(restore.manifest().getOrigin());
+    System.out.printf("Cluster %s is restored from %s, and serves.%n", id, origin);
+  }
+
+  private static List<String> peersOf(LocalCluster local) {
+    return local.members().stream().map(Member::peer).toList();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.fermata.cli.cluster;
+
+import dev.fermata.node.security.Authority;
+import dev.fermata.node.security.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "token",
+    description = "Prints a token for a secured cluster. It works at once, on every node.",
+    footer = {
+      "%nExample:",
+      "  export FERMATA_TOKEN=$(fermata token --dir secrets --role submit --holder shop)"
+    })
+public final class TokenCommand implements Runnable {
+  @Option(
+      names = "--dir",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "The folder that 'fermata certify' made.")
+  private Path dir = Path.of("");
+
+  @Option(
+      names = "--role",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "read; submit, which also starts and cancels; or admin, which also deploys.")
+  private String role = "";
+
+  @Option(names = "--holder", description = "Whose it is: the name by which it can be revoked.")
+  private String holder = "operator";
+
+  @Option(names = "--days", description = "How long it lasts.")
+  private int days = 90;
+
+  @Override
+  public void run() {
+    if (days < 1) {
+      throw new IllegalArgumentException("--days must be at least 1.");
+    }
+    System.out.println(new Authority(dir).token(Role.parse(role), holder, Duration.ofDays(days)));
+  }
+}

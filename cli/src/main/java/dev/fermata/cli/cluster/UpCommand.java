@@ -1,0 +1,104 @@
+package dev.fermata.cli.cluster;
+
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.local.Plan;
+import dev.fermata.node.security.Authority;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Starts a cluster on this machine, and returns once every shard has a leader.",
+      "In a new folder it founds one. In a folder that has one, it starts the nodes that are down,"
+          + " just as they were, and the other options do not count."
+    },
+    footer = {"%nExample:", "  fermata up --dir /tmp/tidewell --nodes 5 --zones a,b,c"})
+public final class UpCommand implements Runnable {
+  @Mixin private ClusterFolder folder = new ClusterFolder();
+
+  @Option(names = "--nodes", description = "Default: 3, or one for each of several hosts.")
+  private @Nullable Integer nodes;
+
+  @Option(names = "--shards", description = "Fixed for the life of the cluster.")
+  private int shards = 8;
+
+  @Option(names = "--replicas", description = "1, 3 or 5. Default: 3, if there are 3 nodes.")
+  private @Nullable Integer replicas;
+
+  @Option(names = "--port", description = "The first of two ports a node; 0 finds free ones.")
+  private int port = 7100;
+
+  @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Dealt out in turn.")
+  private List<String> hosts = new ArrayList<>(List.of("127.0.0.1"));
+
+  @Option(
+      names = "--zones",
+      split = ",",
+      paramLabel = "ZONE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Dealt out in turn.")
+  private List<String> zones = new ArrayList<>();
+
+  @Option(
+      names = "--jvm-flag",
+      paramLabel = "FLAG",
+      showDefaultValue = Visibility.NEVER,
+      description = "For every node's JVM, such as --jvm-flag=-Xmx1g.")
+  private List<String> jvmFlags = new ArrayList<>();
+
+  @Option(
+      names = "--node-flag",
+      paramLabel = "FLAG",
+      showDefaultValue = Visibility.NEVER,
+      description = "For every 'fermata node', such as --node-flag=--lanes=2.")
+  private List<String> nodeFlags = new ArrayList<>();
+
+  @Option(
+      names = "--tls",
+      description = "Secures it, with an authority of its own in DIR/security.")
+  private boolean tls;
+
+  @Override
+  public void run() {
+    int count = nodes != null ? nodes : hosts.size() > 1 ? hosts.size() : 3;
+    int copies = replicas != null ? replicas : count < 3 ? 1 : 3;
+    var plan =
+        new Plan(
+            folder.dir,
+            count,
+            shards,
+            copies,
+            port,
+            hosts,
+            zones,
+            List.of(),
+            jvmFlags,
+            nodeFlags,
+            tls);
+    System.out.printf(
+        LocalCluster.existsIn(folder.dir)
+            ? "Starting the nodes of %s that are down...%n"
+            : "Founding a cluster in %s...%n",
+        folder.dir);
+    var cluster = LocalCluster.up(plan);
+    for (var member : cluster.members()) {
+      System.out.printf("  %-4s %s  pid %d%n", member.id(), member.http(), member.pid());
+    }
+    cluster.authority().ifPresent(UpCommand::showWayIn);
+    System.out.println("Every shard has a leader. To stop: ./fermata down --dir " + folder.dir);
+  }
+
+  private static void showWayIn(Authority authority) {
+    System.out.println("It is secured. To use it:");
+    System.out.println("  export FERMATA_AUTHORITY=" + authority.certificate().toAbsolutePath());
+    System.out.printf(
+        "  export FERMATA_TOKEN=$(./fermata token --dir %s --role admin)%n",
+        authority.certificate().getParent());
+  }
+}

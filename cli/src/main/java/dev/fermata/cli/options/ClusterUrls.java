@@ -1,0 +1,63 @@
+package dev.fermata.cli.options;
+
+import dev.fermata.client.Client;
+import dev.fermata.client.Credentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that talk to a cluster. */
+public final class ClusterUrls {
+  @Option(
+      names = "--cluster",
+      split = ",",
+      paramLabel = "URL",
+      description = "The HTTP address of a node, or of several to try in turn.")
+  private List<String> urls = new ArrayList<>(List.of("http://127.0.0.1:7100"));
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description = "How long to keep asking while no node gives an answer.")
+  private int patienceSeconds = 20;
+
+  @Option(
+      names = "--authority",
+      paramLabel = "FILE",
+      description = "A secured cluster's authority.pem. Default: $FERMATA_AUTHORITY.")
+  private @Nullable Path authority;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Holds a token for it. Default: the token in $FERMATA_TOKEN.")
+  private @Nullable Path tokenFile;
+
+  public Client connect() {
+    return connectTo(urls);
+  }
+
+  public Client connectTo(List<String> urls) {
+    var client = Client.of(urls, Duration.ofSeconds(patienceSeconds), credentials());
+    client.onDelay(trouble -> Output.tell("%s Trying for up to %d s...", trouble, patienceSeconds));
+    return client;
+  }
+
+  /** No option takes the token itself, since any user of a machine can see a command line. */
+  private Credentials credentials() {
+    var inherited = Credentials.fromEnvironment();
+    try {
+      return new Credentials(
+          authority == null ? inherited.authority() : authority,
+          tokenFile == null ? inherited.token() : Files.readString(tokenFile).strip());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read a token from " + tokenFile + ".", e);
+    }
+  }
+}

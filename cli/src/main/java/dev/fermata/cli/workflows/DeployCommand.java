@@ -1,0 +1,53 @@
+package dev.fermata.cli.workflows;
+
+import dev.fermata.cli.options.ClusterUrls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "deploy",
+    description = {
+      "Stores a program in the cluster, and returns once any node can run it.",
+      "New workflows use it. Those that are running keep the version that they started with."
+    },
+    footer = {
+      "%nExample:",
+      "  fermata deploy examples/tidewell/target/tidewell.jar --cluster http://127.0.0.1:7100 \\",
+      "      --service supplier=http://127.0.0.1:7200/supplier"
+    })
+public final class DeployCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JAR", showDefaultValue = Visibility.NEVER, description = "The program.")
+  private Path jar = Path.of("");
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+
+  @Option(
+      names = "--service",
+      paramLabel = "NAME=BASE_URL",
+      showDefaultValue = Visibility.NEVER,
+      description = "Where a service is: http, https, or h2c and h2 for one that speaks HTTP/2.")
+  private Map<String, String> services = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Files.isRegularFile(jar)) {
+      throw new IOException(jar + " is no file. Name the JAR that 'mvn package' leaves in target.");
+    }
+    try (var client = cluster.connect()) {
+      var program = client.admin().deploy(Files.readAllBytes(jar), services);
+      System.out.printf(
+          "Deployed %s as %.12s: %s%n",
+          jar.getFileName(), program.hash(), String.join(", ", program.types()));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.fermata.cli.workflows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.Table;
+import dev.fermata.client.Client;
+import dev.fermata.client.Filter;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A walk through all pages of a list of workflows. */
+final class Listing {
+  private static final int PAGES_BETWEEN_REPORTS = 100;
+
+  private final Client client;
+  private final Filter filter;
+  private final Set<Integer> silent = new TreeSet<>();
+  private @Nullable String after = "";
+  private int pages;
+
+  Listing(Client client, Filter filter) {
+    this.client = client;
+    this.filter = filter;
+  }
+
+  boolean hasMore() {
+    return after != null;
+  }
+
+  List<JsonNode> nextPage() {
+    var page = client.list(filter, after);
+    after = page.path("next").textValue();
+    page.path("silent").forEach(shard -> silent.add(shard.asInt()));
+    if (++pages % PAGES_BETWEEN_REPORTS == 0 && after != null) {
+      Output.tell("Has looked as far as %s...", Table.text(after));
+    }
+    return page.path("workflows").valueStream().toList();
+  }
+
+  void requireComplete() {
+    if (!silent.isEmpty()) {
+      throw new IllegalStateException(
+          "Shards "
+              + silent
+              + " did not answer, so their workflows are left out. 'fermata status' says why.");
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.fermata.cli.workflows;
+
+import dev.fermata.client.Status;
+import dev.fermata.client.UnknownOutcomeException;
+import java.util.UUID;
+import java.util.function.Function;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The id of the workflow or transaction that a command begins. */
+final class WorkflowId {
+  @Option(
+      names = "--id",
+      showDefaultValue = Visibility.NEVER,
+      description = "Makes it safe to repeat this command. Random if left out.")
+  private String id = UUID.randomUUID().toString();
+
+  /** If the outcome is unknown it names the id, since a repeat with a new one could act twice. */
+  Status begin(Function<String, Status> request) {
+    try {
+      return request.apply(id);
+    } catch (UnknownOutcomeException e) {
+      throw new IllegalStateException(e.getMessage() + " Here that is --id " + id, e);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.fermata.client;
+
+import static dev.fermata.client.Requests.TO_ANSWER;
+import static dev.fermata.client.Requests.TO_WORK;
+import static dev.fermata.client.Requests.encode;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+
+/** The routes under {@code /v1/admin}. Get one from {@link Client#admin}. */
+public final class Admin {
+  /** A program that the cluster has stored, and the workflow types that it now runs. */
+  public record Deployed(String hash, List<String> types) {}
+
+  private final Requests requests;
+
+  Admin(Requests requests) {
+    this.requests = requests;
+  }
+
+  /** Stores a program, and the base URLs of its services. Returns once any node can run it. */
+  public Deployed deploy(byte[] jar, Map<String, String> services) {
+    var path =
+        services.entrySet().stream()
+            .map(service -> "service=" + encode(service.getKey() + "=" + service.getValue()))
+            .collect(joining("&", "/v1/admin/programs?", ""));
+    var answer = requests.send("POST", path, "application/java-archive", jar, TO_WORK);
+    return Requests.parse(answer, Deployed.class);
+  }
+
+  /** A workflow's journal and program, for a replay. Whoever has it can answer its open calls. */
+  public byte[] export(String id) {
+    var path = "/v1/admin/journals/" + encode(id);
+    return requests.send("GET", path, "application/json", new byte[0], TO_WORK);
+  }
+
+  /** Founds a cluster of blank nodes, given by their peer addresses, and returns its id. */
+  public String found(List<String> peers, int shards, int replicas) {
+    return found(Map.of("peers", peers, "shards", shards, "replicas", replicas));
+  }
+
+  /** Founds a cluster that serves nobody until it has been loaded from the backup of this name. */
+  public String foundFrom(String origin, List<String> peers, int shards, int replicas) {
+    return found(Map.of("peers", peers, "shards", shards, "replicas", replicas, "origin", origin));
+  }
+
+  /** One step of a backup or a restore: a request of {@code backup.proto}, and its response. */
+  public byte[] backupStep(byte[] step) {
+    return requests.send("POST", "/v1/admin/backups", "application/x-protobuf", step, TO_ANSWER);
+  }
+
+  /** Begins or ends the moving of replicas off a node, and says how many it still has. */
+  public int drain(String node, boolean draining) {
+    var path = "/v1/admin/drains/" + encode(node);
+    var answer = requests.ask(draining ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
+    return answer.path("replicas").asInt();
+  }
+
+  /** Vouches for the disk of whichever node answers, so give this client only one. */
+  public JsonNode vouch() {
+    return requests.ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);
+  }
+
+  private String found(Map<String, ?> order) {
+    var answer = requests.ask("POST", "/v1/admin/founding", order, TO_WORK, JsonNode.class);
+    return answer.path("id").asText();
+  }
+}
