@@ -130,6 +130,28 @@ final class RecentDeltas {
     }
   }
 
+  /** Ends every snapshot so far. It goes by the segments, as an old backup has no summaries. */
+  void clear() {
+    if (!open.isEmpty()) {
+      close();
+    }
+    var keys = new ArrayList<byte[]>();
+    store.scan(
+        Tables.RECENT.bytes(),
+        Tables.RECENT.end(),
+        (key, record) -> {
+          for (var commit : Stored.parse(DeltaSegment.parser(), record).getCommitsList()) {
+            highest = SerialOrder.later(highest, commit.getPosition());
+          }
+          return keys.add(key);
+        });
+    keys.forEach(store::delete);
+    segments.forEach(segment -> store.delete(Tables.SUMMARIES.and(segment.number).bytes()));
+    segments.clear();
+    horizon = highest;
+    store.put(Tables.HORIZON.bytes(), horizon.toByteArray());
+  }
+
   void save() {
     if (openChanged && open.isEmpty()) {
       store.delete(Tables.OPEN_SEGMENT.bytes());

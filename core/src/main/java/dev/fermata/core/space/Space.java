@@ -78,10 +78,11 @@ public final class Space {
     return holds.upTo(Long.MAX_VALUE).stream().map(Hold::attempt).toList();
   }
 
-  /** For a space that comes from a backup, into a cluster whose attempts are named afresh. */
+  /** For a space that comes from a backup, into a cluster whose attempts and snapshots are new. */
   public void dropAttempts() {
     List.copyOf(holds.upTo(Long.MAX_VALUE)).forEach(hold -> release(hold, false));
     settled.clear();
+    recent.clear();
   }
 
   void observe(Observer observer) {

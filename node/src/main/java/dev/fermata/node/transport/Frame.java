@@ -28,8 +28,8 @@ record Frame(Kind kind, byte[] body) {
   static final int MOST_HELLO_BYTES = 2 << 10;
   static final int MOST_PACKET_BYTES = 32 << 20;
 
-  /** Format 1, with high bits set so that no text protocol begins like this. */
-  private static final byte VERSION = (byte) 0xf1;
+  /** Format 2, with high bits set so that no text protocol begins like this. */
+  private static final byte VERSION = (byte) 0xf2;
 
   private static final int HEAD_BYTES = 6;
   private static final Kind[] KINDS = Kind.values();

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a checksum and the format's version in front of a record. */
 public final class Seal {
-  private static final byte VERSION = 1;
+  /** In format 1 the replicas of a shard did not save alike, so no diff would fit them. */
+  private static final byte VERSION = 2;
+
   private static final int VERSION_AT = Integer.BYTES;
   private static final int RECORD_AT = VERSION_AT + 1;
 
