@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Crowds implements Duty {
   /** As long as a crowd can afford, if it is to be settled in 1.5 s. See journal/crowds.md. */
-  private static final long SPREAD_MILLIS = 1_200;
+  static final long SPREAD_MILLIS = 1_200;
 
-  /** Sleepers of one channel that are answered faster than this, at one home, are a crowd. */
-  private static final long GAP_MILLIS = 2;
-
-  /** So many may come together by chance. */
-  private static final int AT_ONCE = 4;
+  /** A home that has had no other answers for this long has nobody to protect. */
+  private static final long ALONE_AFTER_MILLIS = 2_000;
 
   private record Waiter(long dueAt, Runnable admit) {}
 
@@ -34,13 +32,16 @@ final class Crowds implements Duty {
   /** The interests of each sleeper that has any. Each waits at most once, which bounds the line. */
   private final Map<String, List<Integer>> sleepers = new HashMap<>();
 
-  /** For each interest, when its recent answers would be through, at one for each gap. */
-  private final Map<Integer, Long> busyUntil = new HashMap<>();
-
+  private final Map<Integer, Heat> heats = new HashMap<>();
   private final Queue<Waiter> line = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
   private long pacedAt;
   private double allowance;
+
+  /** When the last two answers came that stood apart. The last may be the first of a crowd. */
+  private long strangerAt = Long.MIN_VALUE;
+
+  private long bystanderAt = Long.MIN_VALUE;
 
   Crowds(Loop loop) {
     this.loop = loop;
@@ -61,8 +62,8 @@ final class Crowds implements Duty {
 
   /** Lets an answer for this workflow in: now, or in its turn if it is one of a crowd. */
   void admit(String workflow, Runnable admit) {
-    var interests = sleepers.remove(workflow);
-    if (interests == null || !isCrowded(interests)) {
+    var interests = Objects.requireNonNullElse(sleepers.remove(workflow), List.<Integer>of());
+    if (!isCrowded(interests) || bystanderAt < loop.millis() - ALONE_AFTER_MILLIS) {
       admit.run();
       return;
     }
@@ -77,7 +78,7 @@ final class Crowds implements Duty {
   @Override
   public void tick() {
     long now = loop.millis();
-    busyUntil.values().removeIf(until -> until <= now);
+    heats.values().removeIf(heat -> heat.cool(now));
   }
 
   @Override
@@ -90,10 +91,14 @@ final class Crowds implements Duty {
   private boolean isCrowded(List<Integer> interests) {
     long now = loop.millis();
     boolean crowded = false;
+    boolean apart = true;
     for (var interest : interests) {
-      long from = Math.clamp(busyUntil.getOrDefault(interest, now), now, now + SPREAD_MILLIS);
-      busyUntil.put(interest, from + GAP_MILLIS);
-      crowded |= from - now >= AT_ONCE * GAP_MILLIS;
+      apart &= !heats.containsKey(interest);
+      crowded |= heats.computeIfAbsent(interest, _ -> new Heat(now)).add(now);
+    }
+    if (apart) {
+      bystanderAt = strangerAt;
+      strangerAt = now;
     }
     return crowded;
   }
@@ -101,7 +106,7 @@ final class Crowds implements Duty {
   private void pace() {
     long now = loop.millis();
     double left = Math.max(1, line.element().dueAt - pacedAt);
-    allowance += (now - pacedAt) * Math.max(1.0 / GAP_MILLIS, line.size() / left);
+    allowance += (now - pacedAt) * Math.max(Heat.CALM_RATE, line.size() / left);
     pacedAt = now;
     for (; allowance >= 1 && !line.isEmpty(); allowance--) {
       line.remove().admit.run();

@@ -13,7 +13,7 @@ import dev.fermata.core.port.Loop;
  */
 final class Ration {
   /** A commit waits for some twenty turns, so each must be short. */
-  private static final long MOST_LAG_MILLIS = 4;
+  private static final long MOST_LAG_MILLIS = 8;
 
   private static final long STEP_MILLIS = 50;
   private static final double SHRINK = 0.9;

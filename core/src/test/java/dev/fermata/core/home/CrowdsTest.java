@@ -2,10 +2,12 @@ package dev.fermata.core.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.space.VirtualLoop;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CrowdsTest {
@@ -15,6 +17,31 @@ class CrowdsTest {
   private final VirtualLoop loop = new VirtualLoop(1);
   private final Crowds crowds = new Crowds(loop);
   private final Set<String> admitted = new HashSet<>();
+  private Loop.Timer trade = () -> {};
+
+  @BeforeEach
+  void otherTradeGoesOn() {
+    loop.every(100, crowds::tick);
+    trade = loop.every(100, () -> crowds.admit("bystander", () -> {}));
+    loop.runFor(200);
+  }
+
+  @Test
+  void aCrowdThatIsInNobodysWayDoesNotWait() {
+    trade.cancel();
+    loop.runFor(3_000);
+    rush(5_000);
+    assertThat(admitted).hasSize(5_000);
+  }
+
+  @Test
+  void briskTradeInOneChannelStopsWaitingOnceItIsUsual() {
+    for (int n = 0; n < 20_000; n++) {
+      answer("w" + n, List.of(HOT));
+      assertThat(n < 8_000 || admitted.contains("w" + n)).as("w%d passes", n).isTrue();
+      loop.runFor(n % 10 == 9 ? 5 : 0);
+    }
+  }
 
   @Test
   void aCrowdIsSpreadEvenlyAndIsThroughInTime() {
