@@ -1,0 +1,94 @@
+# HTTP beneath the framework
+
+**Problem.** A purchase is fifteen HTTP exchanges: twelve calls, a submission, a wait and an approval. In a profile of one node at
+2,000 purchases a second, HTTP was 15.5% of the CPU without the gathered writes' system calls, and 20% of the garbage. Almost
+none of that was parsing. For each call Vert.x made a stream with a queue of its own, two maps of headers and a dozen futures, and
+Netty's writer two buffers and three promises a frame. A wait kept its share of that alive for a second. The interpreter
+with its JSON was another 10.6%, and 24% of the garbage.
+
+In a node this code runs about five times slower than in a loop of its own, since it always finds its caches cold. So we
+looked for fewer objects and layers, not for faster ones.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Tune Vert.x further | We had already reached into its pipeline twice, to gather writes and to silence failed ones. The rest is its design. |
+| Netty's `Http2ConnectionHandler` | Not tried. The promises, the flow controllers' state for each stream, and the visits to every open stream that had [stalled a lane](bugs.md) are all in that layer. |
+| **Netty's codecs, and our own table of streams** | Chosen. Netty reads frames, codes HPACK, parses HTTP/1.1 and does TLS. We write nine-byte frame heads and count windows. |
+| Our own HPACK or JSON parser | Not built. They are 1.4% and 2.1% of what is left, and are where strangers' bytes arrive. |
+
+What makes it cheap:
+
+- All that a turn says on a connection goes into one buffer, and leaves in one write with no promise.
+- A stream is one object. Its window is kept as a difference from the initial one, and a stream that cannot send is in no queue,
+  so nothing visits all streams but a close, a GOAWAY and a wider initial window.
+- Keys and tokens stay out of HPACK's table, which they only churned.
+- A request drops its headers when its body has ended, so a wait holds little more than its path.
+- Services at one HTTP/2 address share a connection. Over HTTP/1.1 each keeps its own, so that one that hangs cannot take the others' sockets.
+
+A stream that the server refuses, or leaves out of its GOAWAY, was certainly not acted on and could be sent again. We still
+report it as broken: "never twice" is easier to believe with no exception.
+
+## What it gained
+
+The relay has a purchase's exchanges and nothing else. Here it is on Vert.x and on the new code, on 12 quiet cores, one run of 5 s each
+([Drive.java](experiments/http/Drive.java)). The new relay also builds its bodies more simply, which flatters it a little.
+
+| Calls | Rate | CPU ms a purchase, before | After |
+| --- | --- | --- | --- |
+| HTTP/2 | 3,000 | 0.537 | 0.229 |
+| HTTP/1.1 | 2,000 | 1.403 | 0.560 |
+
+In the last run the cold relay opened more connections than a process may have, during its warm-up; it is bounded lower now.
+
+In a later profile, at 3,000 a second and with other work done meanwhile, HTTP is 8.2% of the CPU with all its writes, and 8.3% of
+the garbage. A quarter of that CPU is the kernel sending. Sharing a connection was not measured alone.
+
+## The interpreter
+
+One purchase with ten suppliers, in a loop of its own:
+
+| | Bytes allocated | Bytes kept while it waits for its approval | µs, on a busy machine |
+| --- | --- | --- | --- |
+| Before | 113,992 | 6,571 | 60 to 74 |
+| After | 82,512 | 5,395 | 52 to 66 |
+
+Values are spelt straight into bytes, with no tree between. Events that are not yet drained wait as bytes. A record of strings and
+numbers is known by its class never to change, and the search for what a fork may share is made once for all of a `forkEach`.
+The old and the new writer gave the same bytes for 200,000 random values, which matters since tuples are found by them.
+
+**This is a miss.** We meant to halve it, and the times overlap. It is now 13.9% of a node's CPU, more than HTTP, and its largest piece,
+parsing JSON, is 2.1%. A cheaper tree for parsed JSON looked promising and was not built: the maps are a quarter of what parsing allocates, and the
+rest is Jackson's parser and the strings. A purchase's input is still parsed three times.
+
+## The driver
+
+The stubs take twelve of the fifteen exchanges, so the benchmark would have reached its limit before the system did. Driver and
+stubs on four cores, against the relay at 5,000 a second, one run of 7 s each:
+
+| Stubs on | Collector | Cores used | Answer-to-ack p50 / p99 / p99.9, ms |
+| --- | --- | --- | --- |
+| Vert.x | ZGC | 2.98 | 719 / 2,716 / 2,941 |
+| the new code | G1 | 1.87 | 0.34 / 28.3 / 85.4 |
+| the new code | ZGC | 2.00 | 0.37 / 2.7 / 5.3 |
+
+So every `./fermata bench` now gives the driver ZGC, as only the comparison with the peers did before. **Earlier p99s of plain runs
+include the driver's own pauses.** The driver's client stays on Vert.x, though it is over a quarter of the driver's CPU: that way the
+fault tests still talk to the gateway through other people's code.
+
+## What it costs, and how it was checked
+
+The module `http` is about 1,650 lines that Vert.x used to keep for us, HTTP/1.1's pipelining and the upgrade to HTTP/2 included.
+
+- `ServerTest` and `OddServicesTest` set it against the JDK's client, both ends of Vert.x, and raw bytes. By hand it met curl, nghttp
+  (tiny windows, padding, trailers, continuations) and h2load. No conformance suite was run.
+- The fuzz target `sessions` found one bug in its first 45,000 inputs ([bugs.md](bugs.md)), and none in 2,000,000 after that.
+- A second reader found three more ([bugs.md](bugs.md)): calls lost to a server that says GOAWAY every so many requests, calls given to a
+  connection that had fallen silent, and no bound on the responses that wait for a closed window.
+- Vert.x closed a connection after 200,000 resets in 30 s. We count none: a lane bounds its open requests whether or not their streams were reset.
+- The port now listens only when its lanes exist, so the connections that Vert.x closed in its first instant are served, and the filter that hid their stack
+  trace from the log is gone.
+
+One run of the first step collapsed at 2,000 a second, with a p99 of 25 s and every answer right. It had G1 and a heap that was touched at the start, and its
+profile was mostly the collector and the kernel clearing pages. Runs without this work did the same that day, so we blame the machine's first touch of memory, but did not prove it.
