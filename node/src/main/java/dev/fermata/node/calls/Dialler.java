@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 /** Opens connections to services, trusting the certificates that the JDK does. */
 final class Dialler {
   static final int CONNECT_MILLIS = 10_000;
+
+  /**
+   * TCP sends again ever more rarely, so after a long cut a connection stays dead for up to two
+   * minutes more, and takes calls all the while. One that acknowledges nothing this long is closed.
+   */
+  private static final int UNACKNOWLEDGED_MILLIS = 10_000;
 
   /** Is told how one attempt ended, on the lane's thread. */
   interface Listener {
@@ -62,6 +69,9 @@ final class Dialler {
             .option(ChannelOption.SO_KEEPALIVE, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(new Quiet());
+    if (vertx.isNativeTransportEnabled()) {
+      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+    }
   }
 
   void dial(Target target, Listener listener) {
