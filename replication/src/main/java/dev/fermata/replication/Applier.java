@@ -84,6 +84,7 @@ final class Applier<C, R> {
     }
     bytesSinceSave += entry.getSerializedSize();
     place = place.after(entry);
+    host.onApplied();
     return machine();
   }
 

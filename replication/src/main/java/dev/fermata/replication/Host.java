@@ -24,6 +24,7 @@ final class Host {
   final CopyBudget copies;
 
   private Logs.@Nullable Wire wire;
+  private long entriesApplied;
 
   /** Starts high, so that a time of 0 means long ago. */
   private long now = 1_000_000;
@@ -59,6 +60,14 @@ final class Host {
 
   void tick() {
     now += TICK_MILLIS;
+  }
+
+  void onApplied() {
+    entriesApplied++;
+  }
+
+  boolean needsPractice() {
+    return entriesApplied < settings.practiceEntries();
   }
 
   boolean enforces(Rule rule) {

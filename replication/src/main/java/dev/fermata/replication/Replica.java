@@ -136,7 +136,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     if (!stopped) {
       // Without a leader it may be elected, and the votes take about as long as this does.
-      arrears.work(leadership != null || leader() == null);
+      arrears.work(leadership != null || leader() == null || host.needsPractice());
     }
     if (leadership != null && !stopped) {
       lead(leadership);

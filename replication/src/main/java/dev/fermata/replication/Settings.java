@@ -14,6 +14,8 @@ import java.util.Set;
  * @param saveMillis how long a state may differ from what is written. A save stops its loop for as
  *     long as it takes, so many short ones are better for the tail than a few long ones
  * @param flushMillis how often written state is made durable, which bounds a restart's replay
+ * @param practiceEntries how many entries a loop applies before its followers take diffs instead.
+ *     Otherwise a node that leads nothing would first run that code in the middle of a failover
  */
 public record Settings(
     int batchBytes,
@@ -22,15 +24,16 @@ public record Settings(
     long copyBytesPerSecond,
     long saveMillis,
     long flushMillis,
+    int practiceEntries,
     Set<Rule> rules) {
   public static final Settings DEFAULT =
-      new Settings(512 << 10, 1 << 20, 8 << 20, 48 << 20, 250, 5000, EnumSet.allOf(Rule.class));
+      new Settings(512 << 10, 1 << 20, 8 << 20, 48 << 20, 250, 5000, 0, EnumSet.allOf(Rule.class));
 
   /**
    * So small that trimming, catching up from disk and copies in many chunks happen all the time.
    */
   public static final Settings TINY =
-      new Settings(256, 1024, 2048, 64 << 10, 200, 700, EnumSet.allOf(Rule.class));
+      new Settings(256, 1024, 2048, 64 << 10, 200, 700, 0, EnumSet.allOf(Rule.class));
 
   public Settings {
     rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
@@ -40,6 +43,14 @@ public record Settings(
   public Settings without(Rule rule) {
     var rest = EnumSet.copyOf(rules);
     rest.remove(rule);
+    return with(practiceEntries, rest);
+  }
+
+  public Settings withPractice(int entries) {
+    return with(entries, rules);
+  }
+
+  private Settings with(int practice, Set<Rule> enforced) {
     return new Settings(
         batchBytes,
         cachedLogBytes,
@@ -47,6 +58,7 @@ public record Settings(
         copyBytesPerSecond,
         saveMillis,
         flushMillis,
-        rest);
+        practice,
+        enforced);
   }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** Followers take what their leader saves, and apply commands only when they must. */
 class DiffsTest {
-  private final Script s = new Script(3, Settings.DEFAULT, true);
+  private Script s = new Script(3, Settings.DEFAULT, true);
 
   @AfterEach
   void nothingWentWrong() {
@@ -37,6 +37,15 @@ class DiffsTest {
     assertThat(appliers()).isBetween(1.8, 2.0);
     s.connectAll();
     s.runFor(1000);
+    assertThat(appliers()).isEqualTo(1);
+  }
+
+  @Test
+  void followersPractiseBeforeTheyTakeDiffs() {
+    s = new Script(3, Settings.DEFAULT.withPractice(1_200), true);
+    s.keepWriting(10);
+    assertThat(appliers()).isBetween(2.99, 3.01);
+    s.runFor(4000);
     assertThat(appliers()).isEqualTo(1);
   }
 

@@ -22,6 +22,7 @@ import dev.fermata.node.transport.Address;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
 import dev.fermata.replication.Replicas;
+import dev.fermata.replication.Settings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -51,6 +52,8 @@ final class Node {
 
   /** For the answers that are on their way when the last lead has gone. */
   private static final long PARTING_MILLIS = 200;
+
+  private static final Settings REPLICATION = Settings.DEFAULT.withPractice(5_000);
 
   private final Options options;
   private final Door door;
@@ -103,7 +106,7 @@ final class Node {
     loop.execute(
         () -> {
           var network = transport.endpoint(index);
-          var logs = new Replicas(options.id, loop, storage.diskFor(loop));
+          var logs = new Replicas(options.id, loop, storage.diskFor(loop), REPLICATION);
           var outside = new HttpOutside(threads.vertx(), loop, serviceHeaders, shareOfSockets());
           var lane = new Lane(commons, index, loop, network, logs, outside);
           network.deliverTo(lane);
