@@ -43,7 +43,10 @@ final class Cuts {
                 || direct.includes(packet.getDetour().getFrom(), to, packet));
   }
 
-  /** No node has more than one hole, so any third node is a way around it. */
+  /**
+   * No node has more than one hole, so any third node is a way around it. The hole closes when the
+   * last third node is retired, since nothing can be asked of a cluster that is split for good.
+   */
   static boolean hole(Blow blow, Set<Computer> holed) {
     var one = blow.victim;
     var other = blow.dice.pick(blow.fleet.all());
@@ -54,8 +57,9 @@ final class Cuts {
     boolean bothWays = blow.dice.chance(0.6);
     blow.fleet.links.impose(
         (from, to, _, delays) ->
-            (from.equals(one.id) && to.equals(other.id))
-                    || (bothWays && from.equals(other.id) && to.equals(one.id))
+            ((from.equals(one.id) && to.equals(other.id))
+                        || (bothWays && from.equals(other.id) && to.equals(one.id)))
+                    && blow.fleet.all().size() > 2
                 ? LOST
                 : delays);
     return true;
