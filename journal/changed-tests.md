@@ -35,3 +35,4 @@ version was never committed, the one that stands was judged against the design a
 | The planted `unconfirmed-sequencer` | It now spoils the witnesses' poll, not the leader's own confirmation. | **Was weaker; mended.** That confirmation is still the fall-back, and had lost its planted bug. `unconfirmed-fallback` is the old mistake, and is caught. |
 | `RulesTest`, `promotes` | It knows a promotion by D's being a voter, not by there being four. | **The same** in the one story that used it. |
 | `ArchitectureTest` | `node`, `stubs` and `proving` may use the new module `http`, which may use nothing. | **Right.** No other edge is new. The stubs now share their HTTP code with the node, so an error common to both ends would not show there; `ServerTest` and `OddServicesTest` use other people's. |
+| `CodecTest.aMethodReferenceTellsItsName` | It had not failed. `Suspendable.methodBehind` had no caller and is gone, so the test reads the text itself, as `Pattern.where` does. | Not yet checked. |

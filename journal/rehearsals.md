@@ -47,7 +47,9 @@ Secured nodes from `./fermata dist` and `fermata certify`, each on an address of
 
 A real Prometheus scraped that cluster, with [this configuration](../docs/monitoring/prometheus.yaml). Every panel's
 query gave figures, and all eight rules were evaluated without an error. Two fired and three more became pending, each
-during its fault. The other three (stuck commits, conflicts, descriptors) were never provoked for long enough.
+during its fault. The other three (stuck commits, conflicts, descriptors) were not provoked for long enough, so
+`MonitoringIT` now plays each rule a made-up twenty minutes. Writing those showed that the rule for stuck commits stayed
+silent after a restart of all nodes, when there is no counter yet to be zero.
 
 **"Nodes down" showed 0 with two of three dead**, since only a control group with a majority can declare that. It now
 counts failed scrapes.

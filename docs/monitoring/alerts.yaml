@@ -11,7 +11,7 @@ groups:
           description: "'fermata status' says what each replica is waiting for."
 
       - alert: FermataCommitsStuck
-        expr: sum(fermata_shard_committing) > 0 and sum(rate(fermata_workflows_ended_total{state="committed"}[2m])) == 0
+        expr: sum(fermata_shard_committing) > 0 unless sum(rate(fermata_workflows_ended_total{state="committed"}[2m])) > 0
         for: 1m
         labels: { severity: critical }
         annotations:

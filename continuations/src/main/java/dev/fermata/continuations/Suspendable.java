@@ -16,7 +16,6 @@ import java.lang.reflect.Method;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,16 +110,5 @@ public final class Suspendable {
    */
   public static <T extends @Nullable Object> T metered(Supplier<T> call) {
     return Frames.metered(call);
-  }
-
-  /**
-   * The name of the method behind a program's method reference: {@code amount} for {@code
-   * Order::amount}. Code that cannot see this class gets the same from the reference's {@code
-   * toString()}, which is {@code com.acme.Order::amount}. A lambda has no such name.
-   */
-  public static Optional<String> methodBehind(Object function) {
-    String text = function.getClass().isSynthetic() ? function.toString() : "";
-    int colons = text.indexOf("::");
-    return colons < 0 ? Optional.empty() : Optional.of(text.substring(colons + 2));
   }
 }

@@ -118,8 +118,7 @@ class CodecTest {
                 "return List.<Function<Order, Long>>of(Order::amount, order -> 1L);");
 
     assertThat(functions.getFirst()).hasToString("Sample$Order::amount");
-    assertThat(Suspendable.methodBehind(functions.getFirst())).contains("amount");
-    assertThat(Suspendable.methodBehind(functions.getLast())).isEmpty();
+    assertThat(functions.getLast().toString()).doesNotContain("::");
   }
 
   private static Object result(String members, String body) {

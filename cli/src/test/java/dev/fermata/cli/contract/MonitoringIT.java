@@ -79,6 +79,14 @@ class MonitoringIT {
         .succeeds();
   }
 
+  @Test
+  void eachTroubleRaisesItsOwnAlertAndHealthRaisesNone() {
+    assumeTrue(Files.isExecutable(PROMTOOL), "needs promtool, which .ci/run installs");
+    var stories = "src/test/resources/alerts-test.yaml";
+
+    Cli.run(List.of(PROMTOOL.toString(), "test", "rules", stories)).succeeds();
+  }
+
   /** Requests go to each node in turn. */
   private Stream<String> samples() {
     return rig.cluster.urls().stream()
