@@ -26,8 +26,9 @@ positions cheaper broke a promise almost at once:
 | Answer without confirming the lead | 2 |
 | Let a replica with an unproven disk confirm the leader | 622 |
 
-So a position costs two round trips, asker to leader and leader to a majority, and cannot be
-fetched ahead. What is left to choose is how to batch.
+So a position costs two round trips, asker to leader and leader to a majority, and cannot
+simply be fetched ahead. (It can, if the shards say when it must be thrown away: [footprints](fewer-hops.md) came later.)
+What is left to choose is how to batch.
 
 ## How many requests a lane may have in flight
 
