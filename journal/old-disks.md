@@ -115,5 +115,7 @@ transfer is not used. A removed candidate's own vote is not discounted: it does 
 - Without `/dev/shm`, or in a container that gets a new one, every restart is like a reboot.
 - A node that left a group and lost its disk counts as a damaged disk of that group, for as long as some member has not
   heard that it left.
+- A member that slept while its group grew from three to five still reckons with three. Two disks from before then are a
+  majority to it.
 - A wiped follower costs its group one election, as MicroRaft's match index cannot go back.
 - The state's values have RocksDB's block checksums. Only its head, and the log's records, also carry our own seal.
