@@ -36,3 +36,4 @@ version was never committed, the one that stands was judged against the design a
 | `RulesTest`, `promotes` | It knows a promotion by D's being a voter, not by there being four. | **The same** in the one story that used it. |
 | `ArchitectureTest` | `node`, `stubs` and `proving` may use the new module `http`, which may use nothing. | **Right.** No other edge is new. The stubs now share their HTTP code with the node, so an error common to both ends would not show there; `ServerTest` and `OddServicesTest` use other people's. |
 | `CodecTest.aMethodReferenceTellsItsName` | It had not failed. `Suspendable.methodBehind` had no caller and is gone, so the test reads the text itself, as `Pattern.where` does. | Not yet checked. |
+| `BudgetTest` | It had not failed. It calls `Frames.metered`, as the core does, in place of a method that only passed the call on. | Not yet checked. |

@@ -9,15 +9,12 @@ import dev.fermata.continuations.loader.Host;
 import dev.fermata.continuations.loader.Loader;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
-import dev.fermata.continuations.runtime.Frames;
-import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
 import java.lang.reflect.Method;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,15 +97,5 @@ public final class Suspendable {
   @SuppressWarnings({"unchecked", "NullAway"}) // A copy is null only if the value is.
   public <T extends @Nullable Object> T copy(T value, HostObjects hostObjects) {
     return (T) codec.copy(value, hostObjects);
-  }
-
-  /**
-   * Calls into a program outside a continuation, to construct one of its records for instance.
-   * Without this, such a call has no budget and might never return.
-   *
-   * @throws Halt if the budget runs out
-   */
-  public static <T extends @Nullable Object> T metered(Supplier<T> call) {
-    return Frames.metered(call);
   }
 }

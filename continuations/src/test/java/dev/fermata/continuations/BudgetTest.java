@@ -3,6 +3,7 @@ package dev.fermata.continuations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Step;
 import java.util.List;
@@ -101,7 +102,7 @@ class BudgetTest {
     var run = Source.start("", "return (Supplier<Object>) () -> { while (true) {} };");
     var endless = (Supplier<?>) ((Step.Returned) run.finish()).value();
 
-    assertThatThrownBy(() -> Suspendable.metered(endless)).isInstanceOf(Halt.class);
+    assertThatThrownBy(() -> Frames.metered(endless)).isInstanceOf(Halt.class);
   }
 
   private static Halt haltOf(Run run) {

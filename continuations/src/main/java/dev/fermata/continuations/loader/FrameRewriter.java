@@ -50,7 +50,7 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
  *   if (frames.unwinding) { push the live slots and the site's number; return; }
  * </pre>
  *
- * and the method begins with {@code if (frames.rewinding)}: pop the number and the slots, and jump
+ * and the method begins with {@code if (frames.resuming)}: pop the number and the slots, and jump
  * to that site. There a call within the program is made again, to rebuild the next frame, while a
  * call of the host is replaced by its result.
  */
@@ -102,7 +102,7 @@ final class FrameRewriter {
             call(Frames.class, "wasAnnounced", Object.class, String.class),
             resumable.store(),
             frames.load(),
-            flag("rewinding"),
+            flag("resuming"),
             new JumpInsnNode(IFEQ, start),
             frames.load(),
             call(Frames.class, "popInt"),

@@ -62,12 +62,12 @@ public final class Continuation {
 
   /** Goes on, with {@code result} (boxed; null for void) as the result of the call that waited. */
   public Step resume(@Nullable Object result) {
-    return rewind(result, null);
+    return resumeWith(result, null);
   }
 
   /** Goes on, with the call that waited throwing {@code exception}. */
   public Step resumeThrowing(Throwable exception) {
-    return rewind(null, exception);
+    return resumeWith(null, exception);
   }
 
   public boolean isSuspended() {
@@ -95,12 +95,12 @@ public final class Continuation {
     references = (Object[]) state[2];
   }
 
-  private Step rewind(@Nullable Object result, @Nullable Throwable exception) {
+  private Step resumeWith(@Nullable Object result, @Nullable Throwable exception) {
     if (primitives == null || references == null) {
       throw new IllegalStateException("this continuation is not suspended");
     }
     Frames frames = Frames.open();
-    frames.beginRewind(primitives, references, result, exception);
+    frames.beginResuming(primitives, references, result, exception);
     return proceed(frames, entry.zeros());
   }
 

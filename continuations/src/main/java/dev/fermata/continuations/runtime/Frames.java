@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of the run on this thread: the stack that rewritten methods unwind into and rewind
+ * The state of the run on this thread: the stack that rewritten methods unwind into and resume
  * from, and the budget that they spend. A method looks it up once and keeps it in a local.
  *
  * <p>The budget is counted, never timed, so a runaway stops at the same instruction everywhere.
@@ -27,7 +27,7 @@ public final class Frames {
   public boolean unwinding;
 
   /** Set from a resumption until the innermost method has its frame back. */
-  public boolean rewinding;
+  public boolean resuming;
 
   long[] primitives = new long[32];
   @Nullable Object[] references = new Object[32];
@@ -55,7 +55,12 @@ public final class Frames {
     return CURRENT.get();
   }
 
-  /** Calls program code that cannot wait, on a budget of its own. */
+  /**
+   * Calls into a program outside a continuation, to construct one of its records for instance.
+   * Without this, such a call has no budget and might never return.
+   *
+   * @throws Halt if the budget runs out
+   */
   public static <T extends @Nullable Object> T metered(Supplier<T> call) {
     Frames frames = open();
     try {
@@ -83,7 +88,7 @@ public final class Frames {
   void close() {
     Arrays.fill(references, 0, referenceCount, null);
     primitiveCount = referenceCount = 0;
-    unwinding = rewinding = atWait = false;
+    unwinding = resuming = atWait = false;
     announcedReceiver = result = exception = null;
     announcedSignature = null;
     if (outer != null) {
@@ -190,7 +195,7 @@ public final class Frames {
     unwinding = true;
   }
 
-  void beginRewind(
+  void beginResuming(
       long[] savedPrimitives,
       @Nullable Object[] savedReferences,
       @Nullable Object result,
@@ -203,12 +208,12 @@ public final class Frames {
     }
     this.result = result;
     this.exception = exception;
-    rewinding = true;
+    resuming = true;
   }
 
-  /** Ends a rewind, in place of the call that waited: returns its result or throws. */
+  /** Ends a resumption, in place of the call that waited: returns its result or throws. */
   public @Nullable Object land() throws Throwable {
-    rewinding = false;
+    resuming = false;
     primitiveCount = 0;
     refuel();
     if (exception != null) {
