@@ -17,6 +17,8 @@ that was busy with other work; the pages say which.
 | [Positions](positions.md) | One sequencer, on every commit's path |
 | [A lost coordinator](lost-coordinator.md) | Noticing a death, coming back from one, and cold nodes |
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
+| [Crowds](crowds.md) | Letting other purchases pass 5,000 of one item |
+| [Overload](overload.md) | Accepted work before new work |
 | [Indexes on demand](indexes-on-demand.md) | Where tuples are kept |
 | [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |
 | [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |

@@ -72,9 +72,20 @@ Without steering, turns rescue the queue from collapse, but make it a counter.
 
 ## On real processes
 
-Three nodes on 12 cores, on a machine with a load average of 45 to 80 from other work.
-[docs/scenarios.md](../docs/scenarios.md) has the latest figures. Turns against backoff was
-measured only in virtual time.
+Three nodes on 12 cores. [docs/scenarios.md](../docs/scenarios.md) has the latest figures.
+
+**Turns against backoff**, on quiet cores, one run each of `bench hot-counter --scale 0.2`. For backoff, apply
+`experiments/space/backoff.patch` and add `--jvm-flag=-Dbackoff=100`.
+
+| 1,000 increments | Rewinds each (most) | Settled in |
+| --- | --- | --- |
+| **Turns** | 1.0 (1) | 7.8 s |
+| Backoff up to 100 ms | 135 (231) | 15.2 s |
+| Backoff up to 2 s | 12.2 (20) | 11.6 s |
+
+In virtual time eager backoff had finished first. Here its futile work is paid for, and it finishes last.
+
+The rest of this section was measured with a load average of 45 to 80 from other work.
 
 **The counter.** A turn now comes with the claims that the shard knows to be false, and the worker
 rewinds without checking them again. In two pairs of runs, 1,000 increments took 12.2 and 12.2 s before,
@@ -99,8 +110,8 @@ time, between the lane's other work.
 
 The calm p99 was 22 to 80 ms. At 4, pacing takes half or more off the bystanders' wait while there is
 stock, and still leaves it at nine times the calm one or more, against a target of three. It also breaks the
-crowd's own target of 1.5 s. So it lost, and **the bystanders' target is missed**. Meeting it would take
-a way to tell the crowd's replies from the others at the gateway, such as a hint in the reply token.
+crowd's own target of 1.5 s. So it lost. [A second try](crowds.md), which makes the
+answers wait before they are logged, did far better.
 
 ## The rules that are not obvious
 

@@ -80,5 +80,4 @@ The first pair of overload runs looked like a clear loss, and the second, in the
 the machine. The simulation then reported that it had never seen a refusal, since its clients are too few to use the leeway
 up. A lane that is 2 s late now refuses at once, which also covers a few very heavy workflows.
 
-**Still open:** accepted work is slow during a flood. In `bench overload` it took 2 to 4 s from an approval to its ack.
-Admission is all or nothing, and most of a purchase's cost comes a second after it was admitted.
+What happens once the leeway is gone has [a page of its own](overload.md).

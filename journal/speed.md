@@ -56,7 +56,7 @@ One run each, so differences under about a third mean nothing (see below).
 
 Answer-to-ack comes before CPU, so the default is a lane a core and ZGC, which costs about a third more CPU than two
 lanes. The last row is a collapse: most new work was refused, 9,591 keyed calls were sent again, and it did not recover
-within the run, though every answer was right. We did not find its cause.
+within the run, though every answer was right. [Overload](overload.md#the-collapse) has what we found later.
 
 **At a moderate load we now spend more CPU than the baseline did.** At 1,000 a second, three alternating runs each, p99
 fell from 46, 46 and 51 ms to 38, 21 and 29, and CPU rose from 5.6, 6.0 and 6.6 ms to 7.2, 7.4 and 7.3. The lanes and the

@@ -1,0 +1,60 @@
+# Crowds: letting other purchases pass
+
+**Problem.** 5,000 parked purchases of one item are approved at once. They settled in about a second, but purchases of
+other items, at 500 a second, waited 15 to 44 times as long as usual. The target is 3 times, with the crowd settled in 1.5 s.
+[A first try at pacing](hot-tuples.md#on-real-processes) had helped too little.
+
+Each figure is one run of `bench hot-item`, with three nodes on 12 quiet cores.
+
+## Where the bystanders waited
+
+The history has the time of every approval, receipt and ack. We also noted when the stubs really wrote each approval.
+
+| Where | How long |
+| --- | --- |
+| In the stubs, behind the crowd's 5,000 posts | Up to 29 ms, for those due in the first 40 ms. The stubs have since become faster: 12 ms. |
+| Until the last of the crowd had its receipt | 250 to 370 ms, in which a bystander's receipt took as long |
+| Behind the crowd's commits | The rest, up to 730 ms |
+
+The first try paced runs at the worker. By then each answer had had its workflow read from disk and had been logged, which
+is the second row. And four runs a millisecond on each lane was more than the lanes could do anyway.
+
+## The design
+
+A parked workflow tells its home the hashes of up to four channels that it has claims on. The leader keeps those of the sleepers in
+memory, so it knows a rush for one channel (`Heat`) from an answer's workflow id alone. Such answers wait in a line (`Crowds`), unread
+and unlogged, and are let in evenly, so that the last has waited 1.2 s at most. Their senders get no receipt until then, so nothing
+that was confirmed can be lost. An ordinary answer costs one lookup that finds nothing.
+
+| Spread over | Enough stock: settled, bystanders' p99 | Scarce | Three items, crossed |
+| --- | --- | --- | --- |
+| 0.9 s | 1.00 s, 92 ms | 1.10 s, 234 ms | 0.99 s, 100 ms |
+| No pacing | 0.33 s, 279 ms | 0.87 s, 593 ms | 0.85 s, 679 ms |
+| **1.2 s** | 1.25 s, 34 ms | 1.27 s, 30 ms | 1.25 s, 47 ms |
+
+The calm p99 was mostly 10 to 22 ms. **The last row flatters.** The rows ran in this order in one cluster, so it had the warmest code. In a
+fresh cluster the same setting gave 68, 179 and 68 ms. [docs/scenarios.md](../docs/scenarios.md) has the figures that count.
+
+## What we decided against, without building it
+
+- **A window of workflows in flight.** A shard without a majority would fill it, and over a slow network it would cap the item's
+  trade. A deadline can do neither.
+- **A hint in the reply token.** The gateway could hold answers back, but only the home knows how many there are in all.
+- **Newest first, with no notion of channels.** Whoever comes while the crowd is still arriving is buried in it, and those are the p99.
+
+## Wrong guesses
+
+- **That the stubs were the bottleneck.** We let due approvals overtake released ones inside them. That saved up to 29 ms of
+  some 250, so we took it out again and left the scenario as it was.
+- **That pacing is free.** At first a commit cost 1.6 ms of the lanes' time, and 5,000 in 0.9 s filled them. The bystanders' p99 stayed
+  at 120 to 790 ms, and the crossed crowd slowed from 0.86 to 1.52 s. Pacing began to work when
+  [followers stopped applying commands](followers-take-diffs.md).
+- **That a fixed rate tells a crowd.** Steady trade above it, in a channel that every workflow reads, would have waited for ever more.
+  A rush is now measured against the channel's own recent rate.
+
+## What it costs, and what is left
+
+- The crowd itself takes 1.25 s where it could take 0.3 to 0.9. A home with no other trade does not pace.
+- Bystanders who are due in the first 40 ms wait 50 to 90 ms, while the gateways read the crowd's posts from the same connections.
+- When the stock runs out, the losers cost about twice as much, in code that has never run. Compilers took 4 of 15 core-seconds.
+- Only sleepers are paced: workflows that are parked, with every open call accepted by a 202.
