@@ -51,3 +51,4 @@
 | An HTTP/2 service that says goodbye after 1,000 requests, as nginx does, dropped the calls on their way. With Node's server set up so, 94 of 2,000 purchases lost a once call, and nothing was at fault. | Calling other people's servers | A pool learns that number from the first time, and leaves at half of it. What such a server says it has not taken is still not sent again. |
 | An HTTP/2 connection whose other end had vanished kept getting calls until TCP gave up. | Reading; then `OddServicesTest` | It gets no more once it has been silent for a whole call's patience. |
 | A client that kept its HTTP/2 window shut could make a node hold any amount of responses. | Reading | Beyond 128 MiB on a connection, further responses are reset (`ServerTest`). |
+| A diff with a right checksum but an older format halted the follower that got it. | The `packets` fuzzer, with a corpus from before the format changed | It is dropped, like a damaged one. |

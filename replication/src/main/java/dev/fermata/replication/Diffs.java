@@ -39,8 +39,9 @@ final class Diffs {
 
   /** Null if it is damaged. */
   static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> placeOf) {
-    Diff diff = Seal.open(sealed.toByteArray(), Diff.parser());
-    if (diff == null) {
+    byte[] bytes = sealed.toByteArray();
+    Diff diff = Seal.hasOurFormat(bytes) ? Seal.open(bytes, Diff.parser()) : null;
+    if (diff == null || diff.getKeysCount() != diff.getValuesCount()) {
       return null;
     }
     var changes = new ArrayList<Change>(diff.getKeysCount() + diff.getDeletedCount() + 1);

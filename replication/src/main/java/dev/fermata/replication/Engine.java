@@ -195,7 +195,7 @@ final class Engine {
 
   private static void expectAccepted(CompletableFuture<?> call) {
     if (call.isCompletedExceptionally()) {
-      throw new Invariants.Broken("MicroRaft refused a call: " + call.exceptionNow());
+      throw new Invariants.Broken("MicroRaft refused a call", call.exceptionNow());
     }
   }
 

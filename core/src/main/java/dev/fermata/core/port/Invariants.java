@@ -9,6 +9,10 @@ public final class Invariants {
     public Broken(String message) {
       super(message);
     }
+
+    public Broken(String message, Throwable cause) {
+      super(message, cause);
+    }
   }
 
   public static void invariant(boolean holds, String what, Object... subjects) {

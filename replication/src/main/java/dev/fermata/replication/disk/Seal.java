@@ -33,6 +33,11 @@ public final class Seal {
     return sealed;
   }
 
+  /** Another format on the disk stops the node. What a peer sends in one is only dropped. */
+  public static boolean hasOurFormat(byte[] sealed) {
+    return sealed.length >= RECORD_AT && sealed[VERSION_AT] == VERSION;
+  }
+
   /** The record, or null if it is missing or damaged. */
   public static <T> @Nullable T open(byte @Nullable [] sealed, Parser<T> parser) {
     if (sealed == null
@@ -40,7 +45,7 @@ public final class Seal {
         || ByteBuffer.wrap(sealed).getInt() != checksum(sealed)) {
       return null;
     }
-    if (sealed[VERSION_AT] != VERSION) {
+    if (!hasOurFormat(sealed)) {
       throw new IllegalStateException(
           "Found a record of format %d, but this build reads only format %d. Nothing was changed. Run the version of Fermata that wrote it."
               .formatted(sealed[VERSION_AT], VERSION));
