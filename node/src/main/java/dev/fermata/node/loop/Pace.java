@@ -16,10 +16,13 @@ import java.util.concurrent.locks.LockSupport;
 public final class Pace {
   static final long MILLIS_BETWEEN_LOOKS = 100;
 
-  /** The lanes' mean use of a core at which resting begins, and that at which it is longest. */
-  private static final double EASY = 0.25;
+  /**
+   * The lanes' mean use of a core at which resting begins, and that at which it is longest. They
+   * were chosen for the shortest p99 at each load, not for the least CPU.
+   */
+  private static final double EASY = 0.35;
 
-  private static final double BUSY = 0.45;
+  private static final double BUSY = 0.52;
 
   /** A commit waits for about twenty turns in a row, but for only two syncs. */
   private static final long LONGEST_TURN_NANOS = MICROSECONDS.toNanos(1000);

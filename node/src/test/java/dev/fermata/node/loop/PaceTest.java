@@ -22,7 +22,7 @@ class PaceTest {
 
   @Test
   void restsGrowWithTheLoadUpToALimitAndEndWithIt() {
-    long some = after(50, 0.35);
+    long some = after(50, 0.43);
     long most = after(50, 0.6);
     assertThat(some).isPositive().isLessThan(most);
     assertThat(after(50, 1)).isEqualTo(most);
