@@ -52,3 +52,4 @@
 | An HTTP/2 connection whose other end had vanished kept getting calls until TCP gave up. | Reading; then `OddServicesTest` | It gets no more once it has been silent for a whole call's patience. |
 | A client that kept its HTTP/2 window shut could make a node hold any amount of responses. | Reading | Beyond 128 MiB on a connection, further responses are reset (`ServerTest`). |
 | A diff with a right checksum but an older format halted the follower that got it. | The `packets` fuzzer, with a corpus from before the format changed | It is dropped, like a damaged one. |
+| Each compaction of the log deleted some 400 MB at once, which held up every sync on the machine for 30 to 90 ms. | Timing each sync at 3,000 purchases a second | Files go 4 MB at a time ([waking less](waking-less.md)). |

@@ -50,11 +50,14 @@ One profile each, at 2,000 a second on a machine that was busy on its other core
 | Saving, on the lane | 6.0% | 1.7% |
 | Packing and unpacking diffs, on other threads | | 1.1% |
 | Collecting | 10.5% | 3.9% |
-| CPU ms a purchase, with the profiler on | 5.44 | 4.15 |
+
+The second profile also has that hour's cheaper calls and reads, which makes its shares look larger, not smaller.
 
 ## The price
 
 - A leader sends its state's changes as well as its log.
 - A new leader first applies what has come since the last diff, usually under 300 ms of log, and starts with cold caches.
-  A follower begins on that as soon as it knows of no leader, while the votes are on their way.
+  A follower begins on that as soon as it knows of no leader, while the votes are on their way. In 81 changes of leader at
+  2,000 a second it took 2 to 37 ms, and 8 at the median.
+- Data folders and peers of the older format are refused. Backups carry over.
 - A bug that damages a leader's state in memory reaches its followers. Before, it had to be deterministic to do so.
