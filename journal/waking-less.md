@@ -54,6 +54,8 @@ turn, but syncs of 30 to 90 ms on all three nodes at once, every 13 s. That is h
 **Wrong guess: that compaction's writes were in the way.** Beside a loop of syncs, writing 256 MB delayed none by more than
 4 ms. Deleting 256 MB let 12 syncs through in 60 ms, as the file system tells the disk of each freed block (`discard`).
 Shortening the files by 4 MB at a time left all but one sync within 2 ms, so RocksDB now deletes like that, at 96 MB a second.
+In a repeat of the run the stalls no longer came every 13 s. The machine was by then far busier, and there were still four
+of 22 to 53 ms in 58 s, at no regular interval. We do not know how many of those were ours.
 
 Compactions also move only the oldest quarter of the blob files, not the oldest half. That was not measured.
 
