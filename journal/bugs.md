@@ -53,3 +53,4 @@
 | A client that kept its HTTP/2 window shut could make a node hold any amount of responses. | Reading | Beyond 128 MiB on a connection, further responses are reset (`ServerTest`). |
 | A diff with a right checksum but an older format halted the follower that got it. | The `packets` fuzzer, with a corpus from before the format changed | It is dropped, like a damaged one. |
 | Each compaction of the log deleted some 400 MB at once, which held up every sync on the machine for 30 to 90 ms. | Timing each sync at 3,000 purchases a second | Files go 4 MB at a time ([waking less](waking-less.md)). |
+| A lane that had heard from another lane of its own node took that node for a possible relay. Its scouts were refused as malformed, and a way round a broken link was found later. | The independent check, in the nodes' logs | Packets between lanes make no way. The simulation now fails on any packet that customs refuse, and showed this at seed 2. |

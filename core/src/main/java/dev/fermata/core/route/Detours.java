@@ -116,7 +116,9 @@ public final class Detours implements Network, Network.Receiver {
   @Override
   public void receive(String node, Packet packet) {
     var detour = packet.getDetour();
-    if (!packet.hasDetour()) {
+    if (node.equals(self) && !packet.hasDetour()) {
+      user.receive(node, packet); // From another lane. This node must never pass for a relay.
+    } else if (!packet.hasDetour()) {
       arrive(node, null, packet);
     } else if (detour.hasTo()) {
       var onward = packet.toBuilder().setDetour(Detour.newBuilder().setFrom(node));

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import dev.fermata.core.customs.Customs;
 import dev.fermata.core.port.Invariants;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -46,7 +47,9 @@ public final class LogWatch extends TurboFilter {
     if (!level.isGreaterOrEqual(Level.INFO) || !WORLD.isBound()) {
       return FilterReply.NEUTRAL;
     }
-    if (format != null && level == Level.ERROR) {
+    // No simulated node lies, so a packet that is refused is as much a bug as an error is.
+    if (format != null
+        && (level == Level.ERROR || logger.getName().equals(Customs.class.getName()))) {
       WORLD.get().fail(Check.NO_ERRORS, line(format, arguments, thrown, LogWatch::traceOf));
     } else if (format != null) {
       // A stack trace would show who started the simulation, and so differ between runs of a seed.
