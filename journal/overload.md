@@ -50,6 +50,16 @@ request that it still has open (`Hosted`). We did not measure the two apart.
 **A wrong guess:** that a stricter ration is a safer one. At 4 ms it held the lanes below a load that they had carried
 before the stall, and as it kept refusing, it never ended. It is now 8 ms.
 
+## A bigger flood
+
+At 10,800 a second, which retries make several times as many requests, 3,500 a second committed. But the wait's p50 was 0.4 s and its
+p99 2.7 s. In the worst seconds acks all but stopped while receipts took 0.1 s and some lanes were idle, and half of the
+wait came after the commit had its position. That points to the driver's two threads, or to the connections that polls share with the
+refused starts. We did not settle it.
+
+We guessed that refusing had become the work, and let a gateway refuse for 20 ms, unparsed, whatever was for a home that had just
+refused (`experiments/scale/hush.patch`). Switched on and off every 10 s, **it made no difference that we could see**, so it is out.
+
 ## Still open
 
 - The first seconds of a flood are slow, with waits of 1 to 2.5 s. A lane first uses up the
