@@ -37,6 +37,7 @@ final class HomeRules {
   }
 
   static void check(Wake wake) {
+    require(!wake.hasStart() || wake.getRevision() != 0, "a new workflow has no revision");
     checkAnswers(wake.getAnswersList());
   }
 

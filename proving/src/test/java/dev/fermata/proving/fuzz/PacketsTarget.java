@@ -48,6 +48,7 @@ final class PacketsTarget implements Target {
   private MemoryNetwork network;
   private Shop shop;
   private int packets;
+  private long sent;
 
   PacketsTarget() {
     found();
@@ -134,6 +135,13 @@ final class PacketsTarget implements Target {
     }
   }
 
+  /** Lets a second pass, and counts what the nodes send each other. */
+  long packetsInASecond() {
+    long before = sent;
+    time.runFor(1_000);
+    return sent - before;
+  }
+
   /** Lets timers fire, and has every node read its disk back. */
   @Override
   public void close() {
@@ -152,6 +160,7 @@ final class PacketsTarget implements Target {
     network = new MemoryNetwork(time);
     network.setWeather(
         (_, _, packet) -> {
+          sent++;
           if (packets == 0) {
             overheard.add(packet);
           }

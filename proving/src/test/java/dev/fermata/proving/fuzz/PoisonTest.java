@@ -1,7 +1,10 @@
 package dev.fermata.proving.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.TextFormat;
 import dev.fermata.core.schema.Packet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +29,16 @@ class PoisonTest {
       for (int group = 0; group <= PacketsTarget.SHARDS; group++) {
         target.deliver(packet.toBuilder().setGroup(group).build());
       }
+    }
+  }
+
+  @Test
+  void aWakeForNoWorkflowSetsOffNoEndlessAppends() throws TextFormat.ParseException {
+    try (var target = new PacketsTarget()) {
+      long atRest = target.packetsInASecond();
+      target.deliver(TextFormat.parse("wake { workflow: 'nobody' start {} }", Packet.class));
+
+      assertThat(target.packetsInASecond()).isLessThan(2 * atRest);
     }
   }
 }
