@@ -35,8 +35,8 @@ version was never committed, the one that stands was judged against the design a
 | The planted `unconfirmed-sequencer` | It now spoils the witnesses' poll, not the leader's own confirmation. | **Was weaker; mended.** That confirmation is still the fall-back, and had lost its planted bug. `unconfirmed-fallback` is the old mistake, and is caught. |
 | `RulesTest`, `promotes` | It knows a promotion by D's being a voter, not by there being four. | **The same** in the one story that used it. |
 | `ArchitectureTest` | `node`, `stubs` and `proving` may use the new module `http`, which may use nothing. | **Right.** No other edge is new. The stubs now share their HTTP code with the node, so an error common to both ends would not show there; `ServerTest` and `OddServicesTest` use other people's. |
-| `CodecTest.aMethodReferenceTellsItsName` | It had not failed. `Suspendable.methodBehind` had no caller and is gone, so the test reads the text itself, as `Pattern.where` does. | Not yet checked. |
-| `BudgetTest` | It had not failed. It calls `Frames.metered`, as the core does, in place of a method that only passed the call on. | Not yet checked. |
+| `BudgetTest` | It had not failed. It calls `Frames.metered`, as the core does, in place of a method that only passed the call on. | **The same.** The removed method was that one call. |
+| `PaceTest` | It had not failed. Its middling load is 0.43, not 0.35, since resting now begins later. | **As strict.** It still lies between the two thresholds, and no assertion changed. |
 | `CodecTest.aMethodReferenceTellsItsName` | It had not failed. `Suspendable.methodBehind` had no caller and is gone, so the test reads the text itself, as `Pattern.where` does. | **As strict.** The reference's whole text is still compared, and a lambda must still have no name. |
 | Simulation, `HOLE`, after seed 6 failed `FINISHES` | A hole closes once its two ends are the only nodes left. | **Right.** That seed has two nodes, and replaces them three times; the hole came between the last two. No system can commit across a cut that has no way round and never heals. With any third node the hole stays as before, and the seed, its limits and all safety checks are unchanged. |
 | `CrowdsTest` | A crowd is through in 1.2 s, not 0.9, and other trade now runs beside it. | **Right.** It had not failed: the spread was changed on purpose, and the test pins the new one more tightly. |
