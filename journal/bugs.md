@@ -55,3 +55,4 @@
 | Each compaction of the log deleted some 400 MB at once, which held up every sync on the machine for 30 to 90 ms. | Timing each sync at 3,000 purchases a second | Files go 4 MB at a time ([waking less](waking-less.md)). |
 | A lane that had heard from another lane of its own node took that node for a possible relay. Its scouts were refused as malformed, and a way round a broken link was found later. | The independent check, in the nodes' logs | Packets between lanes make no way. The simulation now fails on any packet that customs refuse, and showed this at seed 2. |
 | A made-up wake with a start and no revision had its worker append for ever, a log entry each round trip. | The `packets` fuzzer ran out of memory, in three of four runs | No home sends such a wake, so it is dropped. |
+| A node whose link to the control leader was broken for good, and whose other peers had all been replaced, never heard of the newcomers through which it could have gone round. | Simulation, seed 503042 | The nodes take turns to call on those that are missing. |

@@ -25,6 +25,7 @@ final class Membership {
   private static final long TICK_MILLIS = 250;
   private static final int TICKS_UNTIL_GOSSIP = 4;
   private static final int TICKS_UNTIL_OUT_OF_TOUCH = 12;
+  private static final int TICKS_BETWEEN_CALLS = 4;
   private static final long REFUSED_PAUSE_MILLIS = 1_000;
 
   private final Commons commons;
@@ -35,6 +36,7 @@ final class Membership {
   /** The newest view that has arrived, which is ahead of the commons' while it is being saved. */
   private View newest;
 
+  private long ticksInTouch;
   private boolean saving;
   private boolean beating;
   private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
@@ -54,6 +56,8 @@ final class Membership {
     seeds.due().forEach(this::ask);
     if (silentTicks >= TICKS_UNTIL_GOSSIP) {
       askAnyPeer();
+    } else {
+      askAfterTheMissing();
     }
     beat();
   }
@@ -63,6 +67,25 @@ final class Membership {
     var names = loop.random().nextBoolean() ? peers : commons.settings().seeds();
     if (!names.isEmpty()) {
       ask(names.get(loop.random().nextInt(names.size())));
+    }
+  }
+
+  /**
+   * A node may be silent because all that it knows are dead or behind a hole. The others take turns
+   * to call on it, about one a second in all, and it then asks the caller for the view.
+   */
+  private void askAfterTheMissing() {
+    var nodes = commons.view().getNodesList();
+    if (++ticksInTouch % TICKS_BETWEEN_CALLS != 0 || nodes.isEmpty()) {
+      return;
+    }
+    long calls = ticksInTouch / TICKS_BETWEEN_CALLS;
+    var caller = nodes.get((int) (calls % nodes.size()));
+    if (caller.getId().equals(commons.self().getNode())) {
+      var missing = nodes.stream().filter(node -> !node.getUp()).toList();
+      if (!missing.isEmpty()) {
+        ask(missing.get(loop.random().nextInt(missing.size())).getId());
+      }
     }
   }
 
@@ -102,6 +125,10 @@ final class Membership {
       seeds.onAnswer(gossip);
     } else {
       router.send(node, Gossips.answer(commons, packet, lacksMyView(gossip)));
+      if (gossip.getCluster().equals(newest.getCluster())
+          && gossip.getVersion() > newest.getVersion()) {
+        ask(node);
+      }
     }
   }
 

@@ -47,7 +47,8 @@ class FoundBugsTest {
   private Home home = new Home(store);
 
   @ParameterizedTest
-  @ValueSource(longs = {19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394, 121917})
+  @ValueSource(
+      longs = {19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394, 121917, 503042})
   void aSeedThatOnceFailedPasses(long seed) {
     assertThat(Simulation.run(seed).failures()).isEmpty();
   }
