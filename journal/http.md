@@ -42,6 +42,16 @@ The relay has a purchase's exchanges and nothing else. Here it is on Vert.x and 
 
 In the last run the cold relay opened more connections than a process may have, during its warm-up; it is bounded lower now.
 
+In a whole cluster we measured only the first step, the calls: three alternating runs each at 1,500 a second, on 12 cores of a quiet machine.
+
+| | CPU ms a purchase | Answer-to-ack p50, ms | p99 |
+| --- | --- | --- | --- |
+| Before (`5ae8a45`) | 5.53, 5.57, 5.44 | 10.0, 9.5, 8.5 | 43, 20, 24 |
+| After (`678d8f8`) | 5.35, 5.15, 5.29 | 8.2, 7.4, 8.1 | 21, 20, 25 |
+
+That is 4%, where the profile had promised about twice as much, and nothing that shows in the p99. Our guess is that a lane with
+time to spare spends some of it on more and shorter turns, as [speed.md](speed.md) found before.
+
 In a later profile, at 3,000 a second and with other work done meanwhile, HTTP is 8.2% of the CPU with all its writes, and 8.3% of
 the garbage. A quarter of that CPU is the kernel sending. Sharing a connection was not measured alone.
 
