@@ -38,7 +38,8 @@ The control group's followers need their machine for its views, so a machine opt
   a summary of each segment. Nothing in it grows with the parked workflows.
 - **The simulation's proof of determinism** was that replicas agreed. They now agree by copying, so at the end of a run a
   fresh machine applies each shard's whole log without ever saving, and must give the same results and bytes. Both planted
-  mistakes (`diff-on-later-base`, `saves-differ`) fall at the first seed.
+  mistakes (`diff-on-later-base`, `saves-differ`) fall within the first two seeds. Unplanted, 3,000 seeds of the whole system
+  passed, and 3,000 of one group with damaged disks or moves as well.
 
 ## Measured
 
@@ -51,7 +52,8 @@ One profile each, at 2,000 a second on a machine that was busy on its other core
 | Packing and unpacking diffs, on other threads | | 1.1% |
 | Collecting | 10.5% | 3.9% |
 
-The second profile also has that hour's cheaper calls and reads, which makes its shares look larger, not smaller.
+The second profile also has that hour's cheaper calls and reads, which makes its shares look larger, not smaller. This step was
+not timed alone against its parent on a quiet machine.
 
 ## The price
 
