@@ -2,8 +2,8 @@
 
 **Problem.** The first version that worked cost 6.4 ms of CPU a purchase (at 500 a second on a busy machine: [baseline](baseline.md)), and at 2,000 a
 second on 12 cores its answer-to-ack ran to many seconds. The floor is a tenth of the peers' CPU at ten times their rate.
-**We did not reach it**: [docs/performance.md](../docs/performance.md) has the ratios. This page has the steps, and what
-is left.
+Tuning got us about halfway (steps 1 to 4). The rest came from [doing less](#doing-less).
+[docs/performance.md](../docs/performance.md) has the ratios.
 
 All figures are for three nodes on 12 cores of a quiet 32-vCPU AMD EPYC virtual machine, with every result checked.
 Profiles (async-profiler) were taken on a busy Xeon, so only their proportions count.
@@ -58,7 +58,7 @@ Answer-to-ack comes before CPU, so the default is a lane a core and ZGC, which c
 lanes. The last row is a collapse: most new work was refused, 9,591 keyed calls were sent again, and it did not recover
 within the run, though every answer was right. [Overload](overload.md#the-collapse) has what we found later.
 
-**At a moderate load we now spend more CPU than the baseline did.** At 1,000 a second, three alternating runs each, p99
+**At a moderate load we then spent more CPU than the baseline did.** At 1,000 a second, three alternating runs each, p99
 fell from 46, 46 and 51 ms to 38, 21 and 29, and CPU rose from 5.6, 6.0 and 6.6 ms to 7.2, 7.4 and 7.3. The lanes and the
 collector are the likely reason; the checks of packets and the metrics were added in between too.
 
@@ -68,9 +68,9 @@ Three alternating runs each said that ZGC took p99 from 81, 131 and 136 ms to 64
 then showed G1's threads in the "ZGC" nodes: the flags were sized by the cores of the pinned driver, so **both sides had
 run G1**. Identical systems had differed by 40%, outside each other's range. Three runs are too few for a p99.
 
-## What is left
+## Where tuning ended
 
-The profile is flat. At 2,000 a second with two lanes:
+The profile was flat. At 2,000 a second with two lanes:
 
 | Share | Where |
 | --- | --- |
@@ -81,7 +81,7 @@ The profile is flat. At 2,000 a second with two lanes:
 | 9% | The program and its interpreter |
 | the rest | Sockets, wake-ups, Raft, routing and saves |
 
-Two facts say where to look next.
+Two facts said where to look next.
 
 - **Most of the CPU at a moderate rate is per turn, not per purchase.** With two lanes, 1,000 a second took 5.3 cores and
   2,000 took 7.1: the second thousand cost 1.7 ms each. The interpreter takes 60 µs alone and five times that in a node,
@@ -89,9 +89,39 @@ Two facts say where to look next.
 - **A commit waits for some twenty turns in a row**, on up to six lanes. So batching more makes each purchase cheaper and
   the wait longer in the same proportion, and tuning cannot win both.
 
-The way out is fewer turns and fewer replicas doing the work, not faster code. Not built: answering the escrow's match
-in the prepare itself; skipping the check before calls when one confirmed match is all there is; and followers that take
-the leader's saved batches in place of applying each command.
+## Doing less
 
-The JIT is the other cost: compilers took a quarter of the CPU 35 s into a load, and under 1% after a minute. A cold node
-carries far less than a warm one.
+So we looked for fewer turns, fewer replicas doing the work and fewer layers, and not for faster code. A profile with no
+peak had misled us: sorted by *why* the work is done and not by method, two thirds of the applying was for followers that
+nobody asks.
+
+| Step | What it gained | How well we know |
+| --- | --- | --- |
+| [Followers take the leader's saves](followers-take-diffs.md) | Applying, saving and collecting fell from 36% of the CPU to 17% | Two profiles. Not timed alone. |
+| [HTTP beneath the framework](http.md) | The exchanges alone fell from 0.54 to 0.23 ms. In a cluster the calls' half gained 4% | Three runs each, for the calls |
+| [Guessed takes, and an early position](fewer-hops.md) | 14 turns for 24. At 3,400 a second, a third off the median and 6% off the CPU | Four runs each |
+| [Resting between turns](waking-less.md) | 15 to 30% of the CPU at high load, for a longer median | One cluster, switching every two seconds |
+| [Deleting files gently](waking-less.md#the-tail-was-deleting-files) | No more stalls of 30 to 90 ms every 13 s | Timing every sync |
+| [Less garbage in the interpreter](http.md) | 114 KB to 83 KB, and **no time** | |
+| [Other collectors, huge pages, an AOT cache](jvm.md) | **Nothing** | |
+
+The driver itself had been part of the tail: its own collector's pauses were counted as ours until it too got ZGC. So a p99
+from before commit `59661e9` is too high, except in the comparisons with the peers, where it always had that collector.
+
+## What is left
+
+The aim of 1 ms is far off. At 2,600 a second, in the middle of the steps above, no method had over 2% of the CPU:
+
+| Share | Where |
+| --- | --- |
+| 16% | The log's syncs, and RocksDB's own threads |
+| 15% | The kernel, on the lanes: sockets and wake-ups |
+| 13% | Applying and saving, on the leader |
+| 12% | Routing, and the leaders' and workers' own bookkeeping |
+| 11% | The program and its interpreter |
+| 8% | Raft |
+| 6% | Collecting garbage |
+| the rest | HTTP, which has since been halved again, and frames between nodes |
+
+The code runs several times slower in a node than alone, since each turn touches a little of everything. Going on would
+take batches by stage, so that one piece of code runs for many purchases in a row, and those lengthen the wait.
