@@ -1,8 +1,9 @@
 // Prints a verdict for each promise: node report.mjs FILE...
-// A file is a part's findings (.json), or a record (.jsonl), which is judged afresh.
+// A file is a part's findings (.json), or a record (.jsonl), which is judged afresh, with the R.faults beside R.jsonl if there is one.
 import fs from 'node:fs';
 import path from 'node:path';
 import { verdictOn } from './judge/verdict.mjs';
+import { readLines } from './rig/lines.mjs';
 
 const PROMISES = {
   1: '1. Acknowledged means saved',
@@ -20,8 +21,9 @@ const MOST_SHOWN = 8;
 
 function load(file) {
   if (!fs.existsSync(file)) return { complaints: [], coverage: {}, notes: ['DID NOT FINISH'], unfinished: true };
-  const text = fs.readFileSync(file, 'utf8');
-  return file.endsWith('.jsonl') ? verdictOn(text.split('\n')) : JSON.parse(text);
+  if (!file.endsWith('.jsonl')) return JSON.parse(fs.readFileSync(file, 'utf8'));
+  const told = file.replace(/jsonl$/, 'faults');
+  return verdictOn(readLines(file), fs.existsSync(told) ? readLines(told) : []);
 }
 
 const parts = process.argv.slice(2).map((file) => ({ name: path.parse(file).name, ...load(file) }));

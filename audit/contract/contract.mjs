@@ -9,7 +9,8 @@ import { TIDEWELL } from './tidewell.mjs';
 export async function checkContract(cluster) {
   const calls = [];
   await cluster.up(3, 3);
-  await cluster.deploy(await serve((call, means) => calls.push({ ...call, ...means })));
+  const { http } = await serve((call, means) => calls.push({ ...call, ...means }));
+  await cluster.deploy(http);
 
   const complaints = [];
   const attempt = ([name, check]) =>

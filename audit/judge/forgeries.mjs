@@ -6,6 +6,7 @@ import { majorities, realTime } from './order.mjs';
 import { answers, outcomes } from './outcomes.mjs';
 import { purchases } from './purchases.mjs';
 import { replay } from './replay.mjs';
+import { views } from './views.mjs';
 
 const swap = (record, event, change) => record.map((other) => (other === event ? { ...event, ...change } : other));
 
@@ -32,6 +33,10 @@ const FORGERIES = {
   'a read shows a staged take': ['2', replay, (record, { snapshots }) => {
     const { first } = snapshots.find(({ queries }) => queries.length === 3);
     return rewrite(record, first, ([row, ...rest]) => (row ? [{ ...row, count: row.count - 1 }, ...rest] : []));
+  }],
+  'a call rests on stock that was not there': ['2', views, (record, { purchases }) => {
+    const turnedAway = purchases.filter(({ outcome, calls }) => outcome?.reason === 'sold-out' && calls.length === 0);
+    return [...record, ...turnedAway.map(({ id, began }) => ({ kind: 'call', order: id, arrived: began }))];
   }],
   'a late read gets an early snapshot': ['3', realTime, (record, { snapshots }) =>
     swap(record, snapshots[0].first, { sent: snapshots.at(-1).first.sent, ended: snapshots.at(-1).first.ended })],

@@ -6,8 +6,9 @@ import { majorities, realTime, shardsOf } from './order.mjs';
 import { answers, ending, outcomes } from './outcomes.mjs';
 import { purchases } from './purchases.mjs';
 import { replay } from './replay.mjs';
+import { views } from './views.mjs';
 
-const RULES = [outcomes, answers, ending, replay, realTime, majorities, calls, purchases];
+const RULES = [outcomes, answers, ending, replay, views, realTime, majorities, calls, purchases];
 const REASONS = ['sold-out', 'no-funds', 'too-few-quotes', 'no-credit', 'rejected', 'approval-expired', 'cancelled', 'no-match'];
 
 export function judge(record, rules = RULES) {

@@ -3,15 +3,16 @@ import { now, sleep } from '../rig/basics.mjs';
 import { exchange, isUnknown } from '../rig/http.mjs';
 
 export class Client {
-  constructor(nodes, record, dice) {
-    Object.assign(this, { nodes, record, dice });
+  constructor(nodes, record, dice, mixesVersions) {
+    Object.assign(this, { nodes, record, dice, mixesVersions });
   }
 
   /** `about` says what the request is for, as `op` and whatever else the judge needs. */
   async send(node, about, method, path, body) {
-    const event = { kind: 'request', ...about, node: node.id, path, body, sent: now(), ended: null, status: 0 };
+    const version = this.mixesVersions ? this.dice.between(1, 2) : 1;
+    const event = { kind: 'request', ...about, node: node.id, version, path, body, sent: now(), ended: null, status: 0 };
     this.record.push(event);
-    const { status, headers, answer } = await exchange(node.http, method, path, body);
+    const { status, headers, answer } = await exchange(node.http, method, path, body, { version });
     const { 'content-type': type, 'retry-after': retryAfter } = headers;
     return Object.assign(event, { ended: now(), status, type, retryAfter, answer });
   }

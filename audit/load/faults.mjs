@@ -1,11 +1,11 @@
 // The faults. Each begins on a cluster that is whole and ready, and undoes itself.
-import { equal, now, sleep, sum, until } from '../rig/basics.mjs';
+import { now, sleep, sum, until } from '../rig/basics.mjs';
 import { isAlive } from '../rig/cluster.mjs';
 import { exchange } from '../rig/http.mjs';
 
 export class Faults {
-  constructor(cluster, record, dice) {
-    Object.assign(this, { cluster, record, dice });
+  constructor(cluster, record, dice, rush) {
+    Object.assign(this, { cluster, record, dice, rush });
   }
 
   /** The most telling come first, since a slow machine does not reach the end. */
@@ -47,9 +47,28 @@ export class Faults {
     },
   };
 
-  /** Goes through the plan once, and begins no fault after `lastStart`. */
-  async inflict(lastStart, deadline) {
-    for (const [name, fault] of Object.entries(this.plan)) {
+  /** For a rush: single links, and the worst of the others just after a burst of commits. */
+  rushPlan = {
+    'break a link': () => this.#withBrokenLink({ bothWays: true }, () => sleep(6000)),
+    'kill a minority after a burst': this.#afterBurst('kill a minority'),
+    'cut off the sequencer': this.plan['cut off the sequencer'],
+    'kill all after a burst': this.#afterBurst('kill all'),
+    'break a link one way': () => this.#withBrokenLink({ bothWays: false }, () => sleep(6000)),
+    'empty-disk trap after a burst': this.#afterBurst('empty-disk trap'),
+    'roll back a minority after a burst': this.#afterBurst('roll back a minority'),
+    'break a link and freeze a third node': () =>
+      this.#withBrokenLink({ bothWays: true }, async (others) => {
+        await sleep(3000);
+        await this.#frozen([this.dice.pick(others)], () => sleep(3000));
+      }),
+    'old-disk trap after a burst': this.#afterBurst('old-disk trap'),
+    'wipe a minority after a burst': this.#afterBurst('wipe a minority'),
+    'freeze a minority after a burst': this.#afterBurst('freeze a minority'),
+  };
+
+  /** Goes through a plan once, and begins no fault after `lastStart`. */
+  async inflict(plan, lastStart, deadline) {
+    for (const [name, fault] of Object.entries(plan)) {
       const known = await until(lastStart, async () => (this.layout = await this.#settledLayout()));
       if (!known || now() > lastStart) {
         this.record.push({ kind: 'skipped', name });
@@ -60,18 +79,6 @@ export class Faults {
         await until(deadline, () => this.#recovered());
       });
       await sleep(1500);
-    }
-  }
-
-  /** A loaded machine causes elections of its own, and those may lose calls as a fault does. */
-  async watchElections() {
-    for (let before, from = now(); ; await sleep(300)) {
-      const asked = now();
-      const layout = await this.cluster.layout(this.dice.pick(this.cluster.nodes));
-      if (!layout) continue;
-      const leaders = [layout.shards.map(({ leader }) => leader), layout.nodes.map(({ up }) => up)];
-      if (before && !equal(before, leaders)) this.record.push({ kind: 'election', from, until: now() });
-      [before, from] = [leaders, asked];
     }
   }
 
@@ -98,6 +105,25 @@ export class Faults {
       await sleep(3500);
     });
     this.cluster.start(witnesses);
+  }
+
+  #afterBurst(name) {
+    return async () => {
+      await this.rush.burst();
+      await this.plan[name]();
+    };
+  }
+
+  /** The link is one that commits need: between the sequencer's leader and a shard's. */
+  async #withBrokenLink({ bothWays }, meanwhile) {
+    const { sequencer, shards } = this.layout;
+    const leads = ({ id }) => Number(shards.some(({ leader }) => leader === id)) + 2 * Number(id === sequencer.leader);
+    const nodes = this.dice.shuffled(this.cluster.nodes).sort((a, b) => leads(b) - leads(a));
+    const [from, to] = this.dice.shuffled(nodes.slice(0, 2));
+    await this.cluster.drop([from], [to]);
+    if (bothWays) await this.cluster.drop([to], [from]);
+    await meanwhile(nodes.slice(2));
+    await this.cluster.heal();
   }
 
   async #restart(nodes, meanwhile) {

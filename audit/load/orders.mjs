@@ -14,8 +14,8 @@ export const CHANNELS = ['stock', 'escrow', 'reservations', 'orders', 'coins', '
 /** A timeout that no run reaches. */
 export const FOREVER = 3_600_000;
 
-const put = (channel, key, count, tuple = {}) => ({ channel, key, tuple, count });
-const take = (channel, key, count, match = {}) => ({ channel, key, match, count });
+export const put = (channel, key, count, tuple = {}) => ({ channel, key, tuple, count });
+export const take = (channel, key, count, match = {}) => ({ channel, key, match, count });
 
 export const OPENING = {
   put: [

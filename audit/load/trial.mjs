@@ -2,8 +2,9 @@
 import { Dice, now, sleep, until } from '../rig/basics.mjs';
 import { serve } from '../rig/door.mjs';
 import { Client } from './client.mjs';
-import { Faults } from './faults.mjs';
+import { Rush } from './rush.mjs';
 import { Services } from './services.mjs';
+import { watchElections } from './watch.mjs';
 import { Workload } from './workload.mjs';
 
 // Counted back from the deadline: the last fault needs time to pass, and the last purchases time to end.
@@ -11,19 +12,28 @@ const LAST_FAULT_MILLIS = 55_000;
 const LAST_PURCHASE_MILLIS = 40_000;
 const STOCKTAKING_MILLIS = 10_000;
 
-export async function trial(cluster, seed, deadline) {
+/**
+ * The load stops when `disturb` returns. With `rush`, a number of purchases a second, there is a rush as well, and half
+ * of the requests and of the services use HTTP/2. `door` is where the services listen.
+ */
+export async function trial(cluster, { seed, deadline, disturb, rush: perSecond = 0, door }) {
   const record = [];
-  const client = new Client(cluster.nodes, record, new Dice(seed + 1));
+  const client = new Client(cluster.nodes, record, new Dice(seed + 1), perSecond > 0);
   const services = new Services(client, record, new Dice(seed + 2));
   const workload = new Workload(client, services, new Dice(seed + 3));
-  const faults = new Faults(cluster, record, new Dice(seed + 4));
-  await cluster.deploy(await serve((call, means) => services.onCall(call, means)));
+  const rush = new Rush(workload, new Dice(seed + 5), perSecond);
+  const dice = new Dice(seed + 4);
+  const { http, h2c } = await serve((call, means) => services.onCall(call, means), door);
+  // Only suppliers get once calls, so the seed decides which version those meet.
+  const mixed = seed % 2 === 0 ? [h2c, http] : [http, h2c];
+  await cluster.deploy(...(perSecond > 0 ? mixed : [http]));
 
   await workload.start();
-  faults.watchElections();
+  if (perSecond > 0) await rush.start();
+  watchElections(cluster, record, dice);
   sleep(deadline - LAST_PURCHASE_MILLIS - now()).then(() => workload.stop());
   await sleep(8000);
-  await faults.inflict(deadline - LAST_FAULT_MILLIS, deadline - STOCKTAKING_MILLIS);
+  await disturb({ record, dice, rush, lastStart: deadline - LAST_FAULT_MILLIS, lastEnd: deadline - STOCKTAKING_MILLIS });
   workload.stop();
   await until(deadline - STOCKTAKING_MILLIS, () => workload.unfinished.size === 0);
 

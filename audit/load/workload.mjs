@@ -8,26 +8,30 @@ const READS_PER_SECOND_AND_NODE = 4;
 
 export class Workload {
   unfinished = new Set();
+  isStopped = false;
   #ids = [];
   #recentReceipts = [];
   #recentOrder = 'none';
-  #stopped = false;
 
   constructor(client, services, dice) {
     Object.assign(this, { client, services, dice });
   }
 
   async start() {
-    await this.#transact('opening', OPENING);
-    for (const key of KEYS) await this.client.insist({ op: 'place', key }, 'GET', `/v1/placement?key=${key}`);
-    const transfer = (id) => this.#transact(id, transaction(this.dice, id, this.#recentReceipts));
-    this.#every(PURCHASES_PER_SECOND, (number) => this.#buy(`po-${number}`));
-    this.#every(TRANSACTIONS_PER_SECOND, (number) => transfer(`tx-${number}`));
-    for (const node of this.client.nodes) this.#every(READS_PER_SECOND_AND_NODE, () => this.#read(node));
+    await this.open('opening', OPENING, KEYS);
+    const transfer = (id) => this.transact(id, transaction(this.dice, id, this.#recentReceipts));
+    this.every(PURCHASES_PER_SECOND, (number) => this.buy(`po-${number}`, purchase(this.dice)));
+    this.every(TRANSACTIONS_PER_SECOND, (number) => transfer(`tx-${number}`));
+    for (const node of this.client.nodes) this.every(READS_PER_SECOND_AND_NODE, () => this.#read(node));
+  }
+
+  async open(id, opening, keys) {
+    await this.transact(id, opening);
+    for (const key of keys) await this.client.insist({ op: 'place', key }, 'GET', `/v1/placement?key=${key}`);
   }
 
   stop() {
-    this.#stopped = true;
+    this.isStopped = true;
   }
 
   /** Asks for every outcome again, and has each node read everything. */
@@ -46,21 +50,21 @@ export class Workload {
     await Promise.all([...askers, ...readers]);
   }
 
-  async #every(perSecond, action) {
+  async every(perSecond, action) {
     const began = now();
-    for (let number = 0; !this.#stopped; number++) {
+    for (let number = 0; !this.isStopped; number++) {
       action(number);
       await sleep(began + (1000 * (number + 1)) / perSecond - now());
     }
   }
 
-  async #buy(id) {
-    const { input, script } = purchase(this.dice);
+  /** Returns the final status. */
+  buy(id, { input, script }) {
     this.services.scripts.set(id, script);
     this.#recentOrder = id;
     const path = `/v1/workflows/${id}`;
     const start = () => this.client.insist({ op: 'start', id }, 'PUT', path, { type: 'purchase', input });
-    await this.#track(id, async () => {
+    return this.#track(id, async () => {
       let seen = await this.#perhapsTwice(start);
       if (this.dice.chance(0.08)) this.#cancelSoon(id, script);
       if (this.dice.chance(0.03)) {
@@ -69,6 +73,7 @@ export class Workload {
       while (seen.answer.state === 'running') {
         seen = await this.client.insist({ op: 'await', id }, 'GET', `${path}?wait=8s`);
       }
+      return seen.answer;
     });
   }
 
@@ -78,13 +83,13 @@ export class Workload {
     await this.client.insist({ op: 'cancel', id }, 'DELETE', `/v1/workflows/${id}`);
   }
 
-  #transact(id, body) {
+  transact(id, body) {
     const send = () => this.client.insist({ op: 'transact', id }, 'PUT', `/v1/transactions/${id}`, body);
     return this.#track(id, async () => {
       await this.#perhapsTwice(send);
       // Straight after an ack is when a stale node would show.
       if (this.dice.chance(0.3)) {
-        const { channel, key } = body.put[0];
+        const { channel, key } = (body.put ?? body.take)[0];
         this.client.read(() => this.dice.pick(this.client.nodes), [{ channel, key }], 1000);
       }
     });
@@ -98,8 +103,9 @@ export class Workload {
   async #track(id, work) {
     this.#ids.push(id);
     this.unfinished.add(id);
-    await work();
+    const result = await work();
     this.unfinished.delete(id);
+    return result;
   }
 
   #read(node) {

@@ -1,13 +1,11 @@
 // A cluster as an operator has it: the command, cluster.json, signals, folders and a firewall.
-import { execFile, spawn } from 'node:child_process';
+import { spawn } from 'node:child_process';
 import fs from 'node:fs';
 import { fileURLToPath } from 'node:url';
-import { promisify } from 'node:util';
 import { now, range, until } from './basics.mjs';
-import { exchange } from './http.mjs';
+import { RemoteCluster, run } from './remote.mjs';
 
 const ROOT = fileURLToPath(new URL('../..', import.meta.url));
-const run = promisify(execFile);
 
 export const fermata = (...words) => run(`${ROOT}fermata`, words.map(String), { cwd: ROOT });
 
@@ -23,8 +21,9 @@ export function isAlive(node) {
   }
 }
 
-export class Cluster {
+export class Cluster extends RemoteCluster {
   constructor(dir) {
+    super([], `${ROOT}fermata`, `${ROOT}examples/tidewell/target/tidewell.jar`);
     this.dir = dir;
   }
 
@@ -42,23 +41,7 @@ export class Cluster {
     this.nodes = JSON.parse(fs.readFileSync(`${this.dir}/cluster.json`)).nodes;
   }
 
-  deploy(base) {
-    const names = ['supplier', 'credit', 'approver', 'auditor'];
-    const services = names.flatMap((name) => ['--service', `${name}=${base}/${name}`]);
-    return fermata('deploy', 'examples/tidewell/target/tidewell.jar', '--cluster', this.nodes[0].http, ...services);
-  }
-
   down = () => fermata('down', '--dir', this.dir);
-
-  async layout(node) {
-    const { status, answer } = await exchange(node.http, 'GET', '/v1/cluster', undefined, { timeout: 2000 });
-    return status === 200 ? answer : null;
-  }
-
-  async isReady() {
-    const probe = (node) => exchange(node.http, 'GET', '/health/ready', undefined, { timeout: 2000 });
-    return (await Promise.all(this.nodes.map(probe))).every(({ status }) => status === 200);
-  }
 
   signal(nodes, name) {
     nodes.filter(isAlive).forEach((node) => process.kill(node.pid, name));

@@ -2,16 +2,15 @@
 // for seconds to be accepted, and a first send then looked like a late repeat.
 import { once } from 'node:events';
 import http from 'node:http';
+import http2 from 'node:http2';
 import { text } from 'node:stream/consumers';
-import { isMainThread, parentPort, Worker } from 'node:worker_threads';
+import { isMainThread, parentPort, Worker, workerData } from 'node:worker_threads';
 import { now } from './basics.mjs';
 import { OUTSIDE, parsed } from './http.mjs';
 
-const PORT = 28400;
-
-/** Returns the services' base URL. `onCall` gets each call, and the means to end it. */
-export async function serve(onCall) {
-  const door = new Worker(new URL(import.meta.url));
+/** Returns the services' base URL for each version of HTTP. `onCall` gets each call, and the means to end it. */
+export async function serve(onCall, { host, port } = { host: OUTSIDE, port: 28400 }) {
+  const door = new Worker(new URL(import.meta.url), { workerData: { host, port } });
   await once(door, 'message');
   door.on('message', ({ number, call }) =>
     onCall(call, {
@@ -19,23 +18,31 @@ export async function serve(onCall) {
       hangUp: () => door.postMessage({ number }),
     }),
   );
-  return `http://${OUTSIDE}:${PORT}`;
+  return { http: `http://${host}:${port}`, h2c: `h2c://${host}:${port + 1}` };
 }
 
-function keepDoor() {
+async function keepDoor({ host, port }) {
   const open = new Map();
   let calls = 0;
 
-  const server = http.createServer({ requestTimeout: 0, keepAliveTimeout: 0 }, async (request, response) => {
+  async function onRequest(request, response) {
     const arrived = now();
     const bytes = await text(request).catch(() => null);
-    if (bytes === null) return;
+    // The body of an HTTP/2 request that is cut short just ends.
+    if (bytes === null || (request.aborted && parsed(bytes) === bytes)) return;
     const { 'fermata-workflow': workflow, 'idempotency-key': key, 'fermata-reply-token': token } = request.headers;
-    const call = { arrived, method: request.method, path: request.url, workflow, key, token, bytes, request: parsed(bytes) };
+    const { method, url: path, httpVersionMajor: version } = request;
+    const call = { arrived, version, method, path, workflow, key, token, bytes, request: parsed(bytes) };
     open.set(++calls, response);
     parentPort.postMessage({ number: calls, call });
-  });
-  server.listen({ host: OUTSIDE, port: PORT, backlog: 4096 }, () => parentPort.postMessage('open'));
+  }
+  const servers = [
+    http.createServer({ requestTimeout: 0, keepAliveTimeout: 0 }, onRequest),
+    // Each hang-up resets a stream, and many of those must not look like an attack.
+    http2.createServer({ maxSessionMemory: 1000, streamResetBurst: 1e6, streamResetRate: 1e6 }, onRequest),
+  ];
+  await Promise.all(servers.map((server, index) => once(server.listen({ host, port: port + index, backlog: 4096 }), 'listening')));
+  parentPort.postMessage('open');
 
   parentPort.on('message', ({ number, status, body, headers }) => {
     const response = open.get(number);
@@ -46,4 +53,4 @@ function keepDoor() {
   });
 }
 
-if (!isMainThread) keepDoor();
+if (!isMainThread) keepDoor(workerData);
