@@ -19,6 +19,10 @@ final class PeersOptions {
   private static final int SERVER_CORES = 12;
   private static final int FEWEST_DRIVER_CORES = 2;
   private static final int LOOPS = 4;
+
+  /** Only a shard's leader does its work, so each lane of each node should lead one. */
+  private static final int SHARDS = SERVER_CORES;
+
   private static final long WARM_UP_SECONDS = 40;
   private static final long WINDOW_SECONDS = 12;
 
@@ -64,6 +68,7 @@ final class PeersOptions {
     }
     divideCores(rig);
     rig.loops = given.matchedOptionValue("--loops", LOOPS);
+    rig.shards = given.matchedOptionValue("--shards", SHARDS);
     var warmUp = Duration.ofSeconds(given.matchedOptionValue("--warm-up", WARM_UP_SECONDS));
     var window = Duration.ofSeconds(given.matchedOptionValue("--duration", WINDOW_SECONDS));
     var terms = new Comparison.Terms(systems, firstRates, traffic, seed, warmUp, window, trials);
