@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * The flags of a node's JVM, for {@code fermata up} and {@code fermata node} alike. Left alone, a
- * JVM sizes itself as if it had the machine to itself. See journal/jvm.md.
+ * JVM sizes itself as if it had the machine to itself. See journal/threads-and-lanes.md.
  */
 public final class JvmFlags {
   /** Far more than a node needs, and few enough mappings for Linux's default limit. */
@@ -46,8 +46,7 @@ public final class JvmFlags {
                 "-XX:MaxRAMPercentage=" + percentOfMemory,
                 // Memory is dearest when first touched, so the heap should not shrink and grow.
                 "-Xms" + Math.clamp(192L * cores / nodes, 64, 768) + "m",
-                // More would take the cores from a cold node's lanes, when they need them most.
-                "-XX:CICompilerCount=" + Math.clamp(cores / nodes / 2, 2, 4),
+                "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 "-XX:+UseCompactObjectHeaders",
                 // No path is hot and many are warm, so smaller code compiles and runs sooner.
