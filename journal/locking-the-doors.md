@@ -40,6 +40,10 @@ Jazzer 0.30, a heap of 768 MB, inputs of up to 2 KiB, on a machine at a load of 
 | `checkpoints` | 1,000,000 | 76 | 0 |
 | `disk` | 1,000,000 | 261 | 0 |
 
+After the work on speed every target had another million: `http`, `sessions` and `packets` (three times) at 6e50f9f, and
+the others shortly before it. That found two more in `packets`, both in [bugs.md](bugs.md): a diff in
+an older format, and a wake that set off endless appends. The second was older, and had slipped through the run above.
+
 **The wrong guess was that editing bytes would do.** The first `packets` run gave whole clusters 39,864 edited copies of
 real packets, with no checks in place at all, and found nothing. With `Twist`, which changes fields, the first 4,554
 inputs found three ways to halt a node. In the end there were six:
