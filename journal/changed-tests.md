@@ -41,3 +41,5 @@ version was never committed, the one that stands was judged against the design a
 | Simulation, `HOLE`, after seed 6 failed `FINISHES` | A hole closes once its two ends are the only nodes left. | **Right.** That seed has two nodes, and replaces them three times; the hole came between the last two. No system can commit across a cut that has no way round and never heals. With any third node the hole stays as before, and the seed, its limits and all safety checks are unchanged. |
 | `CrowdsTest` | A crowd is through in 1.2 s, not 0.9, and other trade now runs beside it. | **Right.** It had not failed: the spread was changed on purpose, and the test pins the new one more tightly. |
 | `TransportTest`, garbage | Its oversized hello has the new format's byte. | **Right.** With the old byte it would be refused for that, and no longer try the size. |
+| The fuzzer's `HttpTarget`; `BindingTest`, `Stage`, `Rig`, `SpaceModelTest`, `BackupIT` and `LookingIT` | They follow changed signatures. | **The same.** No input and no assertion changed. `HttpTarget` now reaches the new server, with the same gateway and bound on sockets. `BindingTest` got stricter by the way: its check of the canonical form now meets the encoder's own bytes. |
+| Audit, when it gained the rush and HTTP/2 (929da22) | Its load, faults and clients were rearranged for reuse. | **As strict, and one rule stricter.** The three old parts keep their rates, dice, plan of faults, deadlines and HTTP/1.1. No rule of the judge was edited, and the watch for elections only moved. |
