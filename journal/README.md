@@ -16,6 +16,7 @@ that was busy with other work; the pages say which.
 | [The commit protocol](commit-protocol.md) | Two replicated writes between an answer and its ack |
 | [Positions](positions.md) | One sequencer, on every commit's path |
 | [A lost coordinator](lost-coordinator.md) | Noticing a death, coming back from one, and cold nodes |
+| [Failover](failover.md) | Detours round broken links, slow elections, and warming a node that returns |
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
 | [Crowds](crowds.md) | Letting other purchases pass 5,000 of one item |
 | [Overload](overload.md) | Accepted work before new work |
@@ -35,7 +36,7 @@ that was busy with other work; the pages say which.
 | [HTTP beneath the framework](http.md) | Fifteen exchanges a purchase, the interpreter's garbage, and a driver that keeps up |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |
 | [Peers](peers.md) | Restate and DBOS under our own driver |
-| [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines, and what still does |
+| [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
 
 | Proof | |
 | --- | --- |

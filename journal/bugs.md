@@ -36,8 +36,8 @@
 | Tidewell's reports shared the approver's timeout. One ran out during a loss of majority before it was sent, and the purchase committed without it. | The independent check | Reports have no timeout. |
 | With more nodes than replicas, one zone led every group. | Printing the charter of 300 nodes | Ties go to the zone that leads least (`three-hundred-nodes.md`). |
 | Pings grew with the load on the control leader, and with the cluster on every leader. | Counting segments on 27 machines | Two confirmations are out at most, and a node that owes answers is pinged only when silent. |
-| A leader or worker that only some nodes can reach stalls the others until that ends. | The fault runs on 300 machines | **Not fixed** (`docs/scale.md`). |
-| A shard with two live followers elected nobody for 12 s, once. | Freezing its leader on 300 machines | **Cause unknown** (`three-hundred-nodes.md`). |
+| A leader or worker that only some nodes can reach stalls the others until that ends. | The fault runs on 300 machines | Packets take a detour (`failover.md`). |
+| A shard with two live followers elected nobody for 12 s, once. | Freezing its leader on 300 machines | **Cause not proved.** A bad link between the followers gives such waits in virtual time, so requests for votes are now repeated (`failover.md`). |
 | A connection in the instant between binding the HTTP port and serving it is closed, and left a stack trace in the log. | The contract tests' search of the nodes' logs, on two cores and on a busy machine | Only the log: `EarlyBirds` drops that one warning. The connection is still closed, and the client asks again. |
 | A worker that had heard of a newer revision loaded again and again, without a pause, from a deposed leader on its own thread. In a node that spins until the leader steps down; in the simulation time stood still. | A simulation seed between 220,001 and 230,000, which never ended | It waits 50 ms before it asks again. Those seeds now take that path 24 times, and end. |
 | Just after a start, `/v1/cluster` did not name a leader among three replicas for every group. The response was not kept; by the code, a lead that changed hands between two replicas' reports was in neither. | The independent check, at bea85e2 | A survey asks such a group again until its deadline. |
@@ -56,3 +56,6 @@
 | A lane that had heard from another lane of its own node took that node for a possible relay. Its scouts were refused as malformed, and a way round a broken link was found later. | The independent check, in the nodes' logs | Packets between lanes make no way. The simulation now fails on any packet that customs refuse, and showed this at seed 2. |
 | A made-up wake with a start and no revision had its worker append for ever, a log entry each round trip. | The `packets` fuzzer ran out of memory, in three of four runs | No home sends such a wake, so it is dropped. |
 | A node whose link to the control leader was broken for good, and whose other peers had all been replaced, never heard of the newcomers through which it could have gone round. | Simulation, seed 503042 | The nodes take turns to call on those that are missing. |
+| A node behind a hole had too old a view to list the only possible relay. | Simulation, seed 2438 | Any node that it hears from may be one. |
+| After a zone's return, its calls reached their service up to 65 s late, and 109 purchases whose approvals missed the stubs' release never ended. | Healing a cut on 24 machines | A connection that acknowledges nothing for 10 s is closed. No test pins that. |
+| After a zone's return, 832 purchases waited 5 to 21 s. | Healing a cut on 120 machines, after the last fix | **Cause unknown** (`docs/scale.md`). |

@@ -59,7 +59,7 @@ It now gets one group, then two more, then four, 3 s apart, and the control grou
 wait at a return went from 0.9 and 3.1 s to 1.4 and 1.1 s. The later nodes also had a better-sized JVM, so this
 proves little, beyond that **a return still
 costs more than a kill**. The cure would be compiled code at start-up, from the JDK's ahead-of-time cache or a rehearsal.
-We have tried neither.
+[Later](failover.md#a-return) we had it run a growing share of the workflows first.
 
 ## A cold node is not an overloaded one
 

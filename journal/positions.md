@@ -28,7 +28,8 @@ positions cheaper broke a promise almost at once:
 
 So a position costs two round trips, asker to leader and leader to a majority, and cannot
 simply be fetched ahead. (It can, if the shards say when it must be thrown away: [footprints](fewer-hops.md) came later.)
-What is left to choose is how to batch.
+The two now [run side by side](failover.md#the-control-leader), and what follows is about the way before that, which remains
+the fall-back. What is left to choose is how to batch.
 
 ## How many requests a lane may have in flight
 

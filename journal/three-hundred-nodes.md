@@ -50,7 +50,9 @@ Touching the heap is not the default, since it makes every restart seconds longe
 Printing the charter for 300 nodes, to choose victims, showed all 65 leaders in the first zone. With more nodes than replicas, every
 candidate leads nothing, and every tie fell the same way. The tests had asked only that *nodes* be even. Ties now go to the zone that leads least.
 
-## What is still wrong
+## What was still wrong
+
+[Failover](failover.md) tells what became of the first three.
 
 - **Partial reachability.** We had assumed that a node is up or down for everyone, give or take a moment. This network
   leaves holes for a minute, and even a deliberate cut spreads over seconds: a third of the homes lost the control leader 2.2 s

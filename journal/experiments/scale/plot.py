@@ -78,6 +78,16 @@ def scaling():
     plot.save("scaling")
 
 
+def scaling_later():
+    rates = [200, 500, 1000, 2000, 5000, 10000, 30000]
+    plot = Plot("Answer-to-ack p99 in ms, by load", "purchases offered a second", rates, [20, 50, 100, 250, 1000], True)
+    for nodes, colour in ("3", RED), ("9", GREEN), ("27", BLUE):
+        rows = [row for row in table("steps-later") if row["nodes"] == nodes and row["warm"] == "yes"]
+        plot.line(f"{nodes} nodes", colour, points(rows, "offered", "p99"))
+        plot.dots(colour, points(rows, "offered", "p99"))
+    plot.save("scaling-later")
+
+
 def timeline(name, title, seconds, millis):
     rows = table(name)
     plot = Plot(f"{title}: answer-to-ack in ms", "second in which the answer was due", seconds, millis)
@@ -101,6 +111,8 @@ def cpu():
 
 
 scaling()
+scaling_later()
 cpu()
 timeline("churn", "5,000 purchases a second on 300 nodes", range(0, 301, 60), [10, 20, 50, 100, 200, 500, 1000])
 timeline("faults", "Silent losses at 5,000 a second", range(0, 181, 30), [10, 100, 1000, 10000, 100000])
+timeline("faults-120", "120 nodes at 5,000 a second", range(0, 201, 40), [10, 100, 1000, 10000, 100000])
