@@ -59,3 +59,4 @@
 | A node behind a hole had too old a view to list the only possible relay. | Simulation, seed 2438 | Any node that it hears from may be one. |
 | After a zone's return, its calls reached their service up to 65 s late, and 109 purchases whose approvals missed the stubs' release never ended. | Healing a cut on 24 machines | A connection that acknowledges nothing for 10 s is closed. No test pins that. |
 | After a zone's return, 832 purchases waited 5 to 21 s. | Healing a cut on 120 machines, after the last fix | **Cause unknown** (`docs/scale.md`). |
+| The benchmarks' driver gave up a connection in a flood, and then spun for over ten minutes, as Vert.x told each open stream of each failed write. The cluster had nothing left to do. | `bench overload` at `6220afe`, which gave no result | `FailedWrites`, which the nodes once needed, is now in the driver. |

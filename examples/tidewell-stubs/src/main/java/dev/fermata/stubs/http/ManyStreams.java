@@ -28,6 +28,8 @@ public final class ManyStreams {
     channel
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(WINDOW_BYTES / 2, WINDOW_BYTES));
-    channel.pipeline().addFirst(new FlushConsolidationHandler(MESSAGES_A_WRITE, true));
+    channel
+        .pipeline()
+        .addFirst(new FailedWrites(), new FlushConsolidationHandler(MESSAGES_A_WRITE, true));
   }
 }
