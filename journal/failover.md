@@ -96,5 +96,5 @@ confirms itself as before. With five replicas there are more packets in all: six
 
 We expected a lane about 18% busy at the peak, and measured **33%**, on 120 nodes. There it is also a gateway and a worker, and other nodes that led
 nothing were 13 to 24% busy. That is not comparable with the 29 to 34% on 300, so the saving is not shown, and the limit of 30% is not met.
-The leaderless counter is still not built. On paper it needs two rounds to a majority, which is 2.4 packets for each request at
-every one of five replicas, against the leader's 2 now. It would remove the stall of 0.8 s, but not the load.
+The leaderless counter was then [built as an experiment](positions.md#the-leaderless-counter-built-and-compared). In virtual time it removes the stall,
+but not the load.
