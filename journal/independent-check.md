@@ -2,7 +2,8 @@
 
 The project's own checker was written by people who knew the code, and may share its blind spots. So someone who had not
 written or read any of it listed the promises from the documents, and built [`audit/`](../audit) to test them through
-`./fermata` and HTTP alone. `audit/run` repeats the check in four minutes.
+`./fermata` and HTTP alone. `audit/run` repeats the check in two rounds of at most four minutes.
+[The latest check](#after-the-rewrite-for-speed) is at the end.
 
 ## What is promised, and how it is judged
 
@@ -10,6 +11,7 @@ written or read any of it listed the promises from the documents, and built [`au
 | --- | --- |
 | 1. Acknowledged means saved | After all faults, each node's read of everything equals the replay of the acks. No accepted id is 404 later, and no outcome changes. |
 | 2. All or nothing | Each read, over all its queries and pages, equals the replay of the commits below its position. |
+| 2. No call on a guess | Between a purchase's start and its first call, each of its lines was in stock at some position. |
 | 3. One order, in real time | Each commit's takes are met in the replay. Positions are distinct and of one width. Nothing is placed before an ack or read that ended before it began; a purchase "begins" with the last answer that it used. A node that is cut off answers no read. |
 | 4. Resumed, not repeated | A once call arrives at most once. A keyed repeat has the same key, token and bytes, follows a loss, and does not follow a confirmed reply. A result uses only refs that stood, drops no quote without cause, and has the digest that was reported, with no report left out. |
 | 5. No majority, no ack | Nothing that began while a shard had no majority, and touches it, is acknowledged in that time. A replica with an empty or old disk does not count. |
@@ -73,7 +75,7 @@ It failed, and the audit was changed in these ways. None of its records was kept
 
 ## What it cannot see
 
-- Unsynced writes: a killed process loses none. Nor does it try full or damaged disks, clocks, TLS, backups, draining, or
+- Unsynced writes, except on other machines: a killed process loses none. Nor does it try full or damaged disks, clocks, TLS, backups, draining, or
   programs other than Tidewell.
 - The moment at which a send is decided. A keyed repeat is allowed up to 2 s after a confirmed reply or a freeze. One that follows a direct
   answer or a 202 is allowed within 3 s of a fault or an election, and that is most of a run.
@@ -89,3 +91,74 @@ With no arrivals dropped, and seed 21164:
 | The same, with the survey asking again | Kept | All passed |
 
 That failure was a race, so one passing run is weak evidence for its fix. Neither run was on real machines.
+
+## After the rewrite for speed
+
+HTTP, the followers' state, the moment at which a commit takes its position, hunches, detours and pacing had all changed.
+Another checker, who also read no code, went through the documents again. They made two new claims: a worker may guess a
+match but makes no call on it unchecked, and packets go round a broken link. The old parts keep their load, faults and limits, and the audit gained:
+
+- **A rush**: 60 more purchases a second at two stalls, which sell for up to 12 s and then lack stock or money, sometimes
+  because one transaction took the rest. Restocking races the last sales. There are 60 more reads a second, of one key or all,
+  on those keys, and 30 transfers among three nearly empty tills. Half the requests and services use HTTP/2.
+- **Eleven more faults**: single links, also one way and with a third node frozen, and kills, traps and spoilt disks just after a burst.
+- **The rule against calls on a guess**, with a fifteenth forgery.
+- **`record.mjs`**, for clusters on other machines, whose faults the judge is told as a list of times.
+
+Unless a row says otherwise, the build was 8ec08a5, whose nodes are those of the frozen 6220afe.
+
+### On real machines
+
+Each node had a virtual machine of 4 cores, and each cluster 12 shards and a machine for its clients. The load was 150 purchases,
+75 transactions and about 170 reads a second, for 490 s. Each cluster was run once.
+
+| Cluster | Faults | Commits | Reads | Calls | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 3 of 5 | 14 | 80,456 | 78,920 | 282,694 | Kept |
+| 5 of 5 | 14 | 86,361 | 82,529 | 295,161 | Kept |
+| 3 of 3 | 13 | 84,782 | 80,451 | 293,965 | Kept |
+
+There were six power losses, which drop unsynced writes: of one node, twice; of two nodes of five, or one of three; of a majority; and
+of all, twice. Three deleted the marks too, as a reboot would. The second loss of all came while one disk was held to 100
+operations a second, and one node returned from it with an old disk. The rest: a node cut off, a one-way partition, a broken link,
+a pause, a kill with an old disk, a kill with empty ones, and (of five) a machine replaced by an empty one. No node was seen to stop by
+itself, and the only warnings were the right ones, about old disks. The two replaced machines took their logs with them.
+
+### On one machine
+
+"Busy" is 16 cores shared with other work, at a load average of 50 to 107. "Idle" is a virtual machine of 8 cores for each part.
+
+| Parts | Machine | Seed | Faults | Commits | Reads | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| The old three, at 6a49f0b | Busy | 286 | 22 | 10,615 | 5,855 | Kept, and 47 checks |
+| Both rushed, before the freeze | Busy | 20076 | 8 of 22 | 15,879 | 8,985 | **Failed: 8 and 1,535 transfers had not ended** |
+| 3-rushed alone, the same build, 9 minutes for 5 | Busy | 20076 | 11 | 17,262 | 12,807 | Kept |
+| The old three | Busy | 4865 | 15 of 22 | 10,496 | 5,310 | Kept, and 47 checks |
+| Both rushed, 9 minutes | Busy | 28619 | 20 of 22 | 33,301 | 25,362 | **Failed: 3,172 and 3,249 transfers had not ended** |
+| 3-replicas and 5-replicas | Idle | 4865 | 22 | 4,810 | 2,903 | Kept |
+| Both rushed | Idle | 28619 | 22 | 19,545 | 17,168 | Kept |
+
+### Found
+
+1. **On a starved machine, a backlog of transfers among hot tills did not drain. This is not fixed.** In the last failure, for over three minutes
+   after the last fault, they ended at 1 to 12 a second. Reads took 2 to 13 s, and there were 503s and elections without a fault.
+   The last reads never came, so promise 1 went untested in that run; and the judge ran out of time, so the kept records were judged afterwards.
+   In the two failures 14 and 4 reads, all in the last seconds, differed from the replay. Each was of a till, and off by the
+   amount of a transfer whose outcome was still unknown.
+
+   The audit's own client was starved too, and fell far behind its rate. To tell the two apart, the same load met a power cut of 50 s
+   on machines of their own, and went on:
+
+   | Nodes | Rush a second | Caught up after | Commits |
+   | --- | --- | --- | --- |
+   | 3 of 5, with 1 core each | 60 | about 80 s | 16,662 |
+   | 3 of 3, with 2 cores | 60 | about 25 s | 18,841 |
+   | 5 of 5, with 4 cores | 120 | about 30 s | 31,867 |
+
+   Everything ended, and nothing was wrong. (These three had no cut-off, so the report calls promise 3 untested and fails them.)
+   So the shortage of CPU is the likely cause. That does not show that no backlog can feed itself, and the passing runs do not undo the
+   failures. Nothing in the rushed parts was eased, so expect them to fail on a busy machine.
+2. **Nodes refused sound packets from each other**, with a warning and a stack trace, 15 to 44 times a node and run: a lane took its own node
+   for a detour. It was fixed before the freeze, and no later log has it.
+
+Still unseen: TLS, clocks, full or torn disks, real reboots, and rates high enough for pacing to be sure to set in.
