@@ -31,6 +31,11 @@ final class Turns {
   static final long TURN_MILLIS = 300;
 
   private static final long ASIDE_MILLIS = 500;
+
+  /** Whoever is set aside asks again, and thousands that do so often keep the holds from ending. */
+  private static final long ASIDE_MILLIS_EACH = 2;
+
+  private static final long LONGEST_ASIDE_MILLIS = 8_000;
   private static final long LONGEST_WAIT_MILLIS = 600_000;
   private static final int MOST_TICKETS = 100_000;
 
@@ -163,7 +168,8 @@ final class Turns {
   /** A waiter keeps younger ones back, which it must not do for as long as a home is down. */
   private void waitForHolds(Ticket ticket) {
     if (ticket.contested.stream().anyMatch(stake -> isStuck.test(stake.channel()))) {
-      move(ticket, Ticket.State.ASIDE, ASIDE_MILLIS);
+      long millis = tickets.size() * ASIDE_MILLIS_EACH;
+      move(ticket, Ticket.State.ASIDE, Math.clamp(millis, ASIDE_MILLIS, LONGEST_ASIDE_MILLIS));
     }
   }
 
