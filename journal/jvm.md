@@ -1,0 +1,86 @@
+# The JVM
+
+**Problem.** The code waits for memory, and ZGC has neither compressed pointers nor, where Linux gives none for shared
+memory, huge pages. We guessed that another collector would win a tenth. And a node is slow for its first minute.
+
+**No flag changed.** The one that helps a cold node came too late for the final checks. The scripts and plans are in
+[experiments/jvm](experiments/jvm). Figures are for three nodes on 12 cores of a 32-vCPU AMD EPYC virtual machine, with 12
+shards and every result checked. Each is one run, unless several are listed.
+
+## Collectors
+
+At `0f7feb3` and 2,000 a second. We ran two clusters at once to save time, which was a mistake: the first half of the machine
+was nearly always worse, so only the pauses and the memory tell much. All but the default had huge pages and a touched heap of 1 GB.
+
+| | Half | CPU ms | p50 / p99 ms | Mean pause ms | Resident GB |
+| --- | --- | --- | --- | --- | --- |
+| ZGC, the default, as the machine's first run | 1 | 8.38 | 1,373 / 6,898 | 3 | 2.7 |
+| G1, as its first run | 2 | did not finish | | | |
+| ZGC, as its last run | 2 | 4.64 | 15 / 40 | 0 | 1.8 |
+| ZGC, touched | 1 | 4.57 | 49 / 104 | 1 | 1.8 |
+| G1, 128 MB young, tenuring at 1 | 1 | 4.46 | 46 / 105 | 21 | 25 |
+| G1, 48 MB, at 0 | 1 | 4.51 | 32 / 132 | 10 | 25 |
+| Parallel, 160 MB, at 1 | 2 | 3.85 | 137 / 334 | 87 | 3.2 |
+| Parallel, 48 MB, at 0 | 2 | 3.83 | 753 / 1,292, with refusals | 68 | 5.0 |
+| Shenandoah | 2 | 4.24 | 11 / 30 | 0 | 8.0 |
+| Shenandoah, generational | 2, 1 | 4.66, 4.57 | 35 / 118, 21 / 136 | 1 | 8.3 |
+| The same, with huge pages for `malloc` | 1 | 4.72 | 19 / 71 | 1 | 8.3 |
+| The same, with the JVM's own limits on inlining | 2 | 4.50 | 14 / 33 | 0 | 8.4 |
+| The same, with 3 lanes | 1 | 3.04 | 76 / 285 | 0 | 8.2 |
+| The same, with 8 and with 24 shards | 2, 1 | 4.34, 4.84 | 15 / 43, 29 / 97 | 1 | 8.3 |
+
+A purchase lives for a second, so much of a young generation survives, and a collector that stops to copy it is out. Serial was
+not tried. Shenandoah looked a tenth cheaper, but took 8 GB. `SoftMaxHeapSize` does not bound it well: a toy program with 100 MB
+live then had 192 collections in 8 s, to ZGC's 5. Its `compact` heuristic does. So we tried that alone on the machine, in turn
+with ZGC, at `8722200` and 3,200 a second:
+
+| | CPU ms | p99 ms | Cores in the collector | Resident GB |
+| --- | --- | --- | --- | --- |
+| ZGC | 2.05, 2.12 | 29, 28 | 0.27, 0.32 | 1.7 |
+| Shenandoah, with huge pages | 2.19, 2.05 | 32, 30 | 0.46, 0.50 | 1.6 |
+| The same, with an AOT cache | 2.10 | 31 | 0.46 | 1.5 |
+| The same, with huge pages for `malloc` and more inlining | 2.14 | 73 | 0.49 | 1.6 |
+
+**The tenth was gone**, and the lanes' own CPU was the same within 2%. ZGC stays.
+
+## Shards
+
+Leads go to nodes in turn and shards to lanes in turn, so on three nodes of four lanes, 12 shards give each lane one to lead.
+At `4ad40dd` and 4,200 a second, p99 was 48 ms with 12, 114 with 8 and 268 with 24 (1.97, 1.86 and 2.15 ms of CPU). So
+`bench --peers` now has 12. Placement does not know of lanes, and nothing keeps this balance once replicas have moved.
+
+## Cold starts
+
+Answer-to-ack p99 in a new cluster's first ten seconds. The driver is cold too.
+
+| At 700 a second, `8722200` | ms | At 1,200 a second, `4ad40dd` | ms |
+| --- | --- | --- | --- |
+| ZGC | 167 | As it is | 1,051, 1,204, 589 |
+| ZGC, compilers at nice 19 | 154 | Lower thresholds for both compilers | 683, 428 |
+| Shenandoah | 266 | Profiling put off while C2 is busy | 756, 502 |
+| The same, with an AOT cache | 181 | Both | 666, 540 |
+| The same, with nice; with cache and nice | 184; 162 | No pruning of branches never taken | 672, 596 |
+| The same, with cache and profiling put off | 132 | **Two compiler threads for four** | 336, 230 |
+| The same, with C1 alone | 36 | | |
+
+- **The AOT cache lost.** Under ZGC, JDK 25 links no classes in it, and Shenandoah with one starts no better than ZGC without.
+  Training takes most of a minute. Worse, **JDK 25.0.3 ran the old code from the cache after its JAR had changed**, and said nothing.
+- **The cost is the optimiser, not loading classes**: C1 alone starts well, though it [cannot keep up](threads-and-lanes.md) later.
+  Three C2 threads take the cores from four lanes that run slow, profiling code.
+- **`-XX:CICompilerCount=2` is the one to take next.** Warm, at 2,000 a second, it had 3.28 ms of CPU and a p99 of 22 ms, against
+  3.25 and 3.21, and 18 and 15. It has not run at the highest rate, nor on a node that returns under load.
+- At 4,200 a second, "both" and "no pruning" cost 2.11 and 2.16 ms against 1.97, with a p99 of 67 and 82 against 48.
+
+Not built: rehearsing purchases inside a node before it opens its port.
+
+## Fresh memory
+
+Why had the comparison with the peers sustained 1,518 a second, when a sweep had done 2,200? Fermata goes first, on a new machine, and
+such a machine's first touch of memory is slow: **12 GiB took 31 s, and then 1.2 s.** Heaps and the page cache both pay that. The
+first table's first and third rows are the same flags, ten minutes apart. [Deleting files](waking-less.md#the-tail-was-deleting-files)
+was another cause, and has been fixed. We did not tell their shares apart, and the harness does not touch memory beforehand.
+
+**Still open.** Of the [two final runs](../docs/performance.md#results), one had a p99 of 12 ms at 1,500 a second, and the other 72 and
+74. Such a tail had been seen before, in the trial after the one at 25 a second, so we looked for something that decays while a node is
+idle. One node's logs, on another machine, showed two deoptimisations and 28 MB of heap given back in that time, which is not it.
+The slow run's machine waited 9.5 s for its host's processors, and the other 2.4 s. Its disk was not timed.
