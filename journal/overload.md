@@ -62,6 +62,8 @@ refused (`experiments/scale/hush.patch`). Switched on and off every 10 s, **it m
 
 ## Still open
 
+- One flood of the [final runs](../docs/scenarios.md#what-the-table-hides) all but stopped for its whole length, on a busy machine. We do not
+  know whether the driver or the nodes began it.
 - The first seconds of a flood are slow, with waits of 1 to 2.5 s. A lane first uses up the
   [leeway](lost-coordinator.md#a-cold-node-is-not-an-overloaded-one) that keeps a cold node from refusing.
 - A rationed cluster takes less than the most that it could. A load in between, once it has met a refusal, goes on meeting some.
