@@ -140,7 +140,7 @@ itself, and the only warnings were the right ones, about old disks. The two repl
 
 ### Found
 
-1. **On a starved machine, a backlog of transfers among hot tills did not drain. This is not fixed.** In the last failure, for over three minutes
+1. **On a starved machine, a backlog of transfers among hot tills did not drain.** ([A fix](#after-the-last-fix) followed.) In the last failure, for over three minutes
    after the last fault, they ended at 1 to 12 a second. Reads took 2 to 13 s, and there were 503s and elections without a fault.
    The last reads never came, so promise 1 went untested in that run; and the judge ran out of time, so the kept records were judged afterwards.
    In the two failures 14 and 4 reads, all in the last seconds, differed from the replay. Each was of a till, and off by the
@@ -157,8 +157,21 @@ itself, and the only warnings were the right ones, about old disks. The two repl
 
    Everything ended, and nothing was wrong. (These three had no cut-off, so the report calls promise 3 untested and fails them.)
    So the shortage of CPU is the likely cause. That does not show that no backlog can feed itself, and the passing runs do not undo the
-   failures. Nothing in the rushed parts was eased, so expect them to fail on a busy machine.
+   failures. Nothing in the rushed parts was eased.
 2. **Nodes refused sound packets from each other**, with a warning and a stack trace, 15 to 44 times a node and run: a lane took its own node
    for a detour. It was fixed before the freeze, and no later log has it.
 
 Still unseen: TLS, clocks, full or torn disks, real reboots, and rates high enough for pacing to be sure to set in.
+
+### After the last fix
+
+Reading then showed a way for that backlog to feed itself: behind a hold that is 2 s old, 3,000 waiters asked for their turn 6,000 times
+a second ([bugs](bugs.md)). With that mended, at a4bbabd, the developers ran the unchanged audit once more, on the busy machine:
+
+| Parts | Seed | Faults | Verdict |
+| --- | --- | --- | --- |
+| Both rushed, 9 minutes | 28619, as in the last failure | 22 | Kept: all 42,290 workflows ended |
+| The old three | 5616 | 22 | Kept, and 47 checks |
+
+The load average was about 35 to 40, where it had been 65 to 80, so **this does not show that the fix was the cure**. The runs on real
+machines were not repeated after it.

@@ -62,9 +62,17 @@ The bugs are in [bugs.md](bugs.md). Each batch ran on the fixes of the one befor
 | 60,000 (from 100,001, at d6cf481) | 1 | A refused append whose repeat was accepted |
 | 30,000 (from 200,001, at 8a77a8c) | 1 | It never ended: a worker loaded from a deposed leader without a pause |
 | 80,000 (from 220,001, at 8a77a8c with that mended) | 0 | |
+| 20,000 (from 500,001, at 6e50f9f, after the work for speed) | 1 | A node that knew only dead peers, and a leader behind a hole |
+| 45,000 (from 600,001, at 6220afe) | 0 | |
+| 100,000 (50,000 each from 700,001 and 800,001, at a4bbabd) | **2** | A new node never joined; see below |
 
 So seeds 200,001 to 300,000 have all passed, with 6.8 million commits: the first 20,000 before the last mend, and the
 rest after it.
+
+**Seeds 716247 and 748435 still fail**, on `NOTHING_LEFT`; the other 99,998 had 6.8 million commits. In both, a new node's link to
+one seed address is broken for good before it has joined, any other seed is then retired, and the node is left asking nobody. The
+cluster is whole without it, and an operator would give it a live seed. Either a node should learn from whoever calls it, which
+risks joining the wrong cluster, or the simulation asks too much. We have changed neither.
 
 None of the failures was in two-phase commit or the space, which had been modelled first. Most were where
 failure detection meets ownership or membership, which had not.
