@@ -171,7 +171,7 @@ a second ([bugs](bugs.md)). With that mended, at a4bbabd, the developers ran the
 | Parts | Seed | Faults | Verdict |
 | --- | --- | --- | --- |
 | Both rushed, 9 minutes | 28619, as in the last failure | 22 | Kept: all 42,290 workflows ended |
-| The old three | 5616 | 22 | Kept, and 47 checks |
+| The old three, 6 minutes | 5616 | 22 | Kept, and 47 checks |
 
 The load average was about 35 to 40, where it had been 65 to 80, so **this does not show that the fix was the cure**. The runs on real
-machines were not repeated after it.
+machines were not repeated after it. Both runs had longer than the default of 4 minutes; the rushed one had as long as its last failure.
