@@ -8,7 +8,7 @@ import dev.fermata.core.route.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
-import dev.fermata.core.space.SpaceLeader;
+import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.function.Consumer;
 
 /** Passes each request to the leader of the part that it is for. */

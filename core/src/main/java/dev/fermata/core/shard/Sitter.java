@@ -1,7 +1,7 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
-import dev.fermata.core.space.SpaceLeader;
+import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.HashSet;
 import java.util.function.BooleanSupplier;
 

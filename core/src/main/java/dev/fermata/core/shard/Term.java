@@ -11,7 +11,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.ProgramCommand;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
-import dev.fermata.core.space.SpaceLeader;
+import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -5,7 +5,7 @@ import dev.fermata.core.tuple.Json;
 import org.jspecify.annotations.Nullable;
 
 /** What a commit does to the count of one tuple. The tuple is parsed at most once, if at all. */
-final class Change {
+public final class Change {
   private final ByteString tuple;
   private final long amount;
   private @Nullable Json parsed;
@@ -15,11 +15,11 @@ final class Change {
     this.amount = amount;
   }
 
-  ByteString tuple() {
+  public ByteString tuple() {
     return tuple;
   }
 
-  long amount() {
+  public long amount() {
     return amount;
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * grant costs the same however many holds there are. Only the first claim of a pattern with
  * conditions looks at them all.
  */
-final class Escrow {
+public final class Escrow {
   private final ChannelId channel;
   private final Channels channels;
   private final PatternMap<Tally> tallies = new PatternMap<>();
@@ -37,11 +37,11 @@ final class Escrow {
     this.channels = channels;
   }
 
-  NavigableMap<Long, Stake> stakes() {
+  public NavigableMap<Long, Stake> stakes() {
     return stakes;
   }
 
-  boolean isChanging() {
+  public boolean isChanging() {
     return changers > 0;
   }
 
@@ -50,12 +50,12 @@ final class Escrow {
     return isChanging() && (!Patterns.isExact(pattern) || tallies.get(pattern) != null);
   }
 
-  Tally tally(Pattern pattern) {
+  public Tally tally(Pattern pattern) {
     var tally = tallies.get(pattern);
     return tally != null ? tally : newTally(pattern);
   }
 
-  Verdict judge(Stake stake) {
+  public Verdict judge(Stake stake) {
     var verdict = Verdict.GRANTED;
     for (var claim : stake.claims().entrySet()) {
       var possible = tally(claim.getKey()).possible(channels);

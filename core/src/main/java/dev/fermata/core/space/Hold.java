@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param number rises with each grant on this replica, and means nothing on another
  */
-record Hold(long number, Prepare prepare, List<Stake> stakes) {
-  AttemptId attempt() {
+public record Hold(long number, Prepare prepare, List<Stake> stakes) {
+  public AttemptId attempt() {
     return prepare.getAttempt();
   }
 }

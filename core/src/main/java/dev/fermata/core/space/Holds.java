@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All of a shard's holds. Most are gone before the next save, and never reach the store. */
-final class Holds {
+public final class Holds {
   private final Store store;
   private final Channels channels;
   private final NavigableMap<AttemptId, Hold> byAttempt = new TreeMap<>(Settled.ORDER);
@@ -43,21 +43,21 @@ final class Holds {
     lastSaved = lastNumber;
   }
 
-  int size() {
+  public int size() {
     return byNumber.size();
   }
 
   /** The number of the latest grant: a mark that tells the holds of now from later ones. */
-  long lastNumber() {
+  public long lastNumber() {
     return lastNumber;
   }
 
-  @Nullable Hold get(AttemptId attempt) {
+  public @Nullable Hold get(AttemptId attempt) {
     return byAttempt.get(attempt);
   }
 
   /** The holds up to a mark, oldest first. */
-  Collection<Hold> upTo(long mark) {
+  public Collection<Hold> upTo(long mark) {
     return byNumber.headMap(mark, true).values();
   }
 
@@ -68,12 +68,12 @@ final class Holds {
   }
 
   /** The holds on a channel, to look at. */
-  Escrow on(ChannelId channel) {
+  public Escrow on(ChannelId channel) {
     var escrow = escrows.get(channel);
     return escrow != null ? escrow : new Escrow(channel, channels);
   }
 
-  Verdict judge(List<Stake> stakes) {
+  public Verdict judge(List<Stake> stakes) {
     var verdict = Verdict.GRANTED;
     for (var stake : stakes) {
       verdict = Escrow.worse(verdict, on(stake.channel()).judge(stake));
@@ -82,12 +82,12 @@ final class Holds {
   }
 
   /** The counts of a pattern that may come true, depending on which holds commit. */
-  Bounds possible(Pattern pattern) {
+  public Bounds possible(Pattern pattern) {
     return on(pattern.getChannel()).tally(pattern).possible(channels);
   }
 
   /** The number of the youngest hold up to the mark that changes what a query matches, or 0. */
-  long youngestOverlapping(Query query, long mark) {
+  public long youngestOverlapping(Query query, long mark) {
     var pattern = query.getPattern();
     var selector = Stake.selector(pattern);
     Predicate<Stake> overlaps =

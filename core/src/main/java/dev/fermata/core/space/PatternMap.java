@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Patterns are filed by the values that they want equal, so thousands that each name another order
  * cost a tuple one look-up.
  */
-final class PatternMap<V> {
+public final class PatternMap<V> {
   private record Filed<V>(Predicate<Change> selector, V value) {}
 
   private final Map<ByteString, V> exact = new HashMap<>(4);
@@ -31,11 +31,11 @@ final class PatternMap<V> {
   private final Map<List<List<String>>, Map<List<ByteString>, Map<Pattern, Filed<V>>>> others =
       new LinkedHashMap<>(2);
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return exact.isEmpty() && others.isEmpty();
   }
 
-  @Nullable V get(Pattern pattern) {
+  public @Nullable V get(Pattern pattern) {
     if (Patterns.isExact(pattern)) {
       return exact.get(pattern.getExact());
     }
@@ -44,7 +44,7 @@ final class PatternMap<V> {
     return filed == null ? null : filed.value();
   }
 
-  void put(Pattern pattern, V value) {
+  public void put(Pattern pattern, V value) {
     if (Patterns.isExact(pattern)) {
       exact.put(pattern.getExact(), value);
       return;
@@ -55,7 +55,7 @@ final class PatternMap<V> {
         .put(pattern, new Filed<>(Stake.selector(pattern), value));
   }
 
-  void remove(Pattern pattern) {
+  public void remove(Pattern pattern) {
     if (Patterns.isExact(pattern)) {
       exact.remove(pattern.getExact());
       return;
@@ -72,7 +72,7 @@ final class PatternMap<V> {
   }
 
   /** For each pattern that matches a tuple of the stake, how the stake changes its count. */
-  Map<V, Long> nets(Stake stake) {
+  public Map<V, Long> nets(Stake stake) {
     var nets = new LinkedHashMap<V, Long>(4);
     for (var change : stake.changes()) {
       forEachMatching(change, value -> nets.merge(value, change.amount(), Long::sum));

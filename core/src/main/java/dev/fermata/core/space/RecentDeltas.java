@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * same. Nearly every snapshot is only milliseconds old, so just the last two segments stay in
  * memory, and a summary of the others.
  */
-final class RecentDeltas {
+public final class RecentDeltas {
   /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
-  static final long KEEP_MILLIS = 45_000;
+  public static final long KEEP_MILLIS = 45_000;
 
   private static final long SEGMENT_MILLIS = 125;
   private static final int MOST_SEGMENT_BYTES = 1 << 20;
@@ -102,18 +102,18 @@ final class RecentDeltas {
   }
 
   /** Whether every delta above this position is still known. */
-  boolean reachBackTo(Position position) {
+  public boolean reachBackTo(Position position) {
     return !SerialOrder.isBefore(position, horizon);
   }
 
   /** Visits the deltas above a position that may matter to a query, and perhaps others. */
-  void above(Position position, Query query, Consumer<Delta> visitor) {
+  public void above(Position position, Query query, Consumer<Delta> visitor) {
     int hash = ChannelHashes.of(query);
     above(position, hashes -> Arrays.binarySearch(hashes, hash) >= 0, visitor);
   }
 
   /** Visits all deltas above a position. */
-  void above(Position position, Consumer<Delta> visitor) {
+  public void above(Position position, Consumer<Delta> visitor) {
     above(position, _ -> true, visitor);
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Space {
   /** Hears of holds from inside {@link #apply}, and so should only take notes. */
-  interface Observer {
+  public interface Observer {
     default void granted() {}
 
     default void committed(Hold hold, Position position) {}
@@ -27,11 +27,11 @@ public final class Space {
     default void released(Hold hold, boolean committed) {}
   }
 
-  static final Observer NOBODY = new Observer() {};
+  public static final Observer NOBODY = new Observer() {};
 
-  final Channels channels;
-  final Holds holds;
-  final RecentDeltas recent;
+  public final Channels channels;
+  public final Holds holds;
+  public final RecentDeltas recent;
   private final Settled settled;
   private Observer observer = NOBODY;
 
@@ -40,7 +40,7 @@ public final class Space {
     this(store, Channels.USUAL_CAPACITY);
   }
 
-  Space(Store store, int cachedChannels) {
+  public Space(Store store, int cachedChannels) {
     this.channels = new Channels(store, cachedChannels);
     this.holds = new Holds(store, channels);
     this.recent = new RecentDeltas(store);
@@ -85,12 +85,12 @@ public final class Space {
     recent.clear();
   }
 
-  void observe(Observer observer) {
+  public void observe(Observer observer) {
     this.observer = observer;
   }
 
   /** What a repeat of this attempt's prepare is told, if the attempt is held or over. */
-  @Nullable Verdict standing(AttemptId attempt) {
+  public @Nullable Verdict standing(AttemptId attempt) {
     if (holds.get(attempt) != null) {
       return Verdict.GRANTED;
     }

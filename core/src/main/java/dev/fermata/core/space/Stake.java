@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** What one part claims of one channel and does to it, with repeats merged. */
-final class Stake {
+public final class Stake {
   /** More than any count, and small enough to add to another. */
   private static final long TOO_MANY = Bounds.MOST / 2;
 
@@ -29,7 +29,7 @@ final class Stake {
     this.channel = channel;
   }
 
-  static List<Stake> of(Part part) {
+  public static List<Stake> of(Part part) {
     var stakes = new LinkedHashMap<ChannelId, Stake>();
     for (var claim : part.getClaimsList()) {
       var pattern = claim.getPattern();
@@ -42,15 +42,15 @@ final class Stake {
     return List.copyOf(stakes.values());
   }
 
-  ChannelId channel() {
+  public ChannelId channel() {
     return channel;
   }
 
-  Map<Pattern, Bounds> claims() {
+  public Map<Pattern, Bounds> claims() {
     return claims;
   }
 
-  Collection<Change> changes() {
+  public Collection<Change> changes() {
     return changes.values();
   }
 
@@ -59,11 +59,11 @@ final class Stake {
     return gains;
   }
 
-  boolean takes() {
+  public boolean takes() {
     return takes;
   }
 
-  boolean puts() {
+  public boolean puts() {
     return gains > 0;
   }
 
@@ -77,7 +77,7 @@ final class Stake {
   }
 
   /** Whether either could make a claim of the other false, going by their kinds alone. */
-  boolean mayClashWith(Stake other) {
+  public boolean mayClashWith(Stake other) {
     return threatens(other) || other.threatens(this);
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * {@code count + loss - ownLoss >= min}. Moving the own loss to the right gives each claim a fixed
  * <i>floor</i> under the same sum, so only the highest floor need be tested. Likewise for ceilings.
  */
-final class Tally {
+public final class Tally {
   private static final long UNCOUNTED = -1;
 
   private final Pattern pattern;
@@ -30,7 +30,7 @@ final class Tally {
   }
 
   /** The most that the holds could take away, as a negative number, and the most they could add. */
-  Bounds swing() {
+  public Bounds swing() {
     return new Bounds(loss, gain);
   }
 

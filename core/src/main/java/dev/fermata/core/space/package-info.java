@@ -1,13 +1,9 @@
 /**
- * One shard's side of the space.
+ * One shard's side of the space: the replicated half. Start at {@link Space}. It grants {@link
+ * Holds} by the rule in {@link Escrow}, applies their deltas to the channels, and keeps the {@link
+ * RecentDeltas} that snapshots undo.
  *
- * <p>{@link Space} is the replicated half. It grants {@link Holds} by the rule in {@link Escrow},
- * applies their deltas to the channels, and keeps the {@link RecentDeltas} that snapshots undo.
- *
- * <p>{@link SpaceLeader} is the half that lives in a leader's memory: it answers matches ({@link
- * Finder}), checks and reads ({@link Readers}), wakes blocked takes ({@link Watchers}), shares out
- * hot tuples ({@link Turns}), has indexes built ({@link Indexer}) and asks about old holds ({@link
- * Inquiries}). Losing it costs time and nothing else. Neither half knows what a workflow is, beyond
- * a name.
+ * <p>It sends nothing, and does not know what a workflow is, beyond a name. Builds on {@code
+ * channel}; {@code leader} builds on it, and can change a hold only through the log.
  */
 package dev.fermata.core.space;

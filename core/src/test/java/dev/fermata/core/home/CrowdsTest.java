@@ -3,7 +3,7 @@ package dev.fermata.core.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.space.VirtualLoop;
+import dev.fermata.core.space.leader.VirtualLoop;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

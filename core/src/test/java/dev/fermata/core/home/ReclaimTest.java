@@ -10,7 +10,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.space.CountingStore;
+import dev.fermata.core.space.leader.CountingStore;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,7 +2,7 @@ package dev.fermata.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.space.VirtualLoop;
+import dev.fermata.core.space.leader.VirtualLoop;
 import org.junit.jupiter.api.Test;
 
 class RationTest {

@@ -1,9 +1,11 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.space.Escrow;
+import dev.fermata.core.space.Space;
 import dev.fermata.core.tuple.Patterns;
 import java.util.LinkedHashMap;
 import java.util.List;

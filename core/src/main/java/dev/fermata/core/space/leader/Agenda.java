@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import dev.fermata.core.port.Loop;
 import java.util.LinkedHashMap;

@@ -1,9 +1,10 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Read;
+import dev.fermata.core.space.Hold;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.Arrays;

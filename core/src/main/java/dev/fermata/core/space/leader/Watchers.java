@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +8,10 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Watch;
 import dev.fermata.core.schema.Watched;
+import dev.fermata.core.space.Bounds;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.PatternMap;
+import dev.fermata.core.space.Space;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

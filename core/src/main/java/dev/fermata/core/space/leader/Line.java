@@ -1,8 +1,10 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.schema.Contender;
+import dev.fermata.core.space.Holds;
+import dev.fermata.core.space.Stake;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.Map;

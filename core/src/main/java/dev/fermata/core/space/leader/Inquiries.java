@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import dev.fermata.core.route.Asking;
 import dev.fermata.core.route.Groups;
@@ -8,6 +8,8 @@ import dev.fermata.core.schema.Decisions;
 import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Settle;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.Holds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
@@ -10,6 +10,8 @@ import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.Space;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;

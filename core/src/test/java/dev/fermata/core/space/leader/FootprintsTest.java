@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +9,8 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.Stake;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.function.Consumer;

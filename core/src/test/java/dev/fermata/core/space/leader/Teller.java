@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Check;

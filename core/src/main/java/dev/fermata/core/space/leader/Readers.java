@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +12,9 @@ import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
+import dev.fermata.core.space.Bounds;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.Space;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

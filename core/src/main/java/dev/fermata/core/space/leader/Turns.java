@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +9,10 @@ import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Turn;
 import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.Bounds;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.Space;
+import dev.fermata.core.space.Stake;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

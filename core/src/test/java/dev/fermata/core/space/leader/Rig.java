@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +25,7 @@ import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.space.Space;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

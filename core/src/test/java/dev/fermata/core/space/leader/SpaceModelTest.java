@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +16,8 @@ import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.RecentDeltas;
+import dev.fermata.core.space.Space;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +8,8 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.RecentDeltas;
+import dev.fermata.core.space.Space;
 import dev.fermata.core.tuple.Limits;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.TupleName;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;

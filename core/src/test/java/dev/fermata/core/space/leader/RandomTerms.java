@@ -1,4 +1,4 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Condition;

@@ -1,9 +1,10 @@
-package dev.fermata.core.space;
+package dev.fermata.core.space.leader;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.TurnOutcome;
+import dev.fermata.core.space.Stake;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
