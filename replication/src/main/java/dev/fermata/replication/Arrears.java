@@ -1,7 +1,10 @@
 package dev.fermata.replication;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.store.Diffs;
+import dev.fermata.replication.store.DurableLog;
 import java.util.ArrayDeque;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.host.Host;
 import java.util.ArrayDeque;
 
 /**

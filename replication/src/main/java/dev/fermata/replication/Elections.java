@@ -1,10 +1,16 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.Vote;
+import dev.fermata.replication.store.DurableLog;
+import dev.fermata.replication.store.Farewells;
+import dev.fermata.replication.store.LogEnds;
+import dev.fermata.replication.store.StateStore;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -154,7 +160,7 @@ final class Elections {
 
   /** Followers miss a dead leader at nearly the same time. This spares them a split vote. */
   private void meetRival(String rival, Candidacy candidacy) {
-    if (isBehind(candidacy, log.lastTerm(), log.last())) {
+    if (LogEnds.isBehind(candidacy, log.lastTerm(), log.last())) {
       if (refused) {
         engine.retryElection();
       }
@@ -170,14 +176,9 @@ final class Elections {
   private boolean yieldsTo(Candidacy candidate) {
     Point applied = guard.owner.applied();
     return !engine.isVoter()
-        && isBehind(candidate, log.lastTerm(), log.last())
-        && !isBehind(candidate, applied.getTerm(), applied.getIndex())
+        && LogEnds.isBehind(candidate, log.lastTerm(), log.last())
+        && !LogEnds.isBehind(candidate, applied.getTerm(), applied.getIndex())
         && host.enforces(Rule.LEARNER_YIELDS);
-  }
-
-  static boolean isBehind(Candidacy candidate, int term, long index) {
-    return candidate.getLastTerm() < term
-        || (candidate.getLastTerm() == term && candidate.getLast() < index);
   }
 
   /** Sends the library's answer to a request. */

@@ -3,10 +3,12 @@ package dev.fermata.replication;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Invariants;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;

@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.store.DurableLog;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;

@@ -1,5 +1,8 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.store.DurableLog;
 import io.microraft.executor.RaftNodeExecutor;
 import java.time.Clock;
 import java.time.Instant;

@@ -2,9 +2,12 @@ package dev.fermata.replication;
 
 import dev.fermata.replication.Follower.Shipment;
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.store.DurableLog;
+import dev.fermata.replication.store.Keys;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import java.util.ArrayList;

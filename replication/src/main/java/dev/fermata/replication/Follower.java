@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.host.Host;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of another node in one term. Rounds are the leader's own. */

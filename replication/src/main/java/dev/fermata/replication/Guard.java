@@ -1,12 +1,14 @@
 package dev.fermata.replication;
 
 import dev.fermata.core.port.Invariants;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Accepted;
 import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Rejected;
 import dev.fermata.replication.schema.Signal;
+import dev.fermata.replication.store.DurableLog;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;

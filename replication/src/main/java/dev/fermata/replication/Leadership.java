@@ -1,11 +1,14 @@
 package dev.fermata.replication;
 
 import dev.fermata.replication.Follower.Admission;
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Rejected;
 import dev.fermata.replication.schema.Signal;
 import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.store.DurableLog;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import java.util.Arrays;

@@ -1,6 +1,9 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.store.DurableLog;
 
 /**
  * Stamps what one run of a replica sends. An answer repeats the stamp of its question, which shows

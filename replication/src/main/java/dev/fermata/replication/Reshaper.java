@@ -4,7 +4,9 @@ import static io.microraft.MembershipChangeMode.ADD_LEARNER;
 import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Candidacy;
+import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;
 import java.util.List;
 import java.util.Optional;

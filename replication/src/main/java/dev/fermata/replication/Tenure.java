@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
 import java.util.function.Consumer;
 

@@ -7,6 +7,7 @@ import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;

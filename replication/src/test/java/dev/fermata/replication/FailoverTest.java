@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.schema.Envelope;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;

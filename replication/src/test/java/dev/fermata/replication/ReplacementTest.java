@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

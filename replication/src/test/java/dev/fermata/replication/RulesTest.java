@@ -2,6 +2,8 @@ package dev.fermata.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
 import dev.fermata.replication.schema.Envelope;

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.schema.Envelope;
 import java.util.Arrays;
 import java.util.List;

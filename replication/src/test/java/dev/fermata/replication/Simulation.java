@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import dev.fermata.core.port.Log;
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
 import dev.fermata.replication.schema.Envelope;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.replication.Simulation.Faults;
 import dev.fermata.replication.Simulation.Outcome;
+import dev.fermata.replication.host.Settings;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

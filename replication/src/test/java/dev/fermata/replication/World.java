@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.testkit.memory.Scheduler;
 import java.util.ArrayList;

@@ -22,7 +22,7 @@ import dev.fermata.node.transport.Address;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
 import dev.fermata.replication.Replicas;
-import dev.fermata.replication.Settings;
+import dev.fermata.replication.host.Settings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;

@@ -6,7 +6,7 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.Replicas;
-import dev.fermata.replication.Settings;
+import dev.fermata.replication.host.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

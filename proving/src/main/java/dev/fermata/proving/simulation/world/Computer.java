@@ -81,8 +81,8 @@ public final class Computer {
     loop.jumpWallClock(wallSkewMillis);
     var limits =
         fleet.shape.tinyLogs()
-            ? dev.fermata.replication.Settings.TINY
-            : dev.fermata.replication.Settings.DEFAULT;
+            ? dev.fermata.replication.host.Settings.TINY
+            : dev.fermata.replication.host.Settings.DEFAULT;
     var replicas = new Replicas(id, loop, disk.mount(loop), limits);
     return new WatchedLogs(id, replicas, fleet.ledger, residents);
   }

@@ -1,8 +1,9 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Chunk;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Fetch;
@@ -11,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
-final class CopySender {
+public final class CopySender {
   /** Outlasts the receiver's own patience, and the time that it needs to install a copy. */
   private static final long EXPIRY_MILLIS = 15_000;
 
@@ -42,12 +43,12 @@ final class CopySender {
   private final int group;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
 
-  CopySender(Host host, int group) {
+  public CopySender(Host host, int group) {
     this.host = host;
     this.group = group;
   }
 
-  void onFetch(String receiver, Fetch fetch) {
+  public void onFetch(String receiver, Fetch fetch) {
     Copy copy = copies.get(receiver);
     if ((copy == null || copy.number != fetch.getCopy()) && fetch.getNumber() == 0) {
       begin(receiver, fetch.getCopy());
@@ -113,20 +114,20 @@ final class CopySender {
   }
 
   /** The index above which some receiver will need the log. */
-  long wantedAbove() {
+  public long wantedAbove() {
     return copies.values().stream()
         .mapToLong(copy -> copy.head.getApplied().getIndex())
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
-  void tick() {
+  public void tick() {
     if (!copies.isEmpty()) {
       dropAskedBefore(host.now() - EXPIRY_MILLIS);
     }
   }
 
-  void close() {
+  public void close() {
     dropAskedBefore(Long.MAX_VALUE);
   }
 

@@ -1,9 +1,10 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.LogHead;
@@ -18,7 +19,7 @@ import java.util.List;
  * One replica's term, vote, standing and entries. A change shows at once and is durable later, so
  * whatever must not run ahead of the disk goes through {@link #whenDurable}.
  */
-final class DurableLog {
+public final class DurableLog {
   private static final long IDLE_MILLIS = 2000;
 
   /** Not even a replica that is catching up keeps more than this from being trimmed. */
@@ -65,83 +66,83 @@ final class DurableLog {
     tail.forEach(recent::add);
   }
 
-  int term() {
+  public int term() {
     return head.getTerm();
   }
 
   /** Empty if there is none in this term. */
-  String vote() {
+  public String vote() {
     return head.getVote();
   }
 
-  Standing standing() {
+  public Standing standing() {
     return head.getStanding();
   }
 
   /** The standing that a crash would leave. */
-  Standing durableStanding() {
+  public Standing durableStanding() {
     return durableStanding;
   }
 
-  boolean isProven() {
+  public boolean isProven() {
     return standing() == Standing.PROVEN;
   }
 
   /** The log holds the entries above this index. */
-  long floor() {
+  public long floor() {
     return head.getFloor();
   }
 
-  long commit() {
+  public long commit() {
     return head.getCommit();
   }
 
-  long last() {
+  public long last() {
     return head.getLast();
   }
 
-  int lastTerm() {
+  public int lastTerm() {
     return head.getLastTerm();
   }
 
   /** See {@link Farewells}. */
-  Candidacy farewell() {
+  public Candidacy farewell() {
     return head.getFarewell();
   }
 
   /** What is to be kept if the log is erased now. */
-  LogHead remains() {
+  public LogHead remains() {
     return Farewells.after(head);
   }
 
-  long durableIndex() {
+  public long durableIndex() {
     return durableIndex;
   }
 
-  boolean isTermDurable() {
+  public boolean isTermDurable() {
     return durableTerm == term();
   }
 
-  long unsyncedBytes() {
+  public long unsyncedBytes() {
     return unsyncedBytes;
   }
 
   /** How long the oldest change has been waiting for the disk. */
-  long stalledMillis() {
+  public long stalledMillis() {
     return writes.isEmpty() ? 0 : host.now() - writes.getFirst().since;
   }
 
   /** Has at least every entry that is not yet both applied and durable. */
-  RecentEntries recent() {
+  public RecentEntries recent() {
     return recent;
   }
 
-  void setTerm(int term, String vote) {
+  public void setTerm(int term, String vote) {
     head.setTerm(term).setVote(vote);
     write();
   }
 
-  void prove() {
+  public void prove() {
     head.setStanding(Standing.PROVEN).clearFarewell();
     write();
   }
@@ -150,14 +151,14 @@ final class DurableLog {
    * Only the first is worth a write of its own, since it ends a founder's right to lead replicas
    * that have nothing. Later ones just let a restart apply more before it hears of a leader.
    */
-  void setCommit(long index) {
+  public void setCommit(long index) {
     if (commit() == StateStore.GENESIS) {
       write();
     }
     head.setCommit(index);
   }
 
-  void append(long index, Entry entry) {
+  public void append(long index, Entry entry) {
     invariant(
         index == last() + 1 && entry.getPriorTerm() == lastTerm(),
         "an entry does not continue the log");
@@ -172,7 +173,7 @@ final class DurableLog {
   }
 
   /** The records stay until they are overwritten, since only the head says what the log is. */
-  void truncateFrom(long index) {
+  public void truncateFrom(long index) {
     invariant(index > commit(), "group %s was told to drop committed entry %s", group, index);
     head.setLast(index - 1).setLastTerm(recent.get(index).getPriorTerm());
     recent.dropFrom(index);
@@ -181,7 +182,7 @@ final class DurableLog {
   }
 
   /** Empties the log, to go on from a copied state. */
-  void restartAfter(Point point) {
+  public void restartAfter(Point point) {
     long index = point.getIndex();
     distrustFrom(commit() + 1);
     head.setFloor(index).setCommit(index).setLast(index).setLastTerm(point.getTerm()).setBytes(0);
@@ -203,7 +204,7 @@ final class DurableLog {
    * @param flushed the index up to which the state no longer needs them
    * @param wanted the index above which another replica still does
    */
-  void trim(long flushed, long wanted) {
+  public void trim(long flushed, long wanted) {
     long bytes = head.getBytes();
     long surplus = bytes - host.settings.keptLogBytes();
     long count = last() - floor();
@@ -215,7 +216,7 @@ final class DurableLog {
     trimUpTo(bytes > MAX_BYTES ? upTo : Math.min(upTo, wanted));
   }
 
-  void trimUpTo(long index) {
+  public void trimUpTo(long index) {
     if (index > floor()) {
       double share = (double) (last() - index) / (last() - floor());
       head.setBytes((long) (head.getBytes() * share)).setFloor(index);
@@ -223,13 +224,13 @@ final class DurableLog {
     }
   }
 
-  void tick() {
+  public void tick() {
     boolean idle = host.now() - appendedAt > IDLE_MILLIS;
     recent.shrink(Math.min(commit(), durableIndex), idle ? 0 : host.settings.cachedLogBytes());
   }
 
   /** Runs a task once all changes so far are durable and marked, which may be now. */
-  void whenDurable(Runnable task) {
+  public void whenDurable(Runnable task) {
     if (writes.isEmpty()) {
       task.run();
     } else {
@@ -238,7 +239,7 @@ final class DurableLog {
   }
 
   /** Nothing more is written, and no waiter runs. */
-  void close() {
+  public void close() {
     closed = true;
   }
 

@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.host;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,18 +10,18 @@ import dev.fermata.replication.schema.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one loop share. */
-final class Host {
-  static final long TICK_MILLIS = 25;
+public final class Host {
+  public static final long TICK_MILLIS = 25;
 
   /** How long a leader or a follower may be silent before it is taken for dead. */
-  static final long TIMEOUT_MILLIS = 600;
+  public static final long TIMEOUT_MILLIS = 600;
 
-  final String self;
-  final Loop loop;
-  final Disk disk;
-  final Settings settings;
-  final LogWriter writer;
-  final CopyBudget copies;
+  public final String self;
+  public final Loop loop;
+  public final Disk disk;
+  public final Settings settings;
+  public final LogWriter writer;
+  public final CopyBudget copies;
 
   private Logs.@Nullable Wire wire;
   private long entriesApplied;
@@ -29,7 +29,7 @@ final class Host {
   /** Starts high, so that a time of 0 means long ago. */
   private long now = 1_000_000;
 
-  Host(String self, Loop loop, Disk disk, Settings settings) {
+  public Host(String self, Loop loop, Disk disk, Settings settings) {
     this.self = self;
     this.loop = loop;
     this.disk = disk;
@@ -38,15 +38,15 @@ final class Host {
     this.copies = new CopyBudget(loop, settings.copyBytesPerSecond());
   }
 
-  void connect(Logs.Wire wire) {
+  public void connect(Logs.Wire wire) {
     this.wire = wire;
   }
 
-  void send(String node, int group, Envelope envelope, boolean bulk) {
+  public void send(String node, int group, Envelope envelope, boolean bulk) {
     send(node, group, envelope.toByteString(), bulk);
   }
 
-  void send(String node, int group, ByteString envelope, boolean bulk) {
+  public void send(String node, int group, ByteString envelope, boolean bulk) {
     requireNonNull(wire, "connect comes before open").send(node, group, envelope, bulk);
   }
 
@@ -54,28 +54,28 @@ final class Host {
    * Milliseconds, counted in ticks. They stand still while the loop does, so that after a pause of
    * its own a replica reads its mail before it suspects anyone else.
    */
-  long now() {
+  public long now() {
     return now;
   }
 
-  void tick() {
+  public void tick() {
     now += TICK_MILLIS;
   }
 
-  void onApplied() {
+  public void onApplied() {
     entriesApplied++;
   }
 
-  boolean needsPractice() {
+  public boolean needsPractice() {
     return entriesApplied < settings.practiceEntries();
   }
 
-  boolean enforces(Rule rule) {
+  public boolean enforces(Rule rule) {
     return settings.rules().contains(rule);
   }
 
   /** A number that no other start, copy or generation has. Never 0, and never negative. */
-  long uniqueNumber() {
+  public long uniqueNumber() {
     return loop.random().nextLong(1, Long.MAX_VALUE);
   }
 }

@@ -1,11 +1,11 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import dev.fermata.replication.schema.Entry;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The end of a log, on the heap. */
-final class RecentEntries {
+public final class RecentEntries {
   /** Roughly what the objects around an entry's or a command's bytes take. */
   private static final int OVERHEAD_BYTES = 64;
 
@@ -25,16 +25,16 @@ final class RecentEntries {
     bytes += weight(entry);
   }
 
-  boolean has(long index) {
+  public boolean has(long index) {
     return index >= first && index < first + entries.size();
   }
 
-  Entry get(long index) {
+  public Entry get(long index) {
     return entries.get((int) (index - first));
   }
 
   /** The entries from an index on, until they pass a size or a count. */
-  List<Entry> from(long index, int maxBytes, int maxCount) {
+  public List<Entry> from(long index, int maxBytes, int maxCount) {
     var found = new ArrayList<Entry>();
     long size = 0;
     for (long i = index; has(i) && size < maxBytes && found.size() < maxCount; i++) {

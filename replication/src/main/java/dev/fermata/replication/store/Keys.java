@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import dev.fermata.replication.disk.Change;
 import java.nio.ByteBuffer;
@@ -9,16 +9,16 @@ import java.util.Arrays;
  * is the head. In the log the other numbers are indexes. In the state they are generations, and the
  * machine's own key follows.
  */
-final class Keys {
+public final class Keys {
   private static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
 
   private Keys() {}
 
-  static byte[] head(int group) {
+  public static byte[] head(int group) {
     return of(group, 0);
   }
 
-  static byte[] of(int group, long number) {
+  public static byte[] of(int group, long number) {
     return ByteBuffer.allocate(PREFIX_BYTES).putInt(group).putLong(number).array();
   }
 
@@ -30,7 +30,7 @@ final class Keys {
         .array();
   }
 
-  static long number(byte[] key) {
+  public static long number(byte[] key) {
     return ByteBuffer.wrap(key).getLong(Integer.BYTES);
   }
 
@@ -43,7 +43,7 @@ final class Keys {
     return new Change.DeleteRange(of(group, from), of(group, to));
   }
 
-  static Change deleteGroup(int group) {
+  public static Change deleteGroup(int group) {
     return new Change.DeleteRange(head(group), head(group + 1));
   }
 }

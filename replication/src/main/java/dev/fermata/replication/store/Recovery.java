@@ -1,6 +1,8 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Mark;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * far as it continues that state in one piece. Nothing is written, so a disk that was put in by
  * mistake can still be taken out.
  */
-final class Recovery {
+public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   /** No cause for alarm: it is how every replica but a founder begins. */
@@ -36,7 +38,8 @@ final class Recovery {
   private boolean diverges;
   private String damage = "";
 
-  Recovery(Host host, int group, StateHead state, @Nullable LogHead found, boolean founding) {
+  public Recovery(
+      Host host, int group, StateHead state, @Nullable LogHead found, boolean founding) {
     this.host = host;
     this.group = group;
     this.state = state;
@@ -78,22 +81,22 @@ final class Recovery {
   }
 
   /** Whether this is the first start of a founder. */
-  boolean founds() {
+  public boolean founds() {
     return founds;
   }
 
   /** What was found wrong, in words for an operator; empty if nothing. */
-  String damage() {
+  public String damage() {
     return damage;
   }
 
   /** What is to be kept if the log is erased unread. */
-  LogHead remains() {
+  public LogHead remains() {
     return Farewells.after(head);
   }
 
   /** Applies the committed entries that the state lacks, and returns the log. */
-  DurableLog replay(Consumer<Entry> apply, Runnable afterSync) {
+  public DurableLog replay(Consumer<Entry> apply, Runnable afterSync) {
     long applied = reached;
     if (applied < head.getFloor()) {
       lose("its state is missing, or older than its log");

@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.host;
 
 /**
  * What is enforced around MicroRaft. Each can be switched off in {@link Settings}, only to show

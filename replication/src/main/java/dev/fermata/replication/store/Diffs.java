@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
@@ -14,9 +14,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Packs a leader's save for its followers, and unpacks it. Both are work for another thread. */
-final class Diffs {
+public final class Diffs {
   /** A diff as a follower's disk takes it. */
-  record Unpacked(long from, long to, int toTerm, List<Change> changes) {}
+  public record Unpacked(long from, long to, int toTerm, List<Change> changes) {}
 
   private Diffs() {}
 
@@ -38,7 +38,7 @@ final class Diffs {
   }
 
   /** Null if it is damaged. */
-  static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> placeOf) {
+  public static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> placeOf) {
     byte[] bytes = sealed.toByteArray();
     Diff diff = Seal.hasOurFormat(bytes) ? Seal.open(bytes, Diff.parser()) : null;
     if (diff == null || diff.getKeysCount() != diff.getValuesCount()) {

@@ -1,10 +1,11 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.StateHead;
@@ -17,15 +18,15 @@ import org.jspecify.annotations.Nullable;
  * One generation of a replica's state. A write is first unsaved, then saved (readable from the
  * disk, together with the point that it belongs to), and at last flushed.
  */
-final class StateStore implements Store {
+public final class StateStore implements Store {
   /** Every replica is born with this index committed, so it always has a place to tell a leader. */
-  static final long GENESIS = 1;
+  public static final long GENESIS = 1;
 
   /** Followers work out a larger save for themselves. It would clog their links. */
   private static final long MAX_DIFF_BYTES = 8 << 20;
 
   /** Who is sent what a leader saves. */
-  interface Audience {
+  public interface Audience {
     void share(long from, ByteString diff);
   }
 
@@ -41,7 +42,7 @@ final class StateStore implements Store {
   private long savedIndex;
   private long flushedIndex;
 
-  StateStore(Host host, int group, StateHead head) {
+  public StateStore(Host host, int group, StateHead head) {
     this.host = host;
     this.group = group;
     generation = head.getGeneration();
@@ -50,7 +51,7 @@ final class StateStore implements Store {
   }
 
   /** The head of a state to which nothing has been applied. */
-  static StateHead genesis(Host host, List<String> founders) {
+  public static StateHead genesis(Host host, List<String> founders) {
     return StateHead.newBuilder()
         .setGeneration(host.uniqueNumber())
         .setApplied(
@@ -83,28 +84,28 @@ final class StateStore implements Store {
     }
   }
 
-  long unsavedBytes() {
+  public long unsavedBytes() {
     return unsaved.bytes();
   }
 
-  boolean isSaving() {
+  public boolean isSaving() {
     return saving;
   }
 
-  long savedIndex() {
+  public long savedIndex() {
     return savedIndex;
   }
 
-  long flushedIndex() {
+  public long flushedIndex() {
     return flushedIndex;
   }
 
-  void onFlushed(long index) {
+  public void onFlushed(long index) {
     flushedIndex = Math.max(flushedIndex, index);
   }
 
   /** Saves the writes so far as the state at this point. No other save may be under way. */
-  void save(Point applied, DurableLog log, @Nullable Audience audience, Runnable saved) {
+  public void save(Point applied, DurableLog log, @Nullable Audience audience, Runnable saved) {
     Overlay writes = unsaved;
     long from = savedIndex;
     boolean shared = audience != null && writes.bytes() <= MAX_DIFF_BYTES;
@@ -121,7 +122,7 @@ final class StateStore implements Store {
   }
 
   /** Saves what a leader has written since this state's point. Nothing may be read meanwhile. */
-  void take(Diffs.Unpacked diff, Point applied, DurableLog log, Runnable saved) {
+  public void take(Diffs.Unpacked diff, Point applied, DurableLog log, Runnable saved) {
     unsaved = new Overlay(onDisk);
     saving = true;
     write(diff.changes(), applied, log, saved);
@@ -156,12 +157,12 @@ final class StateStore implements Store {
   }
 
   /** A save that is still being packed must not land after the switch to a copy, or an erasure. */
-  void close() {
+  public void close() {
     closed = true;
   }
 
   /** Deletes what a crash in the middle of a copy has left under other generations. */
-  void sweep() {
+  public void sweep() {
     for (var range :
         List.of(
             Keys.delete(group, 1, generation),
@@ -178,11 +179,11 @@ final class StateStore implements Store {
     }
   }
 
-  Change erasure() {
+  public Change erasure() {
     return Keys.delete(group, generation, generation + 1);
   }
 
-  byte[] placeOf(byte[] key) {
+  public byte[] placeOf(byte[] key) {
     return Keys.of(group, generation, key);
   }
 

@@ -1,8 +1,9 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Chunk;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Fetch;
@@ -16,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * Gathers one copy of another replica's state under a new generation, beside the state in use. It
  * asks for a chunk when the one before is written, so a copy of any size takes one chunk of heap.
  */
-final class CopyReceiver {
+public final class CopyReceiver {
   private static final long FIRST_RETRY_MILLIS = 400;
   private static final long PATIENCE_MILLIS = 10_000;
   private static final ByteString LOWEST_BYTE = ByteString.copyFrom(new byte[1]);
 
-  final String source;
+  public final String source;
 
   private final Host host;
   private final int group;
@@ -34,8 +35,8 @@ final class CopyReceiver {
   private boolean writing;
   private boolean ended;
 
-  /** The caller has taken a place in the {@link CopyBudget}, which this gives back. */
-  CopyReceiver(Host host, int group, String source, Consumer<StateHead> complete) {
+  /** The caller has taken a place in the {@code CopyBudget}, which this gives back. */
+  public CopyReceiver(Host host, int group, String source, Consumer<StateHead> complete) {
     this.host = host;
     this.group = group;
     this.source = source;
@@ -46,7 +47,7 @@ final class CopyReceiver {
     ask();
   }
 
-  void onChunk(ByteString sealed) {
+  public void onChunk(ByteString sealed) {
     Chunk chunk = Seal.open(sealed.toByteArray(), Chunk.parser());
     if (chunk == null
         || writing
@@ -91,25 +92,25 @@ final class CopyReceiver {
     host.send(source, group, Envelope.newBuilder().setFetch(wanted).build(), false);
   }
 
-  void tick() {
+  public void tick() {
     if (!writing && host.now() >= retryAt) {
       ask();
     }
   }
 
   /** A source is given less time once another replica leads. */
-  boolean isStuck(@Nullable String leader) {
+  public boolean isStuck(@Nullable String leader) {
     long patience =
         leader == null || leader.equals(source) ? PATIENCE_MILLIS : 2 * FIRST_RETRY_MILLIS;
     return !writing && host.now() - progressAt > patience;
   }
 
-  void finish() {
+  public void finish() {
     ended = true;
     host.copies.stopReceiving();
   }
 
-  void abandon() {
+  public void abandon() {
     finish();
     host.disk.writeState(List.of(Keys.delete(group, generation, generation + 1)), () -> {});
   }

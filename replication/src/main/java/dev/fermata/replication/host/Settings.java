@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.host;
 
 import java.util.Collections;
 import java.util.EnumSet;

@@ -1,9 +1,9 @@
-package dev.fermata.replication;
+package dev.fermata.replication.host;
 
 import dev.fermata.core.port.Loop;
 
 /** Keeps a loop's copies of state from crowding out its other work. */
-final class CopyBudget {
+public final class CopyBudget {
   private static final int MAX_INCOMING = 8;
 
   private final Loop loop;
@@ -17,7 +17,7 @@ final class CopyBudget {
     freeAt = loop.millis();
   }
 
-  boolean tryStartReceiving() {
+  public boolean tryStartReceiving() {
     if (incoming == MAX_INCOMING) {
       return false;
     }
@@ -25,12 +25,12 @@ final class CopyBudget {
     return true;
   }
 
-  void stopReceiving() {
+  public void stopReceiving() {
     incoming--;
   }
 
   /** Runs a task that sends this many bytes, once those before it have had their time. */
-  void pace(int bytes, Runnable send) {
+  public void pace(int bytes, Runnable send) {
     long wait = Math.max(0, freeAt - loop.millis());
     freeAt = loop.millis() + wait + bytes * 1000L / bytesPerSecond;
     loop.after(wait, send);

@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Disk;

@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.store;
 
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.LogHead;
@@ -9,7 +9,7 @@ import dev.fermata.replication.schema.LogHeadOrBuilder;
  * member that slept through its absence still counts it as a voter. Its empty disk would then be
  * one loss more than the group had reckoned with, so it votes as if it still had that log.
  */
-final class Farewells {
+public final class Farewells {
   private Farewells() {}
 
   /** The head that takes the place of an erased log. */
@@ -25,7 +25,7 @@ final class Farewells {
   }
 
   /** Whether the erased log would have refused this one. */
-  static boolean forbid(Candidacy farewell, Candidacy candidate) {
-    return Elections.isBehind(candidate, farewell.getLastTerm(), farewell.getLast());
+  public static boolean forbid(Candidacy farewell, Candidacy candidate) {
+    return LogEnds.isBehind(candidate, farewell.getLastTerm(), farewell.getLast());
   }
 }

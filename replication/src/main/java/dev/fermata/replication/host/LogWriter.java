@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.host;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.replication.disk.Change;
@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Gathers what a loop's logs wrote in one turn, so that it costs one hand-over to the disk. */
-final class LogWriter {
-  interface Source {
+public final class LogWriter {
+  public interface Source {
     /** Adds its changes to the list, and returns what to do once they are durable. */
     Runnable drainTo(List<Change> changes);
   }
@@ -22,7 +22,7 @@ final class LogWriter {
     this.disk = disk;
   }
 
-  void enlist(Source source) {
+  public void enlist(Source source) {
     if (waiting.isEmpty()) {
       loop.soon(this::write);
     }
