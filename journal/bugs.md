@@ -61,3 +61,4 @@
 | After a zone's return, 832 purchases waited 5 to 21 s. | Healing a cut on 120 machines, after the last fix | **Cause unknown** (`docs/scale.md`). |
 | The benchmarks' driver gave up a connection in a flood, and then spun for over ten minutes, as Vert.x told each open stream of each failed write. The cluster had nothing left to do. | `bench overload` at `6220afe`, which gave no result | `FailedWrites`, which the nodes once needed, is now in the driver. |
 | Behind a hold that was 2 s old, every waiter was set aside for 500 ms and then asked again. With 3,000 of them that was 6,000 requests a second, which on a starved node may be what kept the holds old. | The independent check's backlog that did not drain; then reading, and `StuckHoldTest` | The longer the line, the longer they stand aside: about 500 requests a second, and 8 s at most. |
+| A new node never joined if its link to its seed was broken, although other members called on it. | Simulation, seeds 716247 and 748435 | [A member that knows that seed to be up hands over its view](simulation.md#what-it-found) (`FoundingTest`). |

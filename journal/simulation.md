@@ -69,10 +69,18 @@ The bugs are in [bugs.md](bugs.md). Each batch ran on the fixes of the one befor
 So seeds 200,001 to 300,000 have all passed, with 6.8 million commits: the first 20,000 before the last mend, and the
 rest after it.
 
-**Seeds 716247 and 748435 still fail**, on `NOTHING_LEFT`; the other 99,998 had 6.8 million commits. In both, a new node's link to
-one seed address is broken for good before it has joined, any other seed is then retired, and the node is left asking nobody. The
-cluster is whole without it, and an operator would give it a live seed. Either a node should learn from whoever calls it, which
-risks joining the wrong cluster, or the simulation asks too much. We have changed neither.
+**Seeds 716247 and 748435** failed on `NOTHING_LEFT`; the other 99,998 had 6.8 million commits. In both, a new node's link to
+one seed address is broken for good before it has joined, any other seed is then retired, and the node is left asking nobody.
+Members did call on it, as one of their own seeds.
+
+| | |
+| --- | --- |
+| Join whoever calls | Not tried. A cluster calls on its lost nodes' addresses, which another may have been given. |
+| Join a caller whose view lists one of the node's seeds | Not tried. The last node of a dead cluster has such a view for ever. |
+| **The node names its seeds, and a member that is in touch hands over its view if one of them is up in it** | Chosen. That seed would have sent the same view. |
+
+Both seeds pass unchanged, and `FoundingTest` has the story and both captures. A blank node whose seeds have *all* left the
+cluster still needs a live one from its operator.
 
 None of the failures was in two-phase commit or the space, which had been modelled first. Most were where
 failure detection meets ownership or membership, which had not.

@@ -4,6 +4,7 @@ import dev.fermata.core.control.Views;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
+import java.util.List;
 
 /** Writes gossip: who this node is and which view it has. Lane 0 answers it. */
 final class Gossips {
@@ -23,9 +24,10 @@ final class Gossips {
     return packet.setGossip(gossip).build();
   }
 
-  static Packet answer(Commons commons, Packet question, boolean withView) {
+  static Packet answer(Commons commons, Packet question, boolean withView, List<String> seeds) {
     var view = commons.view();
     var gossip = about(commons, view).setAskedAs(question.getGossip().getAskedAs()).setAnswer(true);
+    gossip.addAllSeeds(seeds);
     if (withView) {
       gossip.setView(view);
     }

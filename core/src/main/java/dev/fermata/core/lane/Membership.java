@@ -12,6 +12,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,13 +124,28 @@ final class Membership {
     offer(gossip.getView());
     if (gossip.getAnswer()) {
       seeds.onAnswer(gossip);
+      if (seeksThisCluster(gossip)) {
+        router.send(node, Gossips.ask(commons, gossip.getAskedAs(), 0, 0, commons.view()));
+      }
     } else {
-      router.send(node, Gossips.answer(commons, packet, lacksMyView(gossip)));
+      var sought = Views.isFounded(newest) ? List.<String>of() : commons.settings().seeds();
+      router.send(node, Gossips.answer(commons, packet, lacksMyView(gossip), sought));
       if (gossip.getCluster().equals(newest.getCluster())
           && gossip.getVersion() > newest.getVersion()) {
         ask(node);
       }
     }
+  }
+
+  /**
+   * A blank node whose seed is a live member would have this view from that seed, if it could reach
+   * it. Its own address proves nothing, nor does a stale view: addresses pass to other clusters.
+   */
+  private boolean seeksThisCluster(Gossip answer) {
+    return commons.isInTouch()
+        && commons.view().getNodesList().stream()
+            .filter(node -> node.getUp() && !node.getPeer().equals(answer.getSender().getPeer()))
+            .anyMatch(node -> answer.getSeedsList().contains(node.getPeer()));
   }
 
   private boolean lacksMyView(Gossip asker) {

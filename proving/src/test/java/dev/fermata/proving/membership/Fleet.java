@@ -50,6 +50,7 @@ final class Fleet {
   final RandomGenerator random;
   final Map<String, Machine> machines = new LinkedHashMap<>();
   final Set<String> cutOff = new HashSet<>();
+  final Set<Set<String>> holes = new HashSet<>();
   final Map<String, Long> packetsSent = new LinkedHashMap<>();
   double loss;
   private final MemoryNetwork network;
@@ -71,7 +72,8 @@ final class Fleet {
 
   private long[] delaysMicros(String from, String to) {
     packetsSent.merge(from, 1L, Long::sum);
-    if (cutOff.contains(from) || cutOff.contains(to) || random.nextDouble() < loss) {
+    boolean cut = cutOff.contains(from) || cutOff.contains(to) || holes.contains(Set.of(from, to));
+    if (cut || random.nextDouble() < loss) {
       return new long[0];
     }
     long delay = random.nextLong(200, 300);

@@ -9,6 +9,7 @@ import dev.fermata.core.route.Outcome;
 import dev.fermata.testkit.memory.MemoryNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,5 +141,40 @@ class FoundingTest {
     fleet.cutOff.clear();
     fleet.awaitThat(
         "it is ready", () -> fleet.<List<String>>await(fleet.admin("w")::whyNotReady).isEmpty());
+  }
+
+  @Test
+  void aNewNodeThatCannotReachItsSeedIsLetInByAnotherMember() {
+    var fleet = Fleet.founded(1, 3, 4, 3);
+    fleet.holes.add(Set.of("n4", "n1"));
+    fleet.add(MemoryNode.info("n4"), Fleet.peers("n1"));
+    fleet.add(MemoryNode.info("n5"), Fleet.peers("n1", "n4"));
+
+    fleet.awaitThat("both have joined", () -> fleet.view().getNodesCount() == 5);
+  }
+
+  @Test
+  void aNewNodeIsNotCapturedByAClusterThatKnowsOnlyItsAddress() {
+    var fleet = Fleet.founded(1, 5, 4, 3);
+    fleet.wipe("n4");
+    fleet.wipe("n5");
+    fleet.awaitThat("they are missed", () -> !fleet.view().getNodes(3).getUp());
+
+    // Two machines of a cluster to be have the addresses of the two that were lost.
+    fleet.add(MemoryNode.info("n5"), Fleet.peers("n4", "n5"));
+    fleet.scheduler.runFor(60_000);
+    assertThat(fleet.node("n5").view().getCluster()).isEmpty();
+  }
+
+  @Test
+  void aNewNodeIsNotCapturedByTheLastNodeOfADeadCluster() {
+    var fleet = Fleet.founded(1, 3, 4, 3);
+    fleet.wipe("n1");
+    fleet.wipe("n2");
+    fleet.scheduler.runFor(10_000);
+
+    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1", "n2"));
+    fleet.scheduler.runFor(60_000);
+    assertThat(fleet.node("n2").view().getCluster()).isEmpty();
   }
 }

@@ -48,7 +48,10 @@ class FoundBugsTest {
 
   @ParameterizedTest
   @ValueSource(
-      longs = {19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394, 121917, 503042})
+      longs = {
+        19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394, 121917, 503042, 716247,
+        748435
+      })
   void aSeedThatOnceFailedPasses(long seed) {
     assertThat(Simulation.run(seed).failures()).isEmpty();
   }
