@@ -75,6 +75,19 @@ that A and D committed. A script showed it at the first try.
 The same reading showed that a vouch lasted as long as its process. Weeks later, that replica would still have gone on
 with two wiped disks, without anyone's word. It now ends with the group's next commit (`VOUCH_IS_SPENT`).
 
+## Five that one member takes for three
+
+Known by reasoning, and then shown by a script at the first try. C sleeps while A, B and C take in D and E. A and B come back
+with disks from before that, which is a minority of five. The three are unanimous, and undo what D and E hold.
+
+| | |
+| --- | --- |
+| Every unanimous vote also needs the learners | Not tried. C need not have heard of them either. |
+| Ask the control group who the members are | Not tried. It is the control group that grows. |
+| **No fifth voter, until all who stay hold the entry that made four** | Chosen (`FIFTH_VOTER_WAITS_FOR_ALL`). |
+
+It costs next to nothing: a learner is proven only once every member has answered, a moment before.
+
 ## Evidence
 
 A seed is a virtual minute of loss, delay, partitions, pauses, slow clocks, slow and failing syncs, crashes and power
@@ -115,7 +128,7 @@ transfer is not used. A removed candidate's own vote is not discounted: it does 
 - Without `/dev/shm`, or in a container that gets a new one, every restart is like a reboot.
 - A node that left a group and lost its disk counts as a damaged disk of that group, for as long as some member has not
   heard that it left.
-- A member that slept while its group grew from three to five still reckons with three. Two disks from before then are a
-  majority to it.
+- A member that slept through its own replacement, and the group's growth to five, still reckons with three. Two disks from
+  before then are a majority to it. So are the disks of a group that had one or two voters, to themselves.
 - A wiped follower costs its group one election, as MicroRaft's match index cannot go back.
 - The state's values have RocksDB's block checksums. Only its head, and the log's records, also carry our own seal.

@@ -5,11 +5,13 @@ import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,9 +120,16 @@ final class Reshaper {
 
   private Optional<Step> promote() {
     return learners().stream()
-        .filter(this::isFit)
+        .filter(learner -> isFit(learner) && mayGrow())
         .findFirst()
         .map(learner -> new Step(learner, ADD_OR_PROMOTE_TO_FOLLOWER));
+  }
+
+  /** Five must survive two old disks, so none of them may still reckon with three. */
+  private boolean mayGrow() {
+    return engine.voters().size() != 4
+        || !host.enforces(Rule.FIFTH_VOTER_WAITS_FOR_ALL)
+        || othersWhoStay().allMatch(voter -> voter.heldIndex >= engine.members().getIndex());
   }
 
   /** Only a node that answers is added, since a silent member keeps all others from admission. */
@@ -155,9 +164,13 @@ final class Reshaper {
   }
 
   private boolean allWhoStayAreUp() {
+    return othersWhoStay().allMatch(voter -> voter.isUp(host.now()));
+  }
+
+  private Stream<Follower> othersWhoStay() {
     return engine.voters().stream()
         .filter(voter -> target.contains(voter) && !voter.equals(host.self))
-        .allMatch(voter -> leadership.follower(voter).isUp(host.now()));
+        .map(leadership::follower);
   }
 
   private boolean keepsMajorityWithout(String leaver) {

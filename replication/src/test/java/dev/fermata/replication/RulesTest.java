@@ -39,6 +39,8 @@ class RulesTest {
       case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
       case EVEN_UNANIMITY_HEARS_LEARNERS ->
           new Story(3, RulesTest::promoterLosesItsDisk, "lost write");
+      case FIFTH_VOTER_WAITS_FOR_ALL ->
+ new Story(3, RulesTest::sleeperMeetsTwoOldDisks, "lost write");
       case RETURNER_REMEMBERS -> new Story(3, RulesTest::laggardMeetsReturner, "lost write");
       case VOUCH_IS_SPENT -> new Story(3, RulesTest::bothAreWipedLongAfterAVouch, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->
@@ -128,6 +130,35 @@ class RulesTest {
     s.writeOn("ABC");
     s.connectAll();
     s.expectWhole("ACD");
+  }
+
+  /**
+   * C sleeps from the first promotion on, and wakes only if the growth waits for it. Once there are
+   * five, A and B come back with disks from when there were three.
+   */
+  private static void sleeperMeetsTwoOldDisks(Script s) {
+    Image oldA = s.a.disk.image();
+    Image oldB = s.b.disk.image();
+    boolean[] asleep = {false};
+    s.d.open(false);
+    s.e.open(false);
+    s.links = (from, to, sent) -> !(asleep[0] |= promotesD(sent)) || (from != s.c && to != s.c);
+    s.keepMovingTo("ABCDE");
+    if (!s.runUntil(() -> s.a.report().voters().size() == 5, 10_000)) {
+      s.connectAll();
+      s.runUntil(() -> s.a.report().voters().size() == 5, 10_000);
+    }
+    s.connect("ABDE");
+    s.write(s.a);
+    s.a.stop(disk -> disk.restore(oldA));
+    s.b.stop(disk -> disk.restore(oldB));
+    s.a.restart(MemoryDisk::cutPower);
+    s.b.restart(MemoryDisk::cutPower);
+    s.connect("ABC");
+    s.writeOn("ABC");
+    s.connectAll();
+    s.writeOn("ABCDE");
+    s.expectWhole("ABCDE");
   }
 
   private static void bothAreWipedLongAfterAVouch(Script s) {

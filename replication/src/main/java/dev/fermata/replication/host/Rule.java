@@ -13,6 +13,8 @@ public enum Rule {
   LOST_MAJORITY_WAITS,
   /** Half of an even group may have promoted a learner, committed with it, and then forgotten. */
   EVEN_UNANIMITY_HEARS_LEARNERS,
+  /** To a member that slept through all of the growth, two old disks of five are a majority. */
+  FIFTH_VOTER_WAITS_FOR_ALL,
   /** A replica that left and was taken back refuses the candidates that its old log would have. */
   RETURNER_REMEMBERS,
   /** An operator's word covers one loss, and ends when the group commits again. */
