@@ -5,13 +5,21 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.http.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
-/** Gathers the bodies of one lane's requests, within a bound for each and a bound for all. */
+/**
+ * Gathers the bodies of one lane's requests, within a bound for each and a bound for all. Room is
+ * made by refusing those that have stalled longest, so that they cannot starve the rest.
+ */
 final class Intake {
   private static final long MOST_GATHERED_BYTES = 128 << 20;
 
   /** Most clients read no response until they have sent all, so a refused body is heard out. */
   private static final long MOST_DISCARDED_BYTES = 256 << 20;
+
+  /** The one that grew last comes last. */
+  private final SequencedSet<Body> unfinished = new LinkedHashSet<>();
 
   private long gatheredBytes;
 
@@ -39,11 +47,15 @@ final class Intake {
       if (length > MOST_DISCARDED_BYTES) {
         end();
         request.hangUp();
-      } else if (length > route.mostBodyBytes() || gatheredBytes > MOST_GATHERED_BYTES) {
+      } else if (length > route.mostBodyBytes()) {
         drop();
       } else if (!dropped) {
         gatheredBytes += chunk.readableBytes();
         bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+        unfinished.addLast(this);
+        while (gatheredBytes > MOST_GATHERED_BYTES) {
+          unfinished.getFirst().drop();
+        }
       }
     }
 
@@ -69,6 +81,7 @@ final class Intake {
 
     private void drop() {
       dropped = true;
+      unfinished.remove(this);
       gatheredBytes -= bytes.size();
       bytes = ByteString.EMPTY;
     }

@@ -2,6 +2,7 @@ package dev.fermata.node.calls;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Outside.Broken;
@@ -17,6 +18,9 @@ import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -166,6 +170,17 @@ class OddServicesTest {
 
     assertThat(call(url, "echo", BODY, 1_000).join()).isInstanceOf(Broken.class);
     assertThat(call(url, "echo", BODY, 10_000).join()).isEqualTo(ECHO);
+  }
+
+  /** Loopback loses no packet, but the kernel counts a window that stays shut in the same way. */
+  @Test
+  void aConnectionThatTakesNoMoreBytesIsClosed() throws IOException {
+    assumeTrue(threads.vertx().isNativeTransportEnabled());
+    try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var url = "http://127.0.0.1:" + deaf.getLocalPort();
+      var patient = call(url, "echo", ByteString.copyFrom(new byte[16 << 20]));
+      assertThat(patient.join()).isInstanceOf(Broken.class).asString().contains("timed out");
+    }
   }
 
   @Test
