@@ -64,3 +64,4 @@
 | A new node never joined if its link to its seed was broken, although other members called on it. | Simulation, seeds 716247 and 748435 | [A member that knows that seed to be up hands over its view](simulation.md#what-it-found) (`FoundingTest`). |
 | **A lost write.** A member slept while its group grew from three to five, and was then unanimous with two old disks. | Reasoning; then a story in `RulesTest` | [The fifth voter waits until all know of the fourth](old-disks.md#five-that-one-member-takes-for-three). |
 | Request bodies that were never finished could fill a lane's 128 MiB, and every other request with a body was refused until their connections closed. | Reading; then `IntakeTest` | Those that have stalled longest are refused instead. |
+| An HTTP/2 service's first goodbye, or any restart, lost the once calls that it said it had not taken. | Reading; then `OddServicesTest` | They are offered again, [if the operator says that the service is to be believed](http.md). |

@@ -27,8 +27,10 @@ What makes it cheap:
 - A request drops its headers when its body has ended, so a wait holds little more than its path.
 - Services at one HTTP/2 address share a connection. Over HTTP/1.1 each keeps its own, so that one that hangs cannot take the others' sockets.
 
-A stream that the server refuses, or leaves out of its GOAWAY, was certainly not acted on and could be sent again. We still
-report it as broken: "never twice" is easier to believe with no exception.
+A stream that the server refuses, or leaves out of its GOAWAY, must not have been acted on, and most clients send it again.
+But that is only the server's word: in `OddServicesTest`, Vert.x hands a request to its handler and then disowns it. A second
+charge is worse than a `lost`, so we report it as broken, unless the operator has marked the service's URL with
+`#believe-refusals`. Then it is offered again, at most eight times in all, and never once an answer has begun.
 
 ## What it gained
 

@@ -89,7 +89,7 @@ public final class ClientSession extends Session {
     for (var stream : streams()) {
       if (stream.id > lastId) {
         cutOffAfter = (lastId + 1) / 2;
-        breakOff(stream, "the server went away without taking the request");
+        decline(stream, "the server went away without taking the request");
       }
     }
   }

@@ -115,6 +115,15 @@ public abstract class Session extends Http2FrameAdapter {
     }
   }
 
+  /** A server that has begun to answer is not believed. */
+  final void decline(Stream stream, String why) {
+    if (stream.begun) {
+      breakOff(stream, why);
+    } else if (forget(stream)) {
+      stream.declined(why);
+    }
+  }
+
   private boolean forget(Stream stream) {
     boolean wasOpen = streams.remove(stream.id) != null;
     if (wasOpen) {
@@ -245,7 +254,9 @@ public abstract class Session extends Http2FrameAdapter {
   public void onRstStreamRead(ChannelHandlerContext context, int id, long error)
       throws Http2Exception {
     var stream = streams.get(id);
-    if (stream != null) {
+    if (stream != null && error == Http2Error.REFUSED_STREAM.code()) {
+      decline(stream, "the stream was refused");
+    } else if (stream != null) {
       breakOff(stream, "the stream was reset with error " + error);
     }
   }

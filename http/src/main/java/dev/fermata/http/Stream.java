@@ -31,4 +31,9 @@ public abstract class Stream {
 
   /** Nothing more will be heard or sent, before or after {@link #end}. */
   protected abstract void broke(String why);
+
+  /** It broke, and the server gives its word that it has not acted on the request. */
+  protected void declined(String why) {
+    broke(why);
+  }
 }

@@ -40,7 +40,7 @@ class RulesTest {
       case EVEN_UNANIMITY_HEARS_LEARNERS ->
           new Story(3, RulesTest::promoterLosesItsDisk, "lost write");
       case FIFTH_VOTER_WAITS_FOR_ALL ->
- new Story(3, RulesTest::sleeperMeetsTwoOldDisks, "lost write");
+          new Story(3, RulesTest::sleeperMeetsTwoOldDisks, "lost write");
       case RETURNER_REMEMBERS -> new Story(3, RulesTest::laggardMeetsReturner, "lost write");
       case VOUCH_IS_SPENT -> new Story(3, RulesTest::bothAreWipedLongAfterAVouch, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->

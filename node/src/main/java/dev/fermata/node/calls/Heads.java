@@ -24,7 +24,7 @@ final class Heads {
   private static final AsciiString TOKEN = AsciiString.of("fermata-reply-token");
   private static final AsciiString TRACE = AsciiString.of("traceparent");
 
-  private final Target target;
+  final Target target;
   private final AsciiString scheme;
   private final AsciiString authority;
   private final String constantText;

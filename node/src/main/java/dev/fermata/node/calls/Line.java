@@ -22,11 +22,13 @@ abstract sealed class Line extends ChannelInboundHandlerAdapter permits SerialLi
     void changed(Line line);
 
     void closed(Line line, String why);
+
+    void offerAgain(Posting posting);
   }
 
   final Outbox outbox;
+  final Keeper keeper;
   private final LaneLoop loop;
-  private final Keeper keeper;
   private long trustedUntilMillis;
 
   Line(Channel channel, LaneLoop loop, Keeper keeper) {

@@ -136,6 +136,12 @@ final class Pool implements Dialler.Listener, Line.Keeper {
     dispatchSoon();
   }
 
+  @Override
+  public void offerAgain(Posting posting) {
+    waiting.addFirst(posting);
+    dispatchSoon();
+  }
+
   private void hangUp(Line line) {
     line.hangUp();
     closed(line, "the server did not greet in HTTP/2");

@@ -16,6 +16,8 @@ final class Posting {
   /** The same as for an answer that is posted to a reply token. */
   static final int MOST_ANSWER_BYTES = 1 << 20;
 
+  private static final int MOST_OFFERS = 8;
+
   private static final Responded TOO_LARGE =
       new Responded(502, ByteString.copyFromUtf8("the answer was larger than 1 MiB"));
 
@@ -25,6 +27,7 @@ final class Posting {
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
   private ByteString answer = ByteString.EMPTY;
+  private int refusals;
   private boolean over;
 
   Posting(Post post, Heads heads, LaneLoop loop, Consumer<Result> then) {
@@ -48,6 +51,11 @@ final class Posting {
 
   void answered(int status) {
     finish(new Responded(status, answer));
+  }
+
+  /** The service has declined it unread. Says whether it may be offered again. */
+  boolean takeBack() {
+    return heads.target.believed() && ++refusals < MOST_OFFERS;
   }
 
   /** Gives up if its patience has run out, and says whether it has. */

@@ -114,6 +114,17 @@ final class SharedLine extends Line {
       changed();
     }
 
+    @Override
+    protected void declined(String why) {
+      if (posting.takeBack()) {
+        quota.learn(session.cutOffAfter());
+        keeper.offerAgain(posting);
+        changed();
+      } else {
+        broke(why);
+      }
+    }
+
     void cancel() {
       session.reset(this, Http2Error.CANCEL);
       changed();

@@ -12,8 +12,12 @@ import java.util.Locale;
  *
  * @param multiplexed it speaks HTTP/2, so one connection carries many calls
  * @param path empty, or the start of every request's path without its last slash
+ * @param believed when it declines a request over HTTP/2, it really has not acted on it
  */
-public record Target(String host, int port, boolean secure, boolean multiplexed, String path) {
+public record Target(
+    String host, int port, boolean secure, boolean multiplexed, String path, boolean believed) {
+  private static final String BELIEVED = "believe-refusals";
+
   /**
    * Reads a base URL. {@code h2c} and {@code h2} are {@code http} and {@code https} over HTTP/2.
    */
@@ -31,7 +35,13 @@ public record Target(String host, int port, boolean secure, boolean multiplexed,
       boolean secure = scheme.equals("https") || scheme.equals("h2");
       int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
       var path = url.getRawPath().replaceAll("/+$", "");
-      return new Target(url.getHost(), port, secure, scheme.startsWith("h2"), path);
+      return new Target(
+          url.getHost(),
+          port,
+          secure,
+          scheme.startsWith("h2"),
+          path,
+          BELIEVED.equals(url.getFragment()));
     } catch (URISyntaxException _) {
       // What is cut out is where people put passwords and keys.
       throw new IllegalArgumentException(
@@ -51,7 +61,7 @@ public record Target(String host, int port, boolean secure, boolean multiplexed,
   }
 
   Target origin() {
-    return new Target(host, port, secure, multiplexed, "");
+    return new Target(host, port, secure, multiplexed, "", false);
   }
 
   String authority() {

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OddServicesTest {
   private static final ByteString BODY = ByteString.copyFromUtf8("{}");
+  private static final String BELIEVED = "#believe-refusals";
   private static final Responded ECHO = new Responded(200, BODY);
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -152,6 +153,44 @@ class OddServicesTest {
 
     var calls = IntStream.range(0, 2_000).mapToObj(_ -> call(url, "echo", BODY)).toList();
     assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  @Test
+  void aServerThatIsBelievedLosesNoCallByGoingAwayAndTakesEachOnce() {
+    var taken = new CopyOnWriteArrayList<String>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              if (request.streamId() == 799) {
+                request.connection().goAway(0, 599);
+              }
+              if (request.streamId() <= 599) {
+                taken.add(request.path());
+                echo(request);
+              }
+            });
+    var calls =
+        IntStream.range(0, 400).mapToObj(i -> call(url + BELIEVED, "op" + i, BODY)).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+    assertThat(taken).hasSize(400).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void onlyARefusalIsOfferedAgainAndNotForEver() {
+    var offers = new CopyOnWriteArrayList<String>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              offers.add(request.path());
+              request.response().reset(request.path().equals("/refuse") ? 7 : 2);
+            });
+    assertThat(call(url + BELIEVED, "fail", BODY).join()).isInstanceOf(Broken.class);
+    assertThat(call(url, "refuse", BODY).join()).isInstanceOf(Broken.class);
+    assertThat(offers).hasSize(2);
+    assertThat(call(url + BELIEVED, "refuse", BODY).join()).isInstanceOf(Broken.class);
+    assertThat(offers).hasSize(2 + 8);
   }
 
   /** As when the server's machine vanishes, which TCP takes a quarter of an hour to notice. */
