@@ -65,3 +65,6 @@
 | **A lost write.** A member slept while its group grew from three to five, and was then unanimous with two old disks. | Reasoning; then a story in `RulesTest` | [The fifth voter waits until all know of the fourth](old-disks.md#five-that-one-member-takes-for-three). |
 | Request bodies that were never finished could fill a lane's 128 MiB, and every other request with a body was refused until their connections closed. | Reading; then `IntakeTest` | Those that have stalled longest are refused instead. |
 | An HTTP/2 service's first goodbye, or any restart, lost the once calls that it said it had not taken. | Reading; then `OddServicesTest` | They are offered again, [if the operator says that the service is to be believed](http.md). |
+| A class without a package, named like a JDK's (`Stack`, `Set`, `Map`), came back from a checkpoint as the JDK's. The program then met a `ClassCastException` that its first run had not. | Reading the codec; then `CodecTest` | Its name in a checkpoint starts with a dot. |
+| A restored `a(?i)b` matched `Ab`, since a `Pattern` tells only its last flags. A restored `Locale.of("en", "USA")` had lost its country. | Reading the codec; then `CodecTest` | Neither is saved, which costs a checkpoint and no answer. |
+| `BitSet.size` and `StringBuilder.capacity` tell of spare room, which a checkpoint does not keep. | Reading the codec | They are refused at deploy. |

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.continuations.codec.DamagedCheckpointException;
 import dev.fermata.continuations.codec.HostObjects;
+import dev.fermata.continuations.codec.UnsavableException;
+import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import toy.programs.Language;
 import toy.programs.Library;
 
@@ -93,6 +97,29 @@ class CodecTest {
     var threw = (Step.Threw) Run.restore(program, Run.start(program, "run").save()).finish();
 
     assertThat(Location.of(threw.exception())).hasToString("Sample.java:2");
+  }
+
+  @Test
+  void aClassWithoutAPackageIsNotTakenForTheJdksOfTheSameName() {
+    var classes =
+        Source.compile(
+            "",
+            "var own = new Stack(); var jdks = new java.util.Stack<Long>(); desk.take();"
+                + " return own.depth + jdks.size();",
+            "class Stack { int depth = 7; }");
+    var program = Suspendable.load(ClassFiles.of(classes), Run.HOST);
+
+    assertThat(Run.restore(program, Run.start(program, "run").save()).finish())
+        .isEqualTo(new Step.Returned(7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"java.util.regex.Pattern.compile(\"a(?i)b\")", "Locale.of(\"en\", \"USA\")"})
+  void aValueThatWouldComeBackChangedIsNotSaved(String value) {
+    var run = Source.start("", "var value = " + value + "; desk.take(); return value;");
+
+    assertThatThrownBy(run::save).isInstanceOf(UnsavableException.class);
   }
 
   @Test

@@ -41,6 +41,8 @@ class RefusalTest {
           return System.getenv("HOME");                               | depends on the machine
           return java.time.ZoneId.systemDefault();                    | depends on the machine
           return new LinkedHashMap<>(4, 1f, true);                    | Access order
+          return new BitSet(100).size();                              | Ask for its length
+          return new StringBuilder().capacity();                      | Ask for its length
           return new ArrayList<Long>() {{ add(1L); }};                | Keep one in a field
           return org.objectweb.asm.Type.INT_TYPE;                     | neither in the program
           return Stream.of(1).map(x -> desk.take()).toList();         | beneath java.util.stream.Stream.map

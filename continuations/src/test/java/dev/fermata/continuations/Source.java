@@ -34,6 +34,10 @@ final class Source {
   }
 
   static Map<String, byte[]> compile(String members, String body) {
+    return compile(members, body, "");
+  }
+
+  static Map<String, byte[]> compile(String members, String body, String otherClasses) {
     String text =
         """
         import java.math.*; import java.util.*; import java.util.function.*; import java.util.stream.*; import toy.host.*; public class Sample {
@@ -41,8 +45,9 @@ final class Source {
           public static Object run(Desk desk) throws Exception { if (desk != null) {
             %s } return null; }
         }
+        %s
         """
-            .formatted(members, body);
+            .formatted(members, body, otherClasses);
     Map<String, byte[]> classes = new TreeMap<>();
     var errors = new StringWriter();
     var source = JavaFileObject.Kind.SOURCE;

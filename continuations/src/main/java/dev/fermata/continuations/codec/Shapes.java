@@ -26,6 +26,9 @@ final class Shapes {
   /** The name of an object that the host took apart. */
   static final String HOSTED = "Hosted";
 
+  /** Starts the name of a class without a package, which our own short names could clash with. */
+  private static final String NO_PACKAGE = ".";
+
   private static final List<Class<?>> STAND_INS =
       List.of(Cursor.class, ListCursor.class, QueueCursor.class, Entries.class, Entries.Live.class);
 
@@ -84,13 +87,17 @@ final class Shapes {
     Shape known = byType.get(type);
     if (known == null) {
       known = discover(type);
+      if (!type.isArray() && type.getPackageName().isEmpty()) {
+        known = known.named(NO_PACKAGE + known.name());
+      }
       byType.put(type, known);
     }
     return known;
   }
 
   Shape named(String name) {
-    return byName.computeIfAbsent(name, _ -> of(load(name)));
+    return byName.computeIfAbsent(
+        name, _ -> of(load(name.startsWith(NO_PACKAGE) ? name.substring(1) : name)));
   }
 
   private Shape discover(Class<?> type) {

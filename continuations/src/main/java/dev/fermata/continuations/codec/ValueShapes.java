@@ -40,6 +40,9 @@ import java.util.regex.Pattern;
 final class ValueShapes {
   static final Map<Class<?>, Shape> BY_TYPE = new HashMap<>();
 
+  /** Such as the {@code (?i)} in {@code a(?i)b}. */
+  private static final Pattern LATE_FLAG = Pattern.compile("(?s).\\(\\?[a-zA-Z-]+\\)");
+
   static {
     value(Object.class, _ -> Parts.NONE, _ -> new Object());
     value(BigInteger.class, n -> Parts.of(n.toByteArray()), p -> new BigInteger(p.<byte[]>get(0)));
@@ -60,11 +63,9 @@ final class ValueShapes {
         YearMonth.class,
         m -> Parts.of(m.getYear(), m.getMonthValue()),
         p -> YearMonth.of(p.<Integer>get(0), p.<Integer>get(1)));
-    value(Locale.class, l -> Parts.of(l.toLanguageTag()), p -> Locale.forLanguageTag(p.get(0)));
+    value(Locale.class, ValueShapes::localeParts, p -> Locale.forLanguageTag(p.get(0)));
     value(
-        Pattern.class,
-        regex -> Parts.of(regex.pattern(), regex.flags()),
-        p -> Pattern.compile(p.get(0), p.<Integer>get(1)));
+        Pattern.class, ValueShapes::regexParts, p -> Pattern.compile(p.get(0), p.<Integer>get(1)));
     // The empty ones are constants.
     value(OptionalInt.class, o -> Parts.of(o.getAsInt()), p -> OptionalInt.of(p.<Integer>get(0)));
     value(OptionalLong.class, o -> Parts.of(o.getAsLong()), p -> OptionalLong.of(p.<Long>get(0)));
@@ -107,6 +108,22 @@ final class ValueShapes {
   }
 
   private ValueShapes() {}
+
+  /** A pattern tells the flags that are in force at its end, and not those that it began with. */
+  private static Parts regexParts(Pattern regex) {
+    if (LATE_FLAG.matcher(regex.pattern()).find()) {
+      throw new Shape.Unfit("It sets a flag halfway: keep it in a static final field");
+    }
+    return Parts.of(regex.pattern(), regex.flags());
+  }
+
+  private static Parts localeParts(Locale locale) {
+    String tag = locale.toLanguageTag();
+    if (!Locale.forLanguageTag(tag).equals(locale)) {
+      throw new Shape.Unfit("No language tag spells it: make it with Locale.forLanguageTag");
+    }
+    return Parts.of(tag);
+  }
 
   private static <T> void text(Class<T> type, Function<String, T> parse) {
     value(type, value -> Parts.of(value.toString()), parts -> parse.apply(parts.get(0)));

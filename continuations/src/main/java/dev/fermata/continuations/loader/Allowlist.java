@@ -16,6 +16,7 @@ final class Allowlist {
   private static final String REFLECTION = "Call the code directly; reflection cannot be checked.";
   private static final String IDENTITY = "It differs between JVMs: give the object an id.";
   private static final String MACHINE = "It depends on the machine: pass the value in instead.";
+  private static final String ROOM = "Ask for its length: spare room is not saved.";
 
   private static final Pattern RESERVED =
       Pattern.compile("(java|javax|jdk|sun|com/sun|dev/fermata/continuations)/.*");
@@ -90,6 +91,7 @@ final class Allowlist {
     refuse(MACHINE, "systemDefault getDefault setDefault defaultCharset getAvailableZoneIds");
     refuse(MACHINE, "Integer.getInteger Long.getLong Boolean.getBoolean availableCharsets");
     refuse(MACHINE, "ofLocalizedPattern getParsedString getErrorIndex");
+    refuse(ROOM, "BitSet.size StringBuilder.capacity Stack.capacity");
   }
 
   private Allowlist() {}
