@@ -138,7 +138,8 @@ final class Feeder {
         .setPriorIndex(index)
         .setPriorTerm(term)
         .setFlow(flow)
-        .setCommit(guard.engine.commit());
+        .setCommit(guard.engine.commit())
+        .setWantedAbove(guard.wantedAbove);
   }
 
   private void send(Follower follower, Append.Builder builder) {

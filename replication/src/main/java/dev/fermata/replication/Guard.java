@@ -52,6 +52,9 @@ final class Guard implements Engine.Listener {
   final Engine engine;
   final Elections elections;
 
+  /** The index above which some member still needs the log, as its latest leader saw it. */
+  long wantedAbove = Long.MAX_VALUE;
+
   private @Nullable Leadership leadership;
   private Envelope handling = Envelope.getDefaultInstance();
 
@@ -81,7 +84,7 @@ final class Guard implements Engine.Listener {
     handling = envelope;
     int term = envelope.getTerm();
     switch (envelope.getBodyCase()) {
-      case APPEND -> engine.deliver(Translation.append(from, term, envelope.getAppend()));
+      case APPEND -> onAppend(from, term, envelope.getAppend());
       // To the library a ping is an append from before its commit index, which it always accepts.
       case PING -> engine.deliver(Translation.append(from, term, Append.getDefaultInstance()));
       case ACCEPTED, REJECTED, PONG -> {
@@ -99,6 +102,11 @@ final class Guard implements Engine.Listener {
       case FETCH, CHUNK, DIFF, BODY_NOT_SET -> {}
     }
     handling = Envelope.getDefaultInstance();
+  }
+
+  private void onAppend(String leader, int term, Append append) {
+    wantedAbove = append.hasWantedAbove() ? append.getWantedAbove() : Long.MAX_VALUE;
+    engine.deliver(Translation.append(leader, term, append));
   }
 
   void tick() {

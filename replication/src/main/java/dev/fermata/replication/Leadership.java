@@ -124,6 +124,7 @@ final class Leadership {
         pingIfQuiet(follower);
       }
     }
+    guard.wantedAbove = lowestPlaceKept();
     boolean deserted =
         reachedByMajority(Long.MAX_VALUE, f -> f.countedAt) < host.now() - Host.TIMEOUT_MILLIS
             && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
@@ -297,13 +298,17 @@ final class Leadership {
         .map(follower -> follower.name);
   }
 
-  /** The index above which some follower that is catching up still needs the log. */
-  long wantedAbove() {
-    return followers.values().stream()
-        .filter(follower -> follower.isUp(host.now()) && follower.matchIndex >= log.floor())
-        .mapToLong(follower -> follower.matchIndex)
-        .min()
-        .orElse(Long.MAX_VALUE);
+  /** One that has not said how far it is may need all of the log. One below it needs a copy. */
+  private long lowestPlaceKept() {
+    long lowest = Long.MAX_VALUE;
+    for (Follower follower : followers.values()) {
+      long place = follower.matchIndex == 0 ? log.floor() : follower.matchIndex;
+      if (place >= log.floor()
+          && follower.silentMillis(host.now()) < host.settings.absenceMillis()) {
+        lowest = Math.min(lowest, place);
+      }
+    }
+    return lowest;
   }
 
   /** A rejection from the next term makes MicroRaft step down. */

@@ -240,11 +240,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   private void trim() {
-    long wanted = Long.MAX_VALUE;
-    if (host.enforces(Rule.KEEP_LOG_FOR_COPIES)) {
-      wanted =
-          Math.min(sender.wantedAbove(), tenure == null ? wanted : tenure.leadership.wantedAbove());
-    }
+    long wanted =
+        host.enforces(Rule.KEEP_LOG_FOR_COPIES)
+            ? Math.min(sender.wantedAbove(), guard.wantedAbove)
+            : Long.MAX_VALUE;
     boolean careful = host.enforces(Rule.TRIM_ONLY_FLUSHED);
     log.trim(careful ? applier.store.flushedIndex() : applier.index(), wanted);
   }

@@ -8,6 +8,8 @@ import dev.fermata.replication.memory.MemoryDisk.Image;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the log port promises beyond safety. All times are virtual: a hop or a sync is 1 ms. */
 class ReplicasTest {
@@ -175,6 +177,22 @@ class ReplicasTest {
     s.c.start(false);
     s.expectWhole("ABC");
     assertThat(s.figure("first fetches")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000, 0", "130000, 1"})
+  void theLogIsKeptForARestartEvenByTheNextLeaderButNotForEver(long absence, int copies) {
+    s = new Script(3, Settings.DEFAULT);
+    s.c.stop(MemoryDisk::crash);
+    for (int megabytes = 0; megabytes < 30; megabytes++) {
+      s.a.ledger.write(1, 1 << 20);
+      s.runFor(500);
+    }
+    s.a.ledger.log.handOver("B");
+    s.runFor(absence);
+    s.c.start(false);
+    s.expectWhole("ABC");
+    assertThat(s.figure("first fetches")).isEqualTo(copies);
   }
 
   @Test

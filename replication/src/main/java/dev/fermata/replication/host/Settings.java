@@ -10,6 +10,8 @@ import java.util.Set;
  * @param batchBytes where an entry, an append and a chunk of a copy stop growing
  * @param cachedLogBytes how much of a group's applied log stays on the heap for slow followers
  * @param keptLogBytes how much of it stays on disk, so that a short absence needs no copy
+ * @param absenceMillis how long all of it is kept for a member that is silent. A copy takes as long
+ *     as the state is large, and until it is done the group cannot lose another replica
  * @param copyBytesPerSecond how fast the loop sends state, over all its copies
  * @param saveMillis how long a state may differ from what is written. A save stops its loop for as
  *     long as it takes, so many short ones are better for the tail than a few long ones
@@ -21,19 +23,21 @@ public record Settings(
     int batchBytes,
     int cachedLogBytes,
     long keptLogBytes,
+    long absenceMillis,
     long copyBytesPerSecond,
     long saveMillis,
     long flushMillis,
     int practiceEntries,
     Set<Rule> rules) {
   public static final Settings DEFAULT =
-      new Settings(512 << 10, 1 << 20, 8 << 20, 48 << 20, 250, 5000, 0, EnumSet.allOf(Rule.class));
+      new Settings(
+          512 << 10, 1 << 20, 8 << 20, 120_000, 48 << 20, 250, 5000, 0, EnumSet.allOf(Rule.class));
 
   /**
    * So small that trimming, catching up from disk and copies in many chunks happen all the time.
    */
   public static final Settings TINY =
-      new Settings(256, 1024, 2048, 64 << 10, 200, 700, 0, EnumSet.allOf(Rule.class));
+      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, 0, EnumSet.allOf(Rule.class));
 
   public Settings {
     rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
@@ -55,6 +59,7 @@ public record Settings(
         batchBytes,
         cachedLogBytes,
         keptLogBytes,
+        absenceMillis,
         copyBytesPerSecond,
         saveMillis,
         flushMillis,

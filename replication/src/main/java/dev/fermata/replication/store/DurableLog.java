@@ -211,9 +211,10 @@ public final class DurableLog {
     if (surplus < host.settings.keptLogBytes() / 4 || count == 0) {
       return;
     }
-    double bytesEach = (double) bytes / count;
-    long upTo = Math.min(flushed, floor() + (long) (surplus / bytesEach));
-    trimUpTo(bytes > MAX_BYTES ? upTo : Math.min(upTo, wanted));
+    // A replica that restarts knows less to be committed than it holds, hence the margin below it.
+    long margin = (long) Math.ceil((double) count * host.settings.keptLogBytes() / bytes);
+    long needed = bytes > MAX_BYTES ? last() : Math.min(last(), wanted);
+    trimUpTo(Math.min(flushed, needed - margin));
   }
 
   public void trimUpTo(long index) {
