@@ -190,6 +190,8 @@ class ReplicasTest {
     }
     s.a.ledger.log.handOver("B");
     s.runFor(absence);
+    s.write(s.b);
+    s.runFor(6000); // Until the next flush, after which logs are trimmed.
     s.c.start(false);
     s.expectWhole("ABC");
     assertThat(s.figure("first fetches")).isEqualTo(copies);
