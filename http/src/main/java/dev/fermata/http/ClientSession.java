@@ -57,6 +57,11 @@ public final class ClientSession extends Session {
     return cutOffAfter;
   }
 
+  /** Makes the server say something, however slow its answers are. */
+  public void ping() {
+    frames.ping();
+  }
+
   public void ask(Stream stream, Http2Headers headers, ByteString body) {
     enter(nextId, stream);
     nextId += 2;

@@ -82,6 +82,10 @@ final class FrameWriter implements AutoCloseable {
     begin(Http2FrameTypes.SETTINGS, ACK, CONNECTION, 0);
   }
 
+  void ping() {
+    begin(Http2FrameTypes.PING, NO_FLAGS, CONNECTION, Long.BYTES).writeLong(0);
+  }
+
   void pingAck(long data) {
     begin(Http2FrameTypes.PING, ACK, CONNECTION, Long.BYTES).writeLong(data);
   }

@@ -14,9 +14,18 @@ import io.netty.handler.codec.http2.Http2Headers;
 final class SharedLine extends Line {
   private static final int MOST_STREAMS = 10_000;
 
+  /** Silence is counted in sweeps, so that a pause of this node is not held against the server. */
+  private static final int SWEEPS_UNTIL_PING = 2;
+
+  private static final int SWEEPS_UNTIL_DOUBT = 6;
+
+  /** Hanging up loses once calls, so a server that has only paused is given long. */
+  private static final int SWEEPS_UNTIL_DEAF = 40;
+
   private final ClientSession session;
   private final Quota quota;
   private long answers;
+  private int silentSweeps;
 
   /**
    * It answered nothing for as long as some call could wait, so the other end may have vanished.
@@ -35,6 +44,32 @@ final class SharedLine extends Line {
     context.pipeline().addBefore(context.name(), null, session.start());
   }
 
+  /**
+   * After a cut, the server's TCP may wait a minute before it sends again, while ours gets through
+   * at once. Calls then arrive and nothing comes back, which only an unanswered ping shows.
+   */
+  private void listen() {
+    silentSweeps = isIdle() && silentSweeps < SWEEPS_UNTIL_PING ? 0 : silentSweeps + 1;
+    if (silentSweeps == SWEEPS_UNTIL_PING) {
+      session.ping();
+    } else if (silentSweeps == SWEEPS_UNTIL_DEAF) {
+      hangUp();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    boolean doubted = isInDoubt();
+    silentSweeps = 0;
+    if (doubted) {
+      changed();
+    }
+  }
+
+  private boolean isInDoubt() {
+    return silentSweeps >= SWEEPS_UNTIL_DOUBT;
+  }
+
   /** An HTTP/2 server says goodbye before it closes. */
   private void heardFromServer() {
     trustFor(MOST_IDLE_MILLIS);
@@ -42,7 +77,7 @@ final class SharedLine extends Line {
 
   @Override
   boolean hasRoom() {
-    return !isSpent() && session.hasRoom() && session.size() < MOST_STREAMS;
+    return !isSpent() && !isInDoubt() && session.hasRoom() && session.size() < MOST_STREAMS;
   }
 
   @Override
@@ -62,6 +97,7 @@ final class SharedLine extends Line {
 
   @Override
   void expire(long nowMillis) {
+    listen();
     for (var stream : session.streams()) {
       if (stream instanceof Call call && call.posting.expire(nowMillis)) {
         silent |= call.answersBefore == answers;

@@ -21,9 +21,13 @@ import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -220,6 +224,64 @@ class OddServicesTest {
       var patient = call(url, "echo", ByteString.copyFrom(new byte[16 << 20]));
       assertThat(patient.join()).isInstanceOf(Broken.class).asString().contains("timed out");
     }
+  }
+
+  /** As after a cut, when the server's TCP waits ever longer before it sends again. */
+  @Test
+  void aConnectionThatDeliversCallsButNoAnswersIsLeftAndThenClosed() throws InterruptedException {
+    var pinged = new CountDownLatch(1);
+    var muted = new AtomicReference<HttpConnection>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              if (muted.compareAndSet(null, request.connection())) {
+                request.connection().pingHandler(_ -> pinged.countDown());
+              }
+              echo(request);
+            });
+    var mute = new AtomicBoolean();
+    var proxy = oneWayWhile(mute, url);
+    assertThat(call(proxy, "echo", BODY).join()).isEqualTo(ECHO);
+
+    mute.set(true);
+    var unanswered = call(proxy, "echo", BODY);
+    pinged.await();
+    mute.set(false);
+    var later = new ArrayList<CompletableFuture<Result>>();
+    while (later.stream().noneMatch(CompletableFuture::isDone)) {
+      later.add(call(proxy, "echo", BODY));
+      Thread.sleep(50);
+    }
+
+    assertThat(later).anyMatch(call -> ECHO.equals(call.getNow(null)));
+    assertThat(unanswered.join()).isInstanceOf(Broken.class);
+  }
+
+  /** A proxy whose connections, once they have had to drop an answer, pass none ever again. */
+  private String oneWayWhile(AtomicBoolean mute, String url) {
+    var client = service.createNetClient();
+    var proxy = service.createNetServer();
+    proxy.connectHandler(
+        near -> {
+          near.exceptionHandler(_ -> {}).pause();
+          client
+              .connect(URI.create(url).getPort(), "127.0.0.1")
+              .onSuccess(
+                  far -> {
+                    far.exceptionHandler(_ -> {});
+                    far.handler(
+                        bytes -> {
+                          if (mute.get()) {
+                            far.handler(_ -> {});
+                          } else {
+                            near.write(bytes);
+                          }
+                        });
+                    near.handler(far::write).resume();
+                  });
+        });
+    return "h2c://127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
   }
 
   @Test
