@@ -11,8 +11,8 @@ import java.util.Map;
 
 /** The routes under {@code /v1/admin}. Get one from {@link Client#admin}. */
 public final class Admin {
-  /** A program that the cluster has stored, and the workflow types that it now runs. */
-  public record Deployed(String hash, List<String> types) {}
+  /** A program that the cluster has stored, the workflow types that it now runs, and any doubts. */
+  public record Deployed(String hash, List<String> types, List<String> warnings) {}
 
   private final Requests requests;
 

@@ -6,6 +6,7 @@ import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
+import dev.fermata.continuations.loader.HostCall;
 import dev.fermata.continuations.loader.Loader;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
@@ -32,6 +33,7 @@ public final class Suspendable {
   private final String hash;
   private final List<Class<?>> classes;
   private final List<Location> waitLocations;
+  private final List<HostCall> hostCalls;
   private final Map<Method, Entry> entries = new ConcurrentHashMap<>();
   private final Codec codec;
 
@@ -39,6 +41,7 @@ public final class Suspendable {
     this.hash = HexFormat.of().formatHex(hash);
     classes = loader.classes().stream().filter(type -> !type.isSynthetic()).toList();
     waitLocations = loader.waitLocations();
+    hostCalls = loader.hostCalls();
     codec = new Codec(hash, loader.classLoader(), classes, this::entry);
     loader.declareConstants(codec);
   }
@@ -60,6 +63,11 @@ public final class Suspendable {
   /** The classes that the author wrote, in order of name, with their annotations. */
   public List<Class<?>> classes() {
     return classes;
+  }
+
+  /** Where the program calls its host, and with which literals. */
+  public List<HostCall> hostCalls() {
+    return hostCalls;
   }
 
   /**

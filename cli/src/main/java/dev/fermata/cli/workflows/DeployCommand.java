@@ -1,6 +1,7 @@
 package dev.fermata.cli.workflows;
 
 import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ public final class DeployCommand implements Callable<Integer> {
       System.out.printf(
           "Deployed %s as %.12s: %s%n",
           jar.getFileName(), program.hash(), String.join(", ", program.types()));
+      program.warnings().forEach(warning -> Output.tell("Warning: %s", warning));
     }
     return 0;
   }

@@ -23,6 +23,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 
@@ -38,6 +39,7 @@ public final class Loader {
   private final SortedSet<String> literals = new TreeSet<>();
   private final List<Location> waitLocations = new ArrayList<>();
   private final List<Class<?>> classes = new ArrayList<>();
+  private final List<HostCall> hostCalls = new ArrayList<>();
   private final ClassLoader classLoader;
 
   private interface Pass {
@@ -62,7 +64,7 @@ public final class Loader {
     eachClass(type -> asWritten.check(type, this::report));
     stopIfRefused();
 
-    eachClass(this::collectLiterals);
+    eachClass(this::takeNotes);
     eachClass(type -> type.methods.forEach(method -> new Scales(known, method).apply()));
     eachClass(new Substitutions(known)::apply);
     var waits = new WaysToWait(known);
@@ -87,6 +89,11 @@ public final class Loader {
   /** The places where the program calls the host to wait, by the numbers that frames use. */
   public List<Location> waitLocations() {
     return List.copyOf(waitLocations);
+  }
+
+  /** Every call of the host, whether it waits or not. */
+  public List<HostCall> hostCalls() {
+    return hostCalls.stream().map(call -> call.loadedBy(classLoader)).toList();
   }
 
   /**
@@ -161,11 +168,13 @@ public final class Loader {
     }
   }
 
-  private void collectLiterals(ClassNode type) {
+  private void takeNotes(ClassNode type) {
     for (MethodNode method : type.methods) {
       for (var instruction : method.instructions) {
         if (instruction instanceof LdcInsnNode constant && constant.cst instanceof String literal) {
           literals.add(literal);
+        } else if (instruction instanceof MethodInsnNode call && host.offers(call.owner)) {
+          hostCalls.add(HostCall.of(type, call));
         }
       }
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** What an operator can ask of a node. Everything here is safe to repeat, and ends in time. */
 public final class Admin {
   /** A program that every node can now run. */
-  public record Deployed(String hash, List<String> types) {}
+  public record Deployed(String hash, List<String> types, List<String> warnings) {}
 
   private static final int MOST_SHARDS = 1_024;
   private static final int MOST_JAR_BYTES = 32 << 20;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Asks;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.Loading;
+import dev.fermata.core.program.Proofreading;
 import dev.fermata.core.program.Upload;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
@@ -50,19 +51,30 @@ final class Deployment {
     }
     switch (loading) {
       case Loading.Accepted(var program) -> store(errands.commons.programs().keep(program));
-      case Loading.Refused(var errors) ->
-          errand.end(new Outcome.Refused<>(Why.INVALID, String.join("\n", errors)));
+      case Loading.Refused(var errors) -> refuse(errors);
     }
   }
 
   private void store(Program program) {
     var router = errands.router;
-    Runnable stored = () -> errand.atEnd(Asks.refresh(router, () -> announce(program))::cancel);
+    Runnable stored = () -> errand.atEnd(Asks.refresh(router, () -> proofread(program))::cancel);
     errand.atEnd(new Upload(router, errands.loop, program.hash(), jar, stored)::cancel);
   }
 
-  private void announce(Program program) {
+  /** Only now is the view fresh enough to say which services have an address. */
+  private void proofread(Program program) {
+    var known = errands.router.view().getServicesMap().keySet();
+    var reading = new Proofreading(program, services.keySet(), known);
+    if (reading.errors().isEmpty()) {
+      announce(program, reading.warnings());
+    } else {
+      refuse(reading.errors());
+    }
+  }
+
+  private void announce(Program program, List<String> warnings) {
     var types = program.types().stream().sorted().toList();
+    var deployed = new Admin.Deployed(Jars.name(program.hash()), types, warnings);
     var deploy =
         Deploy.newBuilder()
             .setProgram(program.hash())
@@ -70,15 +82,18 @@ final class Deployment {
             .putAllServices(services)
             .setAfter(errands.router.view().getVersion());
     var request = ControlRequest.newBuilder().setDeploy(deploy);
-    errand.atEnd(
-        Asks.control(errands.router, request, response -> end(response, program, types))::cancel);
+    errand.atEnd(Asks.control(errands.router, request, answer -> end(answer, deployed))::cancel);
   }
 
-  private void end(ControlResponse response, Program program, List<String> types) {
+  private void end(ControlResponse response, Admin.Deployed deployed) {
     // A repeat can be refused after the first sending took effect, so a refusal proves nothing.
     errand.end(
         response.hasRefusal()
             ? new Outcome.Unknown<>(response.getRefusal())
-            : new Outcome.Done<>(new Admin.Deployed(Jars.name(program.hash()), types)));
+            : new Outcome.Done<>(deployed));
+  }
+
+  private void refuse(List<String> errors) {
+    errand.end(new Outcome.Refused<>(Why.INVALID, String.join("\n", errors)));
   }
 }

@@ -8,6 +8,7 @@ import dev.fermata.api.Workflow;
 import dev.fermata.continuations.Suspendable;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
+import dev.fermata.continuations.loader.HostCall;
 import dev.fermata.continuations.loader.Problem;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
@@ -128,6 +129,10 @@ public final class Program {
     return code == null ? Set.of(TRANSACTION) : Collections.unmodifiableSet(workflows.keySet());
   }
 
+  public List<HostCall> apiCalls() {
+    return code().hostCalls();
+  }
+
   /** Why a workflow of this type could not start with this input. */
   public Optional<String> problemWith(String type, ByteString canonicalInput) {
     try {
@@ -208,11 +213,6 @@ public final class Program {
         || !parameters[1].isRecord()) {
       return Optional.of("a workflow must be static, and take a Flow and a record.");
     }
-    try {
-      Decoder.checkSupported(parameters[1]);
-      return Optional.empty();
-    } catch (IllegalArgumentException e) {
-      return Optional.of("in its input, " + e.getMessage());
-    }
+    return Decoder.problemWith(parameters[1]).map(why -> "in its input, " + why);
   }
 }

@@ -95,6 +95,7 @@ final class AdminRoutes {
     return json -> {
       json.writeStringField("hash", program.hash());
       Documents.writeTexts(json, "types", program.types());
+      Documents.writeTexts(json, "warnings", program.warnings());
     };
   }
 

@@ -307,10 +307,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [hash, types]
+                required: [hash, types, warnings]
                 properties:
                   hash: { type: string }
                   types: { $ref: '#/components/schemas/Texts' }
+                  warnings: { $ref: '#/components/schemas/Texts' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/journals/{id}:

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.program.Library;
@@ -52,6 +53,16 @@ class DeployTest {
         .isInstanceOf(Outcome.Refused.class);
     assertThat(deploy(fleet, Program.pack(List.of(Clockwatcher.class))).toString())
         .contains("Refused", "nanoTime");
+    assertThat(fleet.view()).isEqualTo(before);
+  }
+
+  @Test
+  void aMisspeltServiceIsRefusedAndChangesNothing() {
+    var fleet = Fleet.founded(1, 3, 2, 3);
+    var before = fleet.view();
+
+    assertThat(deploy(fleet, Program.pack(List.of(Borrower.class))).toString())
+        .contains("Refused", "never calls 'credit'", "--service credits=URL");
     assertThat(fleet.view()).isEqualTo(before);
   }
 
@@ -117,5 +128,14 @@ final class Clockwatcher {
   @Workflow
   static Time watch(Flow flow, Time ignored) {
     return new Time(System.nanoTime());
+  }
+}
+
+final class Borrower {
+  record Loan(long cents) {}
+
+  @Workflow
+  static Loan borrow(Flow flow, Loan loan) {
+    return flow.call(Operation.of("credits", "lend", Loan.class), loan);
   }
 }

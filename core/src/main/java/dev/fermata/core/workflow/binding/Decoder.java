@@ -66,25 +66,33 @@ public enum Decoder {
     return type.cast(Frames.metered(() -> instance(json, type)));
   }
 
-  /** Throws an {@link IllegalArgumentException} if no JSON could ever become this type. */
-  public static void checkSupported(Type type) {
-    checkSupported(type, new HashSet<>());
+  /** Why no JSON could ever become this record. */
+  public static Optional<String> problemWith(Class<?> record) {
+    return problemWith(record, record.getSimpleName(), new HashSet<>());
   }
 
-  private static void checkSupported(Type type, Set<Type> checked) {
+  private static Optional<String> problemWith(Type type, String path, Set<Type> checked) {
     if (type instanceof Class<?> plain && plain.isRecord()) {
-      if (checked.add(type)) {
-        Shape.of(plain).components.forEach(component -> checkSupported(component.type(), checked));
-      }
-    } else if (!(type instanceof Class<?> plain
-        && (plain.isEnum() || SCALARS.containsKey(plain)))) {
-      checkSupported(elementOf(type), checked);
+      return !checked.add(type)
+          ? Optional.empty()
+          : Shape.of(plain).components.stream()
+              .flatMap(it -> problemWith(it.type(), path + "." + it.name(), checked).stream())
+              .findFirst();
+    }
+    if (type instanceof Class<?> plain && (plain.isEnum() || SCALARS.containsKey(plain))) {
+      return Optional.empty();
+    }
+    try {
+      return problemWith(elementOf(type), path, checked);
+    } catch (IllegalArgumentException e) {
+      return Optional.of("at " + path + ", " + e.getMessage());
     }
   }
 
   static String unsupported(Type type) {
     return type.getTypeName()
-        + " cannot travel as JSON. Use records of strings, numbers, enums, lists and maps.";
+        + " cannot travel as JSON. Use strings, whole numbers, doubles, booleans, enums and"
+        + " records, or a List, Set, Optional or string-keyed Map of those.";
   }
 
   private @Nullable Object value(Json json, Type type) {

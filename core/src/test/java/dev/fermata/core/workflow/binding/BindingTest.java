@@ -57,7 +57,7 @@ class BindingTest {
             Optional.empty());
     var json = Encoder.encode(value);
 
-    Decoder.checkSupported(Everything.class);
+    assertThat(Decoder.problemWith(Everything.class)).isEmpty();
     assertThat(Json.canonical(json)).isEqualTo(json);
     assertThat(Decoder.INPUT.decode(json, Everything.class)).isEqualTo(value);
   }
