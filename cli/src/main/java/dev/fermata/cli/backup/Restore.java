@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -17,6 +19,17 @@ public record Restore(Path file, Manifest manifest) {
   /** Checks the whole file first. */
   public static Restore of(Path file) throws IOException {
     return new Restore(file, Archive.verify(file));
+  }
+
+  /** With a name misspelt, a drill would call the real service. */
+  void requireKnown(Set<String> services) {
+    for (var name : services) {
+      if (!manifest.containsServices(name)) {
+        throw new IllegalArgumentException(
+            "The backup has no service '%s'. It has %s. Nothing was restored."
+                .formatted(name, new TreeSet<>(manifest.getServicesMap().keySet())));
+      }
+    }
   }
 
   /** Returns the new cluster's id, or refuses if the nodes are in one that has another origin. */

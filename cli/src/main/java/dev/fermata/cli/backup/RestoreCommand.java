@@ -73,6 +73,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     Output.tell("Checking %s...", file);
     var restore = Restore.of(file);
+    restore.requireKnown(services.keySet());
     int copies = replicas == null ? restore.manifest().getReplicas() : replicas;
     if (dir == null) {
       try (var client = cluster.connect()) {
