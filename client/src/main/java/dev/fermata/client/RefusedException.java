@@ -1,6 +1,9 @@
 package dev.fermata.client;
 
-/** The cluster said no, and the request changed nothing. */
+/**
+ * A node said no, and changed nothing. If another node had been tried before and gave no answer,
+ * that try may still have taken effect.
+ */
 public final class RefusedException extends IllegalArgumentException {
   private final int status;
 

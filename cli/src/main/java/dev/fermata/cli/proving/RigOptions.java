@@ -3,7 +3,6 @@ package dev.fermata.cli.proving;
 import dev.fermata.node.local.Plan;
 import dev.fermata.proving.driver.Cores;
 import dev.fermata.proving.driver.Setup;
-import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,7 +65,7 @@ final class RigOptions {
   String callScheme = "h2c";
 
   /** Pins this process, if that was asked for, and says where to run the rest. */
-  Setup prepare() throws IOException {
+  Setup prepare() {
     if (driverCores != null) {
       if (serverCores == null && cluster.isEmpty()) {
         throw new IllegalArgumentException(

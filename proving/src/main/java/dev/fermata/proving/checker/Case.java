@@ -110,9 +110,9 @@ public final class Case {
   }
 
   /** Records that the abort's reason is not one that the evidence bears out. */
-  public Footprint abortedWithoutReason() {
+  public Dealings abortedWithoutReason() {
     violates(Rule.BUSINESS_REASON, "nothing explains its abort with '%s'", outcome.reason());
-    return Footprint.NONE;
+    return Dealings.NONE;
   }
 
   List<Call> calls() {

@@ -1,6 +1,6 @@
 package dev.fermata.proving.checker;
 
-import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.checker.Dealings.Delta;
 import dev.fermata.proving.history.Event.Fault;
 import dev.fermata.proving.history.Event.Outcome;
 import dev.fermata.proving.history.Event.Read;
@@ -130,19 +130,19 @@ public final class Checker {
             models.get(submission.type()),
             () -> "Give the checker a model of " + submission.type());
     boolean cancelled = mayBeCancelled && "cancelled".equals(ended.outcome().reason());
-    var footprint = cancelled ? Footprint.NONE : model.judge(ended);
+    var dealings = cancelled ? Dealings.NONE : model.judge(ended);
     if (ended.outcome().committed()) {
-      majorities.judge(ended, footprint);
+      majorities.judge(ended, dealings);
     } else if (ended.calls().stream().anyMatch(model::followsCommit)) {
       ended.violates(Rule.TRUE_RESULT, "it aborted, and yet made a call that waits for the commit");
     }
     int repeated = repeats.judge(ended, model);
-    return new Finding(ended.violations(), place(ended, submission, footprint), repeated);
+    return new Finding(ended.violations(), place(ended, submission, dealings), repeated);
   }
 
-  private static @Nullable Step place(Case ended, Submission submission, Footprint footprint) {
+  private static @Nullable Step place(Case ended, Submission submission, Dealings dealings) {
     var outcome = ended.outcome();
-    if (!outcome.committed() && footprint.observations().isEmpty()) {
+    if (!outcome.committed() && dealings.observations().isEmpty()) {
       return null;
     }
     if (outcome.position() == null) {
@@ -155,14 +155,14 @@ public final class Checker {
             outcome.position(),
             submission.beganAt(),
             outcome.seenAt(),
-            canonical(footprint))
-        : new Step.Abort(ended.id(), outcome.position(), submission.beganAt(), footprint);
+            canonical(dealings))
+        : new Step.Abort(ended.id(), outcome.position(), submission.beganAt(), dealings);
   }
 
-  private static Footprint canonical(Footprint footprint) {
-    return new Footprint(
-        footprint.observations(),
-        footprint.deltas().stream()
+  private static Dealings canonical(Dealings dealings) {
+    return new Dealings(
+        dealings.observations(),
+        dealings.deltas().stream()
             .map(d -> new Delta(d.channel(), d.key(), Json.canonical(d.tuple()), d.count()))
             .toList());
   }

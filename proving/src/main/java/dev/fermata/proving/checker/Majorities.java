@@ -19,21 +19,21 @@ final class Majorities {
     this.clockErrorMicros = clockErrorMicros;
   }
 
-  void judge(Case committed, Footprint footprint) {
+  void judge(Case committed, Dealings dealings) {
     for (var loss : losses) {
       if (loss.beganAt() + clockErrorMicros < committed.readyAt()
           && committed.outcome().seenAt() + clockErrorMicros < loss.endedAt()
-          && needs(loss.shard(), committed.id(), footprint)) {
+          && needs(loss.shard(), committed.id(), dealings)) {
         committed.violates(
             Rule.MAJORITY, "acknowledged at %d, inside %s", committed.outcome().seenAt(), loss);
       }
     }
   }
 
-  private boolean needs(int shard, String workflow, Footprint footprint) {
+  private boolean needs(int shard, String workflow, Dealings dealings) {
     return shard == LostMajority.CONTROL_GROUP
         || placements.contains(new Placement(true, workflow, shard))
-        || footprint.deltas().stream()
+        || dealings.deltas().stream()
             .anyMatch(delta -> placements.contains(new Placement(false, delta.key(), shard)));
   }
 }

@@ -10,7 +10,7 @@ public interface Model {
    * Judges an outcome by what the outside saw, and says what must have been true of the space, and
    * what changed there, at the outcome's position.
    */
-  Footprint judge(Case ended);
+  Dealings judge(Case ended);
 
   /** Whether the program makes this call as a once call, and not as a keyed one. */
   default boolean isOnce(Case ended, Call call) {

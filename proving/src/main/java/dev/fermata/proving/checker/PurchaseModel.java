@@ -1,9 +1,9 @@
 package dev.fermata.proving.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fermata.proving.checker.Footprint.AnyOf;
-import dev.fermata.proving.checker.Footprint.Count;
-import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.checker.Dealings.AnyOf;
+import dev.fermata.proving.checker.Dealings.Count;
+import dev.fermata.proving.checker.Dealings.Delta;
 import dev.fermata.proving.history.Event.Call;
 import dev.fermata.proving.history.Event.Handling;
 import dev.fermata.proving.history.Event.Query;
@@ -18,7 +18,7 @@ import java.util.Objects;
 final class PurchaseModel implements Model {
 
   @Override
-  public Footprint judge(Case ended) {
+  public Dealings judge(Case ended) {
     judgeNegotiation(ended);
     return switch (ended.outcome().reason()) {
       case null -> judgeOrder(ended);
@@ -37,7 +37,7 @@ final class PurchaseModel implements Model {
     return call.operation().equals("quote") && !Quotes.isKeyed(ended, call.subject());
   }
 
-  private static Footprint judgeOrder(Case ended) {
+  private static Dealings judgeOrder(Case ended) {
     var order = ended.result();
     if (!order.path("order").asText().equals(ended.id())
         || !order.path("lines").equals(ended.input().path("lines"))) {
@@ -47,7 +47,7 @@ final class PurchaseModel implements Model {
     requireYes(ended, "check", order.path("credit").asText());
     requireYes(ended, "approve", order.path("approval").asText());
     judgeDigest(ended, order.path("digest"));
-    return Footprint.changing(deltas(ended, order));
+    return Dealings.changing(deltas(ended, order));
   }
 
   private static List<Delta> deltas(Case ended, JsonNode order) {
@@ -95,7 +95,7 @@ final class PurchaseModel implements Model {
     }
   }
 
-  private static Footprint soldOut(JsonNode input) {
+  private static Dealings soldOut(JsonNode input) {
     var wanted = new LinkedHashMap<String, Long>();
     for (var line : input.path("lines")) {
       wanted.merge(line.path("item").asText(), line.path("quantity").asLong(), Long::sum);
@@ -103,12 +103,12 @@ final class PurchaseModel implements Model {
     var shortages = new ArrayList<Count>();
     wanted.forEach(
         (item, units) -> shortages.add(Count.fewerThan(units, Query.all("stock", item))));
-    return Footprint.observing(new AnyOf(shortages));
+    return Dealings.observing(new AnyOf(shortages));
   }
 
-  private static Footprint noFunds(Case ended) {
+  private static Dealings noFunds(Case ended) {
     var escrow = Query.all("escrow", ended.input().path("buyer").asText());
-    return Footprint.observing(Count.fewerThan(Quotes.highestPossibleWinner(ended), escrow));
+    return Dealings.observing(Count.fewerThan(Quotes.highestPossibleWinner(ended), escrow));
   }
 
   private static boolean mayLackCredit(Case ended) {
@@ -135,7 +135,7 @@ final class PurchaseModel implements Model {
         && ended.calls(operation).stream().allMatch(call -> ended.confirmedAt(call).isEmpty());
   }
 
-  private static Footprint explainedIf(Case ended, boolean explained) {
-    return explained ? Footprint.NONE : ended.abortedWithoutReason();
+  private static Dealings explainedIf(Case ended, boolean explained) {
+    return explained ? Dealings.NONE : ended.abortedWithoutReason();
   }
 }

@@ -1,6 +1,6 @@
 package dev.fermata.proving.checker;
 
-import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.checker.Dealings.Delta;
 import dev.fermata.proving.history.Event.Query;
 import dev.fermata.proving.history.Event.Row;
 import dev.fermata.proving.history.Json;

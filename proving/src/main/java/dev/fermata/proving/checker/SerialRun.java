@@ -1,8 +1,8 @@
 package dev.fermata.proving.checker;
 
-import dev.fermata.proving.checker.Footprint.AnyOf;
-import dev.fermata.proving.checker.Footprint.Count;
-import dev.fermata.proving.checker.Footprint.Observation;
+import dev.fermata.proving.checker.Dealings.AnyOf;
+import dev.fermata.proving.checker.Dealings.Count;
+import dev.fermata.proving.checker.Dealings.Observation;
 import dev.fermata.proving.history.Event.Query;
 import dev.fermata.proving.history.Event.Row;
 import dev.fermata.proving.history.Json;
@@ -29,7 +29,7 @@ final class SerialRun {
   private void take(Step step) {
     switch (step) {
       case Step.Commit commit -> commit(commit);
-      case Step.Abort abort -> observe(abort, abort.footprint());
+      case Step.Abort abort -> observe(abort, abort.dealings());
       case Step.Look(var read) -> {
         for (int i = 0; i < read.queries().size(); i++) {
           compare(step, read.queries().get(i), read.results().get(i));
@@ -43,8 +43,8 @@ final class SerialRun {
       disagrees(commit, "shares its position with another commit");
     }
     lastCommitted = commit.position();
-    observe(commit, commit.footprint());
-    for (var delta : commit.footprint().deltas()) {
+    observe(commit, commit.dealings());
+    for (var delta : commit.dealings().deltas()) {
       long left = space.apply(delta);
       if (left < 0 && delta.count() < 0) {
         disagrees(commit, "took what was not there: %s leaves %d".formatted(delta, left));
@@ -52,8 +52,8 @@ final class SerialRun {
     }
   }
 
-  private void observe(Step step, Footprint footprint) {
-    for (var observation : footprint.observations()) {
+  private void observe(Step step, Dealings dealings) {
+    for (var observation : dealings.observations()) {
       if (!holds(observation)) {
         disagrees(step, "rests on %s, which was not so".formatted(observation));
       }

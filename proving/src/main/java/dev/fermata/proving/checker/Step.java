@@ -16,11 +16,11 @@ sealed interface Step {
 
   long beganAt();
 
-  record Commit(String name, String position, long beganAt, long endedAt, Footprint footprint)
+  record Commit(String name, String position, long beganAt, long endedAt, Dealings dealings)
       implements Step {}
 
   /** An abort that rests on what the program observed. */
-  record Abort(String name, String position, long beganAt, Footprint footprint) implements Step {}
+  record Abort(String name, String position, long beganAt, Dealings dealings) implements Step {}
 
   record Look(Read read) implements Step {
     @Override

@@ -1,9 +1,9 @@
 package dev.fermata.proving.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fermata.proving.checker.Footprint.AnyOf;
-import dev.fermata.proving.checker.Footprint.Count;
-import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.checker.Dealings.AnyOf;
+import dev.fermata.proving.checker.Dealings.Count;
+import dev.fermata.proving.checker.Dealings.Delta;
 import dev.fermata.proving.history.Event.Query;
 import dev.fermata.proving.history.Json;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.LinkedHashMap;
 final class TransactionModel implements Model {
 
   @Override
-  public Footprint judge(Case ended) {
+  public Dealings judge(Case ended) {
     var taken = new LinkedHashMap<Query, Long>();
     var deltas = new ArrayList<Delta>();
     for (var op : ended.input().path("take")) {
@@ -27,14 +27,14 @@ final class TransactionModel implements Model {
     ended.input().path("put").forEach(op -> deltas.add(delta(op, "tuple", 1)));
 
     if (ended.outcome().committed()) {
-      return Footprint.changing(deltas);
+      return Dealings.changing(deltas);
     }
     if (!"no-match".equals(ended.outcome().reason())) {
       return ended.abortedWithoutReason();
     }
     var shortages = new ArrayList<Count>();
     taken.forEach((query, count) -> shortages.add(Count.fewerThan(count, query)));
-    return Footprint.observing(new AnyOf(shortages));
+    return Dealings.observing(new AnyOf(shortages));
   }
 
   private static Delta delta(JsonNode op, String tupleField, int sign) {

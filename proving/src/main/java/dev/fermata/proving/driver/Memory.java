@@ -60,8 +60,8 @@ public record Memory(long liveBytes, long nativeBytes, long heapBytes) {
     return Long.parseUnsignedLong(match.group(group), 16);
   }
 
-  private static String jcmd(long pid, String command) throws IOException {
+  private static String jcmd(long pid, String command) {
     var jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    return Cores.output(jcmd, Long.toString(pid), command);
+    return Commands.output(jcmd, Long.toString(pid), command);
   }
 }

@@ -1,6 +1,6 @@
 package dev.fermata.proving.peers;
 
-import dev.fermata.proving.driver.Cores;
+import dev.fermata.proving.driver.Commands;
 import dev.fermata.proving.driver.Example;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.driver.Setup;
@@ -99,7 +99,7 @@ public final class Comparison {
   }
 
   private Contender start(Entrant entrant) throws IOException {
-    Cores.run("sync"); // What the last system left unwritten must not slow this one's disk.
+    Commands.run("sync"); // What the last system left unwritten must not slow this one's disk.
     return switch (entrant) {
       case FERMATA -> new FermataContender(Rig.start(setup, Example.TIDEWELL));
       case RESTATE -> PeerContender.start(new Restate(port()), setup, terms.traffic());
@@ -115,7 +115,7 @@ public final class Comparison {
       trials.warmUp(rate, terms.warmUp().dividedBy(2));
       var http = trials.run(rate, terms.window());
       var _ = relay.violations();
-      Cores.run("sync");
+      Commands.run("sync");
       return Optional.of(new Floor(http, ReplicatedWrites.timeTwo(setup.scratch(), CALM_RATE)));
     } catch (IOException | RuntimeException e) {
       out.println("  The floor was not found: " + e);

@@ -3,7 +3,7 @@ package dev.fermata.proving.peers;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.toMap;
 
-import dev.fermata.proving.driver.Cores;
+import dev.fermata.proving.driver.Commands;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -80,7 +80,7 @@ final class Dbos implements Peer {
     if (!OWNER.isEmpty()) {
       Files.setPosixFilePermissions(
           folder.resolve(".."), PosixFilePermissions.fromString("rwx--x--x"));
-      Cores.run("chown", "postgres", folder.toString());
+      Commands.run("chown", "postgres", folder.toString());
     }
     var primary = folder.resolve("primary");
     var standby = folder.resolve("standby");
@@ -106,12 +106,12 @@ final class Dbos implements Peer {
   }
 
   private String sql(String text) throws IOException {
-    return Cores.output(tool("psql"), "-X", "--no-align", "--tuples-only", "-c", text, database);
+    return Commands.output(tool("psql"), "-X", "--no-align", "--tuples-only", "-c", text, database);
   }
 
-  private static void asOwner(String... command) throws IOException {
+  private static void asOwner(String... command) {
     var words = Stream.of(List.of("setpriv"), OWNER, List.of(command));
-    Cores.run(words.flatMap(List::stream).toArray(String[]::new));
+    Commands.run(words.flatMap(List::stream).toArray(String[]::new));
   }
 
   /** A program of the newest version that is installed. */

@@ -1,7 +1,6 @@
 package dev.fermata.proving.peers;
 
-import dev.fermata.proving.driver.Cores;
-import java.io.IOException;
+import dev.fermata.proving.driver.Commands;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +14,8 @@ final class Kit {
   }
 
   /** Installs "node" or "postgresql", unless it is there. */
-  static void install(String what) throws IOException {
-    Cores.run("bash", file("install.sh").toString(), what);
+  static void install(String what) {
+    Commands.run("bash", file("install.sh").toString(), what);
   }
 
   /** The command that runs a script, after any settings of its environment. */

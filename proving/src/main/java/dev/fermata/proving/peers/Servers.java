@@ -1,6 +1,6 @@
 package dev.fermata.proving.peers;
 
-import dev.fermata.proving.driver.Cores;
+import dev.fermata.proving.driver.Commands;
 import dev.fermata.proving.driver.Patience;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -114,11 +114,10 @@ final class Servers implements AutoCloseable {
   public void close() {
     var family = family().stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList();
     for (var server : started) {
-      try {
-        Cores.run("sh", "-c", "kill -s " + server.stopSignal() + " " + server.process().pid());
-      } catch (IOException _) {
-        // It has ended already.
-      }
+      // It fails if the server has ended already.
+      var _ =
+          Commands.whyNot(
+              "sh", "-c", "kill -s " + server.stopSignal() + " " + server.process().pid());
     }
     var _ = Patience.until(STOPPING, () -> started.stream().noneMatch(s -> s.process().isAlive()));
     family.forEach(ProcessHandle::destroyForcibly);

@@ -2,8 +2,8 @@ package dev.fermata.proving.scenario;
 
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.checker.Case;
-import dev.fermata.proving.checker.Footprint;
-import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.checker.Dealings;
+import dev.fermata.proving.checker.Dealings.Delta;
 import dev.fermata.proving.driver.Books;
 import dev.fermata.proving.driver.Books.Put;
 import dev.fermata.proving.driver.Example;
@@ -47,14 +47,14 @@ final class HotCounter implements Scenario {
     }
   }
 
-  private static Footprint judge(Case ended) {
+  private static Dealings judge(Case ended) {
     if (!ended.outcome().committed()) {
       return ended.abortedWithoutReason();
     }
     var counter = ended.input().path("key").asText();
     long saw = ended.result().path("saw").asLong();
     var _ = ended.used("approve", ended.result().path("approval").asText());
-    return Footprint.changing(List.of(value(counter, saw, -1), value(counter, saw + 1, 1)));
+    return Dealings.changing(List.of(value(counter, saw, -1), value(counter, saw + 1, 1)));
   }
 
   private static Delta value(String counter, long value, int count) {

@@ -2,8 +2,8 @@ package dev.fermata.proving.scenario;
 
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.checker.Case;
-import dev.fermata.proving.checker.Footprint;
-import dev.fermata.proving.checker.Footprint.Count;
+import dev.fermata.proving.checker.Dealings;
+import dev.fermata.proving.checker.Dealings.Count;
 import dev.fermata.proving.checker.Rule;
 import dev.fermata.proving.driver.Books;
 import dev.fermata.proving.driver.Books.Put;
@@ -132,7 +132,7 @@ final class LongHistory implements Scenario {
         || (!now.worker().equals(then.worker()) && now.resumes() > then.resumes());
   }
 
-  private static Footprint judgeSurvey(Case ended) {
+  private static Dealings judgeSurvey(Case ended) {
     if (!ended.outcome().committed()) {
       return ended.abortedWithoutReason();
     }
@@ -140,6 +140,6 @@ final class LongHistory implements Scenario {
       ended.violates(Rule.TRUE_RESULT, "its readings add up to %s", ended.result());
     }
     var gauge = Query.all(GAUGES, ended.input().path("gauge").asText());
-    return Footprint.observing(new Count(gauge, 1, Long.MAX_VALUE));
+    return Dealings.observing(new Count(gauge, 1, Long.MAX_VALUE));
   }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.proving.scenario;
 
+import dev.fermata.node.local.Plan;
 import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.driver.Driver;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Long trade with short retentions, after which memory and disk must be flat. An order is the
@@ -35,7 +37,7 @@ final class Soak implements Scenario {
 
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
-    var setup = terms.setup().with(plan -> plan.nodeFlags(SHORT_RETENTIONS));
+    var setup = terms.setup().with(Soak::withShortRetentions);
     try (var rig = Rig.start(setup, Example.TIDEWELL)) {
       var load = terms.load();
       load.traffic().tune(rig.stubs());
@@ -62,6 +64,11 @@ final class Soak implements Scenario {
       card.atMost("diskGrowth", growth(disk), GROWTH);
       card.checked(rig.check(history, figures.offered() / 2));
     }
+  }
+
+  private static Plan withShortRetentions(Plan plan) {
+    return plan.nodeFlags(
+        Stream.concat(plan.nodeFlags().stream(), SHORT_RETENTIONS.stream()).toList());
   }
 
   private static void ship(Driver driver, Purchase purchase, Status order) {

@@ -2,8 +2,8 @@ package dev.fermata.proving.scenario;
 
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.checker.Case;
-import dev.fermata.proving.checker.Footprint;
-import dev.fermata.proving.checker.Footprint.Delta;
+import dev.fermata.proving.checker.Dealings;
+import dev.fermata.proving.checker.Dealings.Delta;
 import dev.fermata.proving.checker.Rule;
 import dev.fermata.proving.driver.Books;
 import dev.fermata.proving.driver.Books.Put;
@@ -74,7 +74,7 @@ final class WorkQueue implements Scenario {
   }
 
   /** A job that was done twice is taken twice, which the replay doesn't allow. */
-  private static Footprint judge(Case ended) {
+  private static Dealings judge(Case ended) {
     if (!ended.outcome().committed()) {
       return ended.abortedWithoutReason();
     }
@@ -82,11 +82,11 @@ final class WorkQueue implements Scenario {
     var jobs = ended.result().path("jobs");
     if (jobs.size() != 1) {
       ended.violates(Rule.TRUE_RESULT, "there was a job for it, but it did %s", jobs);
-      return Footprint.NONE;
+      return Dealings.NONE;
     }
     long number = jobs.get(0).asLong();
     var done = Map.of("job", number, "worker", ended.id());
-    return Footprint.changing(
+    return Dealings.changing(
         List.of(
             new Delta(WAITING, queue, Json.write(job(number)), -1),
             new Delta(DONE, queue, Json.write(done), 1)));

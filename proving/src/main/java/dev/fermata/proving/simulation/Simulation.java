@@ -2,9 +2,9 @@ package dev.fermata.proving.simulation;
 
 import dev.fermata.proving.checker.Checker;
 import dev.fermata.proving.checker.Limits;
+import dev.fermata.proving.simulation.load.Clientele;
 import dev.fermata.proving.simulation.load.Models;
 import dev.fermata.proving.simulation.load.Services;
-import dev.fermata.proving.simulation.load.Traffic;
 import dev.fermata.proving.simulation.storm.Storm;
 import dev.fermata.proving.simulation.world.Check;
 import dev.fermata.proving.simulation.world.Clients;
@@ -27,7 +27,7 @@ public final class Simulation {
   private final Dice dice;
   private final Fleet fleet;
   private final Clients clients;
-  private final Traffic traffic;
+  private final Clientele clientele;
   private final Storm storm;
   private final Inquest inquest;
 
@@ -37,7 +37,7 @@ public final class Simulation {
     this.dice = Dice.of(world);
     this.fleet = new Fleet(world, shape, services::seenFrom);
     this.clients = new Clients(fleet);
-    this.traffic = new Traffic(fleet, clients, services);
+    this.clientele = new Clientele(fleet, clients, services);
     this.storm = new Storm(fleet, clients);
     this.inquest = new Inquest(fleet);
   }
@@ -58,8 +58,8 @@ public final class Simulation {
     finish(() -> fleet.found(clients));
     finish(this::open);
     finish(this::work);
-    finish(traffic::tail);
-    finish(traffic::audit);
+    finish(clientele::tail);
+    finish(clientele::audit);
     if (!world.hasFailed()) {
       inquest.hold(dice.chance(0.05));
     }
@@ -67,7 +67,7 @@ public final class Simulation {
 
   /** Some clusters have their first faults before their first election. */
   private void open() {
-    traffic.open();
+    clientele.open();
     if (dice.chance(0.15)) {
       weather(dice.between(200, 2_000));
     }
@@ -75,7 +75,7 @@ public final class Simulation {
 
   private void work() {
     int millis = dice.between(3_000, 10_000);
-    traffic.flowFor(millis);
+    clientele.flowFor(millis);
     weather(millis);
   }
 

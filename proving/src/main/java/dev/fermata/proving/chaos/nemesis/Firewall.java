@@ -3,6 +3,7 @@ package dev.fermata.proving.chaos.nemesis;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.node.local.LocalCluster;
+import dev.fermata.proving.driver.Commands;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,7 @@ final class Firewall {
   }
 
   static Optional<String> whyNot() {
-    return Sandbox.whyNot("nft", EMPTY);
+    return Commands.whyNot("nft", EMPTY);
   }
 
   /** Replaces all cuts, in one step, with those from the first node of a pair to the second. */
@@ -42,7 +43,7 @@ final class Firewall {
                 .formatted(host(from.http()), deaf));
       }
     }
-    Sandbox.run("nft", rules.toString());
+    Commands.run("nft", rules.toString());
   }
 
   /** Cuts each of these nodes off from all others, each other included. */

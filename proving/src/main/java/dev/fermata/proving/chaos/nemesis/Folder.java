@@ -1,6 +1,7 @@
 package dev.fermata.proving.chaos.nemesis;
 
 import dev.fermata.node.local.Member;
+import dev.fermata.proving.driver.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,18 +16,18 @@ record Folder(String data) {
   }
 
   void wipe() {
-    Sandbox.run("rm", "-rf", data);
+    Commands.run("rm", "-rf", data);
   }
 
   /** The node must be frozen or down, as a snapshot of a disk is of one instant. */
   void takeImage() {
-    Sandbox.run("cp", "-a", data, image());
+    Commands.run("cp", "-a", data, image());
   }
 
   /** Puts the image in the folder's place. */
   void rollBack() {
     wipe();
-    Sandbox.run("mv", image(), data);
+    Commands.run("mv", image(), data);
   }
 
   /** Deletes the marks by which the node would know its disk to be current, as a reboot does. */
@@ -50,25 +51,25 @@ record Folder(String data) {
     try (var files = Files.walk(Path.of(data))) {
       bytes = files.mapToLong(file -> file.toFile().length()).sum();
     }
-    Sandbox.run("mv", data, image());
+    Commands.run("mv", data, image());
     Files.createDirectory(Path.of(data));
-    Sandbox.run(
+    Commands.run(
         "mount", "-t", "tmpfs", "-o", "size=" + (bytes + SMALL_DISK_SLACK_BYTES), "-", data);
-    Sandbox.run("cp", "-aT", image(), data);
-    Sandbox.run("rm", "-rf", image());
+    Commands.run("cp", "-aT", image(), data);
+    Commands.run("rm", "-rf", image());
   }
 
   /** The node must be frozen. The room that RocksDB has set aside in its files goes too. */
   void fill() {
-    Sandbox.run("find", data, "-type", "f", "-exec", "truncate", "--size=+0", "{}", "+");
-    var _ = Sandbox.whyNot("cp", "/dev/zero", ballast()); // It ends by failing.
+    Commands.run("find", data, "-type", "f", "-exec", "truncate", "--size=+0", "{}", "+");
+    var _ = Commands.whyNot("cp", "/dev/zero", ballast()); // It ends by failing.
   }
 
   /** Moves the data back as it is, with whatever was half written. */
   void moveToLargeDisk() {
-    Sandbox.run("rm", "-f", ballast());
+    Commands.run("rm", "-f", ballast());
     takeImage();
-    Sandbox.run("umount", data);
+    Commands.run("umount", data);
     rollBack();
   }
 

@@ -1,9 +1,7 @@
 package dev.fermata.proving.chaos.nemesis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.fermata.proving.driver.Commands;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,7 +24,7 @@ public final class Sandbox {
 
   /** Why this machine allows no sandbox, unless it does. */
   public static Optional<String> whyNot() {
-    return whyNot(within("true"));
+    return Commands.whyNot(within("true"));
   }
 
   /** Runs this process's own command again in a sandbox, and returns its exit code. */
@@ -39,28 +37,6 @@ public final class Sandbox {
     var sandbox = builder.start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> end(sandbox)));
     return sandbox.onExit().join().exitValue();
-  }
-
-  /** Why a command fails, unless it succeeds. */
-  static Optional<String> whyNot(String... command) {
-    try {
-      run(command);
-      return Optional.empty();
-    } catch (IllegalStateException | UncheckedIOException e) {
-      return Optional.of(String.valueOf(e.getMessage()));
-    }
-  }
-
-  static void run(String... command) {
-    try {
-      var process = new ProcessBuilder(command).redirectErrorStream(true).start();
-      var output = new String(process.getInputStream().readAllBytes(), UTF_8);
-      if (process.onExit().join().exitValue() != 0) {
-        throw new IllegalStateException(command[0] + " failed: " + output.strip());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot run " + command[0] + ". Is it installed?", e);
-    }
   }
 
   /** Lets the run inside remove its folder first. */

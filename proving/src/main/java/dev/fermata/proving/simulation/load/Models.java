@@ -1,7 +1,7 @@
 package dev.fermata.proving.simulation.load;
 
 import dev.fermata.proving.checker.Case;
-import dev.fermata.proving.checker.Footprint;
+import dev.fermata.proving.checker.Dealings;
 import dev.fermata.proving.checker.Model;
 import dev.fermata.proving.checker.Rule;
 import dev.fermata.proving.history.Event;
@@ -49,7 +49,7 @@ public final class Models {
 
   private static final class Increments implements Model {
     @Override
-    public Footprint judge(Case ended) {
+    public Dealings judge(Case ended) {
       return committed(Increments::bump).judge(ended);
     }
 
@@ -58,10 +58,10 @@ public final class Models {
       return true;
     }
 
-    private static Footprint bump(Case ended) {
+    private static Dealings bump(Case ended) {
       var keys = input(ended, Counters.Increment.class).keys();
       var result = result(ended, Counters.Incremented.class);
-      var deltas = new ArrayList<Footprint.Delta>();
+      var deltas = new ArrayList<Dealings.Delta>();
       for (int i = 0; i < keys.size(); i++) {
         long from = result.from().get(i);
         deltas.add(delta("counters", keys.get(i), new Counters.Counter(from), -1));
@@ -70,7 +70,7 @@ public final class Models {
       for (int i = 0; i < result.refs().size(); i++) {
         judgeAnswer(ended, keys.get(i), result.refs().get(i));
       }
-      return Footprint.changing(deltas);
+      return Dealings.changing(deltas);
     }
 
     private static void judgeAnswer(Case ended, String key, String ref) {
@@ -88,72 +88,72 @@ public final class Models {
     }
   }
 
-  private static Footprint swap(Case ended) {
+  private static Dealings swap(Case ended) {
     var swap = input(ended, Rota.Swap.class);
     var doctor = Event.Query.all("rota", swap.doctor());
     var colleague = Event.Query.all("rota", swap.colleague());
     if ("last-on-duty".equals(ended.outcome().reason())) {
-      return new Footprint(List.of(exactly(1, doctor), exactly(0, colleague)), List.of());
+      return new Dealings(List.of(exactly(1, doctor), exactly(0, colleague)), List.of());
     }
     if (!ended.outcome().committed()) {
       return ended.abortedWithoutReason();
     }
     boolean left = result(ended, Rota.Swapped.class).left();
-    return new Footprint(
+    return new Dealings(
         List.of(left ? exactly(1, colleague) : exactly(0, doctor)),
-        List.of(new Footprint.Delta("rota", swap.doctor(), UNIT, left ? -1 : 1)));
+        List.of(new Dealings.Delta("rota", swap.doctor(), UNIT, left ? -1 : 1)));
   }
 
-  private static Footprint lodge(Case ended) {
+  private static Dealings lodge(Case ended) {
     var booking = input(ended, Rooms.Booking.class);
     var booked = result(ended, Rooms.Booked.class);
     if (booked.evicted().size() != (booked.found() >= booking.beds() ? booked.found() : 0)) {
       ended.violates(Rule.TRUE_RESULT, "%s does not follow from %s", booked, booking);
     }
-    var deltas = new ArrayList<Footprint.Delta>();
+    var deltas = new ArrayList<Dealings.Delta>();
     booked.evicted().forEach(guest -> deltas.add(delta("guests", booking.room(), guest, -1)));
     deltas.add(delta("guests", booking.room(), new Rooms.Guest(ended.id(), booking.night()), 1));
     var night = Json.write(Map.of("night", booking.night()));
-    return new Footprint(
+    return new Dealings(
         List.of(exactly(booked.found(), new Event.Query("guests", booking.room(), night))), deltas);
   }
 
-  private static Footprint serve(Case ended) {
+  private static Dealings serve(Case ended) {
     var queues = input(ended, Queues.Shift.class).queues();
     var jobs = result(ended, Queues.Done.class).jobs();
-    return Footprint.changing(
+    return Dealings.changing(
         IntStream.range(0, queues.size())
             .mapToObj(i -> delta("chores", queues.get(i), jobs.get(i), -1))
             .toList());
   }
 
-  private static Footprint transfer(Case ended) {
+  private static Dealings transfer(Case ended) {
     var transfer = input(ended, Accounts.Transfer.class);
     return switch (ended.outcome().reason()) {
       case null ->
-          Footprint.changing(
+          Dealings.changing(
               List.of(
-                  new Footprint.Delta("coins", transfer.from(), UNIT, -transfer.coins()),
-                  new Footprint.Delta("coins", transfer.to(), UNIT, transfer.coins())));
+                  new Dealings.Delta("coins", transfer.from(), UNIT, -transfer.coins()),
+                  new Dealings.Delta("coins", transfer.to(), UNIT, transfer.coins())));
       case "too-poor" ->
-          Footprint.observing(
-              Footprint.Count.fewerThan(
+          Dealings.observing(
+              Dealings.Count.fewerThan(
                   transfer.coins(), Event.Query.all("coins", transfer.from())));
       default -> ended.abortedWithoutReason();
     };
   }
 
-  private static Footprint inspect(Case ended) {
+  private static Dealings inspect(Case ended) {
     var accounts = input(ended, Accounts.Inspection.class).accounts();
     var coins = result(ended, Accounts.Balances.class).coins();
-    return new Footprint(
+    return new Dealings(
         IntStream.range(0, accounts.size())
             .mapToObj(i -> exactly(coins.get(i), Event.Query.all("coins", accounts.get(i))))
             .toList(),
         List.of());
   }
 
-  private static Footprint doze(Case ended) {
+  private static Dealings doze(Case ended) {
     var before = about(ended, "keyed", "before");
     var after = about(ended, "keyed", "after");
     long micros = input(ended, Errands.Nap.class).millis() * 1_000;
@@ -163,21 +163,21 @@ public final class Models {
       ended.violates(
           Rule.TRUE_RESULT, "it did not sleep %d µs from %s to %s", micros, before, after);
     }
-    return Footprint.NONE;
+    return Dealings.NONE;
   }
 
   private static final class Promises implements Model {
     @Override
-    public Footprint judge(Case ended) {
+    public Dealings judge(Case ended) {
       var promise = input(ended, Errands.Promise.class);
       if (ended.outcome().committed() == promise.regretted()) {
         ended.violates(Rule.TRUE_RESULT, "%s does not follow from %s", ended.outcome(), promise);
       }
       return ended.outcome().committed()
-          ? Footprint.changing(
+          ? Dealings.changing(
               List.of(delta("notes", promise.key(), new Errands.Note(promise.key(), ""), 1)))
           : "regretted".equals(ended.outcome().reason())
-              ? Footprint.NONE
+              ? Dealings.NONE
               : ended.abortedWithoutReason();
     }
 
@@ -187,21 +187,21 @@ public final class Models {
     }
   }
 
-  private static Footprint note(Case ended) {
+  private static Dealings note(Case ended) {
     var note = input(ended, Errands.Note.class);
-    return Footprint.changing(List.of(delta("notes", note.key(), note, 1)));
+    return Dealings.changing(List.of(delta("notes", note.key(), note, 1)));
   }
 
   private static List<Event.Call> about(Case ended, String operation, String subject) {
     return ended.calls(operation).stream().filter(call -> call.subject().equals(subject)).toList();
   }
 
-  static Footprint.Observation exactly(long count, Event.Query query) {
-    return new Footprint.Count(query, count, count);
+  static Dealings.Observation exactly(long count, Event.Query query) {
+    return new Dealings.Count(query, count, count);
   }
 
-  static Footprint.Delta delta(String channel, String key, Record tuple, long count) {
-    return new Footprint.Delta(channel, key, Json.write(tuple), count);
+  static Dealings.Delta delta(String channel, String key, Record tuple, long count) {
+    return new Dealings.Delta(channel, key, Json.write(tuple), count);
   }
 
   static <T> T input(Case ended, Class<T> type) {

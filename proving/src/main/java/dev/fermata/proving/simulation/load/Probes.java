@@ -3,7 +3,7 @@ package dev.fermata.proving.simulation.load;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Waiting;
 import dev.fermata.proving.checker.Case;
-import dev.fermata.proving.checker.Footprint;
+import dev.fermata.proving.checker.Dealings;
 import dev.fermata.proving.checker.Model;
 import dev.fermata.proving.checker.Rule;
 import dev.fermata.proving.history.Event;
@@ -17,23 +17,23 @@ import org.jspecify.annotations.Nullable;
 final class Probes {
   private Probes() {}
 
-  static Footprint increment(Case ended) {
+  static Dealings increment(Case ended) {
     var key = Models.input(ended, Conflicts.Increment.class).key();
     var observed = Models.result(ended, Conflicts.Observed.class);
     judgeGate(ended, observed.approval());
-    return Footprint.changing(
+    return Dealings.changing(
         List.of(
             Models.delta("counters", key, new Conflicts.Counter(observed.saw()), -1),
             Models.delta("counters", key, new Conflicts.Counter(observed.saw() + 1), 1)));
   }
 
-  static Footprint book(Case ended) {
+  static Dealings book(Case ended) {
     var book = Models.input(ended, Conflicts.Book.class);
     var observed = Models.result(ended, Conflicts.Observed.class);
     judgeGate(ended, observed.approval());
     var slot = new Event.Query("bookings", book.room(), Json.write(Map.of("slot", book.slot())));
     var booking = new Conflicts.Booking(book.slot(), ended.id());
-    return new Footprint(
+    return new Dealings(
         List.of(Models.exactly(observed.saw(), slot)),
         observed.saw() == 0
             ? List.of(Models.delta("bookings", book.room(), booking, 1))
@@ -41,33 +41,33 @@ final class Probes {
   }
 
   /** One that stops short has seen the queue empty but for what it took. */
-  static Footprint work(Case ended) {
+  static Dealings work(Case ended) {
     var work = Models.input(ended, Conflicts.Work.class);
     var worked = Models.result(ended, Conflicts.Worked.class);
     judgeGate(ended, worked.approval());
-    var deltas = new ArrayList<Footprint.Delta>();
+    var deltas = new ArrayList<Dealings.Delta>();
     for (long job : worked.jobs()) {
       deltas.add(Models.delta("jobs", work.queue(), new Conflicts.Job(job), -1));
       deltas.add(Models.delta("done", work.queue(), new Conflicts.Done(job, ended.id()), 1));
     }
     int taken = worked.jobs().size();
     var nothingElse = Models.exactly(taken, Event.Query.all("jobs", work.queue()));
-    return new Footprint(taken < work.jobs() ? List.of(nothingElse) : List.of(), deltas);
+    return new Dealings(taken < work.jobs() ? List.of(nothingElse) : List.of(), deltas);
   }
 
   /** A take that timed out has seen that there was nothing to take. */
-  static Footprint receive(Case ended) {
+  static Dealings receive(Case ended) {
     var receive = Models.input(ended, Waiting.Receive.class);
     var text = ended.result().path("text");
     if (text.isTextual()) {
       var letter = new Waiting.Letter(text.asText());
-      return Footprint.changing(List.of(Models.delta("mail", receive.box(), letter, -1)));
+      return Dealings.changing(List.of(Models.delta("mail", receive.box(), letter, -1)));
     }
     if (!ended.outlived(receive.timeoutMs())) {
       ended.violates(
           Rule.TRUE_RESULT, "it gave up before its %d ms were over", receive.timeoutMs());
     }
-    return Footprint.observing(Models.exactly(0, Event.Query.all("mail", receive.box())));
+    return Dealings.observing(Models.exactly(0, Event.Query.all("mail", receive.box())));
   }
 
   /** The probes do not catch a failed call, and so end with it. */
@@ -80,7 +80,7 @@ final class Probes {
           ended.calls("approve").stream()
               .anyMatch(call -> call.handling() == Event.Handling.FAILED);
       return failed && "failed".equals(ended.outcome().reason())
-          ? Footprint.NONE
+          ? Dealings.NONE
           : ended.abortedWithoutReason();
     };
   }

@@ -13,7 +13,7 @@ final class Cuts {
   private static final long[] LOST = {};
 
   /** Picks packets. */
-  interface Traffic {
+  interface Packets {
     boolean includes(String from, String to, Packet packet);
   }
 
@@ -32,7 +32,7 @@ final class Cuts {
   /** No detour helps, so that the protocols above them meet such a network too. */
   static boolean partial(Blow blow) {
     var foes = blow.dice.some(blow.fleet.all()).stream().map(computer -> computer.id).toList();
-    Traffic direct =
+    Packets direct =
         (from, to, _) ->
             (from.equals(blow.victim.id) && foes.contains(to))
                 || (to.equals(blow.victim.id) && foes.contains(from));
@@ -71,7 +71,7 @@ final class Cuts {
     return !leaders.isEmpty() && cut(blow, replication(leaders.getFirst(), group));
   }
 
-  static Traffic replication(Computer member, int group) {
+  static Packets replication(Computer member, int group) {
     return (from, to, packet) ->
         packet.hasReplication()
             && packet.getGroup() == group
@@ -81,12 +81,12 @@ final class Cuts {
   /**
    * A cut either loses packets or, like a connection that survives it, delivers them afterwards.
    */
-  static boolean cut(Blow blow, Traffic traffic) {
+  static boolean cut(Blow blow, Packets packets) {
     boolean holds = blow.dice.chance(0.3);
     return impose(
         blow,
         (from, to, packet, delays) ->
-            !traffic.includes(from, to, packet)
+            !packets.includes(from, to, packet)
                 ? delays
                 : holds ? later(delays, blow.microsLeft()) : LOST);
   }

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A run's clients: workflows in bursts, cancels at awkward times, and readers at every node. */
-public final class Traffic {
+public final class Clientele {
   private static final int WORKFLOWS_AFTERWARDS = 10;
   private static final long POLL_MILLIS = 200;
   private static final ByteString TIDEWELL =
@@ -56,7 +56,7 @@ public final class Traffic {
   private final double cancelRate;
   private final List<Order> orders = new ArrayList<>();
 
-  public Traffic(Fleet fleet, Clients clients, Services services) {
+  public Clientele(Fleet fleet, Clients clients, Services services) {
     this.world = fleet.world;
     this.fleet = fleet;
     this.clients = clients;

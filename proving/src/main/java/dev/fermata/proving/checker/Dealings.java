@@ -7,15 +7,15 @@ import java.util.List;
  * What a workflow observed of the space and, if it committed, what it changed. A take needs no
  * observation of its own, since no count may fall below zero.
  */
-public record Footprint(List<Observation> observations, List<Delta> deltas) {
-  public static final Footprint NONE = new Footprint(List.of(), List.of());
+public record Dealings(List<Observation> observations, List<Delta> deltas) {
+  public static final Dealings NONE = new Dealings(List.of(), List.of());
 
-  public static Footprint observing(Observation observation) {
-    return new Footprint(List.of(observation), List.of());
+  public static Dealings observing(Observation observation) {
+    return new Dealings(List.of(observation), List.of());
   }
 
-  public static Footprint changing(List<Delta> deltas) {
-    return new Footprint(List.of(), deltas);
+  public static Dealings changing(List<Delta> deltas) {
+    return new Dealings(List.of(), deltas);
   }
 
   /** Something that was true of committed state just before the workflow's position. */
