@@ -75,7 +75,7 @@ Without steering, turns rescue the queue from collapse, but make it a counter.
 Three nodes on 12 cores. [docs/scenarios.md](../docs/scenarios.md) has the latest figures.
 
 **Turns against backoff**, on quiet cores, one run each of `bench hot-counter --scale 0.2`. For backoff, apply
-`experiments/space/backoff.patch` and add `--jvm-flag=-Dbackoff=100`.
+`experiments/space/backoff.patch` to the commit that it names, and add `--jvm-flag=-Dbackoff=100`.
 
 | 1,000 increments | Rewinds each (most) | Settled in |
 | --- | --- | --- |

@@ -23,8 +23,8 @@ hospital's rota) was written, tested and deployed, with some sixty mistakes made
 | `LocalDate` and `UUID` could not be in a record. | They can. |
 | A node started with another host's certificate, and nobody could reach it. | It refuses to start. |
 
-Left as it is: a channel whose record cannot travel as JSON is found when it is used, not at deploy; and a misspelt
-`--service` is accepted, since nothing knows which services a program calls.
+Two were left then, and [mended later](fresh-reading.md#two-mistakes-that-a-deploy-now-finds): a channel whose record
+cannot travel as JSON, and a misspelt `--service`.
 
 ## The runbook
 

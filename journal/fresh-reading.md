@@ -1,0 +1,67 @@
+# A fresh reading
+
+**Problem.** The code was written by those who knew it, and then bent for speed. So someone who had written none of it
+read `continuations`, `api`, `proving`, `cli`, `client`, `testkit` and the example programs, and followed one purchase
+through `node` and `core`. Of `replication` and the rest of `core`, only what that and the moves below needed was read;
+`http` and the stubs were not.
+
+## Values that came back changed
+
+The codec rebuilds the JDK's objects from what their public methods tell. For each type the question was: can a program
+tell the rebuilt one from the first? It could in four ways, none of which a test had met.
+Each now has a test that failed before its fix.
+
+| Value | After a restore | Now |
+| --- | --- | --- |
+| A class without a package named `Stack`, `Set`, `Map`… | The JDK's class of that name, since checkpoints leave out the JDK's packages. A `ClassCastException` followed. | Its name starts with a dot. |
+| `Pattern.compile("a(?i)b")` | Matched `Ab`: `flags()` tells those at the pattern's end. | Not saved, unless it is a constant. |
+| `Locale.of("en", "USA")` | `en` | Not saved. |
+| `BitSet.size()`, `StringBuilder.capacity()` | Whatever room the new one has. | Refused at deploy. |
+
+A value that is not saved costs a checkpoint and no answer. The checkpoints' version is now 2, so those of older builds
+are skipped, and their workflows replay from the start once. This was reading and no proof: a fuzzer that compares
+restored runs with straight ones over the whole allowlist would be the next step.
+
+## Two mistakes that a deploy now finds
+
+[The rehearsal](rehearsals.md) had left a misspelt `--service` and a channel's record that cannot travel as JSON, "since
+nothing knows which services a program calls". But its bytecode does, wherever it spells them out, as nearly all do.
+
+| Option | Why not |
+| --- | --- |
+| Look at the `static final` channels and operations | It misses private channels and those made in a method, has no line to name, and cannot tell whether it has seen every service. |
+| Refuse when the program is loaded | A stored program must go on loading under a newer build, or its workflows are stranded. |
+| Refuse every `--service` that the program does not call | Services belong to the cluster. Our own benchmarks give one list to all their programs. |
+| Refuse every service without an address | Tidewell needs no auditor unless it negotiates. |
+
+So the loader notes the literal arguments of each call of the API, and a deploy's `Proofreading` reads them. An unused name
+or a missing one is a warning, and both together are refused. The worse case of the same slip was in `restore`: with
+`--service bnak=…`, a drill called the real bank. That is refused too.
+
+## Shape
+
+| Was | Is | Why |
+| --- | --- | --- |
+| `core.space`, 3,000 lines | `space` and `space.leader` | "Replicated state and leadership are kept apart" was a habit. Now the leader sees only the methods of the holds that read. |
+| `replication`, 4,700 lines | `host`, `store` and the rest | Neither needs MicroRaft or a leader. One call led the wrong way, from `Farewells` to `Elections`; what both needed is `LogEnds`. |
+| The checker's `Footprint` | `Dealings` | In `core` a footprint is a position. |
+| Three `Traffic`s in `proving` | `Traffic`, `Clientele`, `Packets` | They were a load's shape, the simulation's clients, and a filter. |
+| `Cores` and `Sandbox` each ran commands | `Commands` | The same code twice, and neither's job. |
+| `bench soak` dropped `--node-flag` | It adds its own to them. | |
+
+ARCHITECTURE.md had the ack answer the `PUT`. That is answered with 202, and the ack goes to a `GET` that waits.
+
+## Left alone
+
+- **A package for the guard** (`Guard`, `Elections`, `Leadership`, `Engine`…) was tried. The dependencies do run one way,
+  but `Replica` and `Tenure` reach into ten of its fields, which all turned public. That is no door.
+- **`core.workflow`**, 3,500 lines, is one knot: the interpreter, its tree of branches, their waits and queues all know
+  one another. `binding` and `matching` are the cuts that it has.
+- **`Router` (380 lines) and `Run` (360)** each have one job.
+- **Two searches for the sustained rate**, `Bench`'s and the peers'. Their strides differ, and the published figures rest on them.
+- **The codec's own varints.** Protobuf has them, but `continuations` depends on ASM alone, and they are twenty lines.
+- A search for repeated lines found, outside the experiments, only look-alike signatures, options and translations, and a
+  dozen lines in the two disks. A search for members that nothing names found none.
+
+**One gap in the checker.** `MAJORITY` looks at a commit's home, the control group and the shards that it changes, but not
+at those that it only observed. A wrong answer there would still break `SERIAL_ORDER`; an ack without that majority would not be seen.
