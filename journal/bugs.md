@@ -68,3 +68,4 @@
 | A class without a package, named like a JDK's (`Stack`, `Set`, `Map`), came back from a checkpoint as the JDK's. The program then met a `ClassCastException` that its first run had not. | Reading the codec; then `CodecTest` | Its name in a checkpoint starts with a dot. |
 | A restored `a(?i)b` matched `Ab`, since a `Pattern` tells only its last flags. A restored `Locale.of("en", "USA")` had lost its country. | Reading the codec; then `CodecTest` | Neither is saved, which costs a checkpoint and no answer. |
 | `BitSet.size` and `StringBuilder.capacity` tell of spare room, which a checkpoint does not keep. | Reading the codec | They are refused at deploy. |
+| On slow lanes, a backlog of 3,000 hot transfers still spent all the time on asking again and being reminded: 162 had ended after five minutes. | The independent check; then `BacklogTest`, in which tasks take time | [Waiting costs less the longer it lasts](hot-tuples.md#a-backlog-that-fed-itself). |

@@ -113,6 +113,30 @@ stock, and still leaves it at nine times the calm one or more, against a target 
 crowd's own target of 1.5 s. So it lost. [A second try](crowds.md), which makes the
 answers wait before they are logged, did far better.
 
+## A backlog that fed itself
+
+On a starved machine the [independent check](independent-check.md#found) twice left thousands of transfers among three nearly
+empty tills undone. To repeat that at will, a loop of the test kit can now charge for each task. `BacklogTest` has the story:
+three nodes of two lanes, 3,000 transfers within 3 s, 30 reads a second, and clients that ask again after 12 s. Each cell is two
+seeds of the test's first draft, in virtual seconds until all had ended, or else how many had ended after 300 s. Each row adds
+to the one above.
+
+| A task takes | 0.5 ms | 0.7 ms | 1 ms |
+| --- | --- | --- | --- |
+| Whoever stands aside asks again after 500 ms, as when the check failed | 32, 31 s | 881, 819 ended | 166 ended (one seed) |
+| After up to 8 s, in a long line (the first fix) | 31, 32 s | 180, 116 s | 222 ended (one seed) |
+| It returns to the line without asking | 30, 30 s | 66, 64 s | 1,583, 1,596 ended |
+| A wait for a turn doubles, from 10 s to 60 s | 30, 30 s | 67, 62 s | 2,187, 2,246 ended |
+| A home's reminders to a quiet worker double, from 5 s to 40 s | 29, 29 s | 55, 55 s | 182, 159 s |
+| **A transaction's desk waits 20 s at a time, not 10** | 26, 26 s | 47, 49 s | 117, 116 s |
+
+So the loop was real, and the first fix had only moved its edge. Whatever each waiter does every few seconds is work in
+proportion to the backlog, and it is taken from the few holds whose end everybody waits for. There was no single culprit.
+
+An edge remains, since clients that ask again cost something too: at 1.2 ms a task the backlog takes 310 and 385 s, and at 1.5 ms
+it has not ended after 600 s. At 0.1 ms it takes 4 s, before and after. The model charges every task alike, and is no forecast of
+real times.
+
 ## The rules that are not obvious
 
 - **Only an older contender ever keeps another back.** The oldest therefore passes every line on every

@@ -175,3 +175,5 @@ a second ([bugs](bugs.md)). With that mended, at a4bbabd, the developers ran the
 
 The load average was about 35 to 40, where it had been 65 to 80, so **this does not show that the fix was the cure**. The runs on real
 machines were not repeated after it. Both runs had longer than the default of 4 minutes; the rushed one had as long as its last failure.
+
+Later the loop was [reproduced in virtual time](hot-tuples.md#a-backlog-that-fed-itself). That fix had helped but not cured it, and four more followed.

@@ -209,7 +209,7 @@ public final class Desk {
     }
     var id = status.getWorkflow();
     errand.ask(
-        await(id, PATIENCE_MILLIS),
+        await(id, TRANSACTION_PATIENCE_MILLIS),
         response -> onStatus(errand, id, response, newer -> awaitEnding(errand, newer)));
   }
 

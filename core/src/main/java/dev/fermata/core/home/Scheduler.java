@@ -24,6 +24,9 @@ final class Scheduler implements Duty {
   /** Well over the time for which a worker may put off parking a workflow. */
   private static final long REMIND_AFTER_MILLIS = 5_000;
 
+  /** The pause doubles up to this, since a workflow that waits for its turn is quiet too. */
+  private static final long REMIND_AT_LAST_MILLIS = 40_000;
+
   private static final int TICKS_BETWEEN_REMINDERS = 10;
 
   private static final class Assignment {
@@ -39,6 +42,7 @@ final class Scheduler implements Duty {
     boolean lookAgain;
     long revision;
     long activeAt;
+    long patienceMillis = REMIND_AFTER_MILLIS;
 
     Assignment(String worker) {
       this.worker = worker;
@@ -69,6 +73,7 @@ final class Scheduler implements Duty {
     if (assignment != null && assignment.revision != workflow.revision()) {
       assignment.revision = workflow.revision();
       assignment.activeAt = loop.millis();
+      assignment.patienceMillis = REMIND_AFTER_MILLIS;
       assignment.lookAgain = false;
       assignment.woken &= workflow.conflict() == null;
       // A timer can be answered again after it was cancelled.
@@ -150,21 +155,29 @@ final class Scheduler implements Duty {
   }
 
   private void reassign(Set<String> troubled) {
-    long quietSince = loop.millis() - REMIND_AFTER_MILLIS;
-    var stuck =
-        assignments.entrySet().stream()
-            .filter(
-                e -> troubled.contains(e.getValue().worker) || e.getValue().activeAt < quietSince)
-            .map(entry -> Map.entry(entry.getKey(), entry.getValue().lookAgain))
-            .toList();
-    for (var entry : stuck) {
-      assignments.remove(entry.getKey());
-      var workflow = workflows.find(entry.getKey());
-      if (workflow != null && entry.getValue() && workflow.isOpen()) {
-        lookAgain(workflow);
-      } else if (workflow != null) {
-        attend(workflow);
-      }
+    long now = loop.millis();
+    var stuck = new LinkedHashMap<String, Assignment>();
+    assignments.forEach(
+        (id, assignment) -> {
+          if (troubled.contains(assignment.worker)
+              || now - assignment.activeAt > assignment.patienceMillis) {
+            stuck.put(id, assignment);
+          }
+        });
+    stuck.forEach((id, old) -> remind(id, old, troubled.contains(old.worker)));
+  }
+
+  private void remind(String id, Assignment old, boolean troubled) {
+    assignments.remove(id);
+    var workflow = workflows.find(id);
+    if (workflow != null && old.lookAgain && workflow.isOpen()) {
+      lookAgain(workflow);
+    } else if (workflow != null) {
+      attend(workflow);
+    }
+    var renewed = assignments.get(id);
+    if (renewed != null && !troubled) {
+      renewed.patienceMillis = Math.min(2 * old.patienceMillis, REMIND_AT_LAST_MILLIS);
     }
   }
 
@@ -191,6 +204,7 @@ final class Scheduler implements Duty {
       return;
     }
     assignment.woken = true;
+    assignment.patienceMillis = REMIND_AFTER_MILLIS;
     wake.setWorkflow(workflow.id()).setRevision(workflow.revision());
     wake.setLookAgain(assignment.lookAgain);
     if (workflow.isNew()) {

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One workflow's standing among those that want the same tuples: its age, and its turn. */
 final class Contest {
-  private static final long TURN_WAIT_MILLIS = 10_000;
+  private static final long FIRST_WAIT_MILLIS = 10_000;
+
+  /** The wait doubles up to this, or a slow line would be slowed further by its own asking. */
+  private static final long LONGEST_WAIT_MILLIS = 60_000;
 
   private final Router router;
   private Contender contender;
@@ -77,7 +80,7 @@ final class Contest {
    */
   void queue(Part part, Consumer<List<Claim>> granted) {
     contender = contender.toBuilder().setConflicts(contender.getConflicts() + 1).build();
-    keepQueueing(part, granted);
+    keepQueueing(part, FIRST_WAIT_MILLIS, granted);
   }
 
   /** Nobody may keep a turn while waiting for something outside. */
@@ -93,14 +96,14 @@ final class Contest {
     }
   }
 
-  private void keepQueueing(Part part, Consumer<List<Claim>> granted) {
+  private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
     turn = part; // A place in the line must be given up too, or it would become an unused turn.
     var ask = Turn.newBuilder().setContender(contender).setPart(part);
     queueing =
         router.askSpace(
             part.getShard(),
-            SpaceRequest.newBuilder().setTurn(ask.setWaitMillis(TURN_WAIT_MILLIS)),
-            TURN_WAIT_MILLIS,
+            SpaceRequest.newBuilder().setTurn(ask.setWaitMillis(waitMillis)),
+            waitMillis,
             response -> {
               queueing = null;
               if (response.getTurn().getGranted()) {
@@ -110,7 +113,7 @@ final class Contest {
                         .filter(claim -> stale.contains(claim.getPattern()))
                         .toList());
               } else {
-                keepQueueing(part, granted);
+                keepQueueing(part, Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS), granted);
               }
             });
   }

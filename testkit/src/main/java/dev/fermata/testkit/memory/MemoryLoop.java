@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A loop in virtual time, which can be frozen and killed like the process that it stands for. */
 public final class MemoryLoop implements Loop {
@@ -23,6 +24,14 @@ public final class MemoryLoop implements Loop {
 
     @Override
     public void run() {
+      if (processor == null) {
+        perform();
+      } else {
+        processor.submit(this::perform);
+      }
+    }
+
+    private void perform() {
       if (stopped || cancelled) {
         return;
       }
@@ -42,6 +51,7 @@ public final class MemoryLoop implements Loop {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Queue<Turn> overdue = new ArrayDeque<>();
+  private @Nullable Processor processor;
   private long wallOffsetMillis = FIRST_WALL_MILLIS;
   private long originMillis;
   private long lagMillis;
@@ -82,6 +92,11 @@ public final class MemoryLoop implements Loop {
     lagMillis = millis;
   }
 
+  /** From now on every task takes this long, and the others wait. */
+  public void slowDown(long microsPerTask) {
+    processor = new Processor(scheduler, microsPerTask);
+  }
+
   /** How long work on another thread takes from now on. */
   public void setOffloadMillis(long millis) {
     offloadMillis = millis;
@@ -108,7 +123,11 @@ public final class MemoryLoop implements Loop {
 
   @Override
   public void soon(Runnable task) {
-    after(0, task);
+    if (processor == null) {
+      after(0, task);
+    } else {
+      new Turn(task).run();
+    }
   }
 
   @Override
@@ -132,6 +151,6 @@ public final class MemoryLoop implements Loop {
 
   @Override
   public long lagMillis() {
-    return lagMillis;
+    return processor == null ? lagMillis : processor.lagMillis();
   }
 }

@@ -32,16 +32,22 @@ final class Ticket {
   /** The stakes in whose lines it waits. */
   final List<Stake> contested;
 
+  final long waitsUntilMillis;
   final Consumer<TurnOutcome> reply;
   State state = State.WAITING;
   boolean wasExclusive;
   Loop.Timer timer = () -> {};
 
   Ticket(
-      Contender contender, List<Stake> stakes, List<Stake> contested, Consumer<TurnOutcome> reply) {
+      Contender contender,
+      List<Stake> stakes,
+      List<Stake> contested,
+      long waitsUntilMillis,
+      Consumer<TurnOutcome> reply) {
     this.contender = contender;
     this.stakes = stakes;
     this.contested = contested;
+    this.waitsUntilMillis = waitsUntilMillis;
     this.reply = reply;
   }
 

@@ -36,7 +36,7 @@ final class Turns {
 
   private static final long ASIDE_MILLIS = 500;
 
-  /** Whoever is set aside asks again, and thousands that do so often keep the holds from ending. */
+  /** Thousands that are looked at again twice a second would be much of a slow lane's work. */
   private static final long ASIDE_MILLIS_EACH = 2;
 
   private static final long LONGEST_ASIDE_MILLIS = 8_000;
@@ -75,9 +75,10 @@ final class Turns {
     } else {
       var stakes = Stake.of(turn.getPart());
       var contested = stakes.stream().filter(stake -> isContested(contender, stake)).toList();
-      var ticket = new Ticket(contender, stakes, contested, reply);
+      long waitMillis = Math.min(turn.getWaitMillis(), LONGEST_WAIT_MILLIS);
+      var ticket = new Ticket(contender, stakes, contested, agenda.millis() + waitMillis, reply);
       tickets.put(contender.getWorkflow(), ticket);
-      enter(ticket, Ticket.State.WAITING, Math.min(turn.getWaitMillis(), LONGEST_WAIT_MILLIS));
+      enter(ticket, Ticket.State.WAITING, waitMillis);
       consider(ticket);
     }
     advance();
@@ -243,9 +244,20 @@ final class Turns {
         agenda.after(
             millis,
             () -> {
-              end(ticket);
+              timeOut(ticket);
               advance();
             });
+  }
+
+  /** Who stood aside returns without being asked to, as asking would keep the holds from ending. */
+  private void timeOut(Ticket ticket) {
+    long leftMillis = ticket.waitsUntilMillis - agenda.millis();
+    if (ticket.state == Ticket.State.ASIDE && leftMillis > 0) {
+      move(ticket, Ticket.State.WAITING, leftMillis);
+      consider(ticket);
+    } else {
+      end(ticket);
+    }
   }
 
   private void leave(Ticket ticket) {

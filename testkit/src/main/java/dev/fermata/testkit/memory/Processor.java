@@ -1,0 +1,66 @@
+package dev.fermata.testkit.memory;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Makes each task of a loop take time, so that a test can overload it. Like a real lane it
+ * alternates between all that has arrived, and one turn of the tasks that this gave rise to.
+ */
+final class Processor {
+  private static final long TURN_MICROS = 8_000;
+
+  private record Job(Runnable task, long readyAtMicros) {}
+
+  private final Scheduler scheduler;
+  private final long microsPerTask;
+  private final Queue<Job> arrived = new ArrayDeque<>();
+  private final Queue<Job> own = new ArrayDeque<>();
+  private int arrivalsLeft;
+  private long turnLeftMicros;
+  private long lagMicros;
+  private boolean busy;
+  private boolean inTask;
+
+  Processor(Scheduler scheduler, long microsPerTask) {
+    this.scheduler = scheduler;
+    this.microsPerTask = microsPerTask;
+  }
+
+  void submit(Runnable task) {
+    (inTask ? own : arrived).add(new Job(task, scheduler.micros()));
+    if (!busy) {
+      busy = true;
+      scheduler.afterMicros(microsPerTask, this::work);
+    }
+  }
+
+  long lagMillis() {
+    return lagMicros / 1_000;
+  }
+
+  private void work() {
+    var job = next();
+    lagMicros = scheduler.micros() - job.readyAtMicros;
+    inTask = true;
+    job.task.run();
+    inTask = false;
+    busy = !arrived.isEmpty() || !own.isEmpty();
+    if (busy) {
+      scheduler.afterMicros(microsPerTask, this::work);
+    }
+  }
+
+  private Job next() {
+    if (arrivalsLeft == 0 && (turnLeftMicros <= 0 || own.isEmpty())) {
+      arrivalsLeft = arrived.size();
+      turnLeftMicros = TURN_MICROS;
+    }
+    if (arrivalsLeft > 0) {
+      arrivalsLeft--;
+      return arrived.remove();
+    }
+    turnLeftMicros -= microsPerTask;
+    return own.remove();
+  }
+}
