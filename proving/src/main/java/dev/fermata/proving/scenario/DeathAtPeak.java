@@ -1,5 +1,6 @@
 package dev.fermata.proving.scenario;
 
+import dev.fermata.proving.history.History;
 import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.bench.Latency;
 import dev.fermata.proving.bench.Scorecard;
@@ -63,21 +64,27 @@ final class DeathAtPeak implements Scenario {
       trading.complete(null);
 
       var history = rig.endChapter(market.books());
-      var affected =
-          Latency.of(
-              outages.stream()
-                  .flatMap(outage -> Figures.dueIn(history, outage).stream())
-                  .filter(story -> !story.refused())
-                  .mapToLong(Figures::answerToAck));
+      var affected = affectedBy(outages, history);
       var all = Figures.of(history, stormy);
       card.note("calmMs", Figures.of(history, calm).answerToAck());
       card.note("allMs", all.answerToAck());
       card.note("refused", all.refused());
+      for (int death = 0; death < outages.size(); death++) {
+        card.note("death" + (death + 1) + "Ms", affectedBy(List.of(outages.get(death)), history));
+      }
       card.note("affectedMs", affected);
       card.atMost("affectedP99Ms", affected.p99(), P99_MILLIS);
       card.atMost("worstMs", all.answerToAck().max(), WORST_MILLIS);
       card.checked(rig.check(history, all.offered() / 2));
     }
+  }
+
+  private static Latency affectedBy(List<Window> outages, History history) {
+    return Latency.of(
+        outages.stream()
+            .flatMap(outage -> Figures.dueIn(history, outage).stream())
+            .filter(story -> !story.refused())
+            .mapToLong(Figures::answerToAck));
   }
 
   /** Returns the time in which some group lacked a living leader. */
