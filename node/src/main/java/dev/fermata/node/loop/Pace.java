@@ -35,11 +35,15 @@ public final class Pace {
   /** How much the latest look counts against those before. */
   private static final double WEIGHT = 0.25;
 
+  /** A burst is over sooner than this, and resting would only slow those who are caught in it. */
+  private static final int LOOKS_OF_A_BURST = 15;
+
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
   private final List<Thread> lanes = new CopyOnWriteArrayList<>();
   private long lookedAtNanos = System.nanoTime();
   private long usedNanos;
   private double use;
+  private long busyLooks;
   private volatile long turnNanos;
 
   void watch(Thread lane) {
@@ -57,7 +61,9 @@ public final class Pace {
 
   void see(double latestUse) {
     use += WEIGHT * (latestUse - use);
-    turnNanos = (long) (LONGEST_TURN_NANOS * Math.clamp((use - EASY) / (BUSY - EASY), 0, 1));
+    busyLooks = use > EASY ? busyLooks + 1 : 0;
+    double share = busyLooks > LOOKS_OF_A_BURST ? Math.min((use - EASY) / (BUSY - EASY), 1) : 0;
+    turnNanos = (long) (LONGEST_TURN_NANOS * share);
   }
 
   /** The least time from the beginning of one turn to that of the next. */

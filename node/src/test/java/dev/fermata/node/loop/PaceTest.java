@@ -17,7 +17,7 @@ class PaceTest {
   @Test
   void aNodeWithTimeToSpareNeverRestsNotEvenAfterOneBurst() {
     assertThat(after(50, 0.05)).isZero();
-    assertThat(after(1, 0.8)).isZero();
+    assertThat(after(13, 0.8)).isZero();
   }
 
   @Test
