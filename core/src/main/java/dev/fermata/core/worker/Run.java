@@ -165,6 +165,9 @@ final class Run {
       end(execution, Endings.OVERFLOW);
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       contest.queue(contested.get(), then(stale -> takeTurn(execution, stale)));
+    } else if (conflict == null && worker.hunches.distrusts(execution.claims())) {
+      // A check costs a fraction of an attempt that fails.
+      verify(execution, () -> worker.hunches.trust(execution.claims()));
     } else {
       var contender = contest.attempt(parts, worker.loop.wallMillis());
       end(

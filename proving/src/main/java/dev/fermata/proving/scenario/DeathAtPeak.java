@@ -1,6 +1,5 @@
 package dev.fermata.proving.scenario;
 
-import dev.fermata.proving.history.History;
 import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.bench.Latency;
 import dev.fermata.proving.bench.Scorecard;
@@ -10,6 +9,7 @@ import dev.fermata.proving.driver.Market;
 import dev.fermata.proving.driver.Patience;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.history.Event.Window;
+import dev.fermata.proving.history.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -181,6 +181,21 @@ class PurchaseTest {
   }
 
   @Test
+  void aShortageThatIsOverCostsAWaitingPurchaseNothing() {
+    suppliers.answer(_ -> new Quote("q", 100));
+    var purchases = List.of(start(1, 0, 0), start(1, 0, 0), start(1, 0, 0));
+    cluster.take(STOCK.at("i9"), new Unit(), 5);
+    approver.next().answer(new Verdict("a", true));
+    approver.next().answer(new Verdict("a", true));
+    assertThat(purchases.subList(0, 2)).extracting(Run::abortReason).containsOnly("sold-out");
+
+    cluster.put(STOCK.at("i9"), new Unit(), 1);
+    approver.next().answer(new Verdict("a", true));
+
+    assertThat(purchases.getLast().committed().status().getRewinds()).isZero();
+  }
+
+  @Test
   void abortsWithoutCreditAndDoesNotWaitForTheOthers() {
     bureau.answer(_ -> new Rating("c", false));
     assertThat(start(1, 0, 0).abortReason()).isEqualTo("no-credit");
