@@ -59,6 +59,7 @@ public final class Home {
 
   public HomeResponse apply(HomeCommand command, long shardTime) {
     time = shardTime;
+    workflows.writeResting(time);
     return switch (command.getKindCase()) {
       case START -> start(command.getStart());
       case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
@@ -146,9 +147,10 @@ public final class Home {
     }
     // Even a finished workflow changes when a call that its commit promised is answered after a
     // 202.
-    workflows.changed(workflow);
+    workflows.changed(workflow, time);
     if (!wasFinished) {
       if (workflow.isFinished()) {
+        workflows.finished(workflow);
         retention.finished(id, time);
       }
       listener.changed(workflow);

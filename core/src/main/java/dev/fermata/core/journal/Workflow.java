@@ -46,6 +46,9 @@ public final class Workflow {
   /** The number of the save after which it was last used. */
   long usedAt;
 
+  /** The number of the save after which it was last written. */
+  long writtenAt = -1;
+
   Workflow(Store store, WorkflowRecord stored) {
     id = stored.getStatus().getWorkflow();
     record = stored.toBuilder().clearCalls().clearSegments().clearLandmarks().clearAgenda();

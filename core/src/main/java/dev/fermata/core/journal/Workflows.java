@@ -11,21 +11,29 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The workflows of one home. Those used in the last few seconds are in memory, and reach the store
- * only when the replica saves, so the dozen commands of a purchase cost one or two writes. A {@link
- * Workflow} may be evicted between commands: hold on to its id instead.
+ * only when they come to rest or the replica saves, so the dozen commands of a purchase cost about
+ * two writes. A {@link Workflow} may be evicted between commands: hold on to its id instead.
  */
 public final class Workflows {
   private static final int SAVES_IN_MEMORY = 10;
   private static final int MOST_UNCHANGED_IN_MEMORY = 5_000;
 
+  /** Longer than the gaps within a burst of commands, such as a start and its first answers. */
+  private static final long REST_MILLIS = 50;
+
   private final Store store;
   private final Map<String, Workflow> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Workflow> changed = new LinkedHashSet<>();
+
+  /** The changed ones that may be written before the next save, and when each last changed. */
+  private final SequencedMap<Workflow, Long> stirring = new LinkedHashMap<>();
+
   private long saves;
 
   public Workflows(Store store) {
@@ -51,12 +59,38 @@ public final class Workflows {
     var workflow = Workflow.started(store, start, time);
     workflow.usedAt = saves;
     inMemory.put(workflow.id(), workflow);
-    changed.add(workflow);
+    changed(workflow, time);
     return workflow;
   }
 
-  public void changed(Workflow workflow) {
+  void changed(Workflow workflow) {
     changed.add(workflow);
+  }
+
+  public void changed(Workflow workflow, long time) {
+    changed(workflow);
+    if (workflow.writtenAt != saves) {
+      stirring.putLast(workflow, time);
+    }
+  }
+
+  /** Only for a workflow that has just finished, and so is still in the processor's cache. */
+  public void finished(Workflow workflow) {
+    changed.remove(workflow);
+    stirring.remove(workflow);
+    write(workflow);
+  }
+
+  /**
+   * Does most of a save's work ahead of it and in small steps, since a save stops its lane. Each
+   * workflow gets that once between two saves, however often it rests.
+   */
+  public void writeResting(long time) {
+    while (!stirring.isEmpty() && time - stirring.firstEntry().getValue() >= REST_MILLIS) {
+      var workflow = stirring.pollFirstEntry().getKey();
+      changed.remove(workflow);
+      write(workflow);
+    }
   }
 
   /** The agendas of all workflows that are not finished, by id. */
@@ -91,6 +125,7 @@ public final class Workflows {
     var workflow = Objects.requireNonNull(find(id));
     inMemory.remove(id);
     changed.remove(workflow);
+    stirring.remove(workflow);
     store.delete(Table.RECORDS.key(id));
     if (workflow.storedAgenda != null) {
       store.delete(Table.AGENDAS.key(id));
@@ -108,19 +143,23 @@ public final class Workflows {
   }
 
   private void writeChanged() {
-    for (var workflow : changed) {
-      var agenda = workflow.agenda();
-      if (agenda == null && workflow.storedAgenda != null) {
-        store.delete(Table.AGENDAS.key(workflow.id()));
-      } else if (agenda != null && !agenda.equals(workflow.storedAgenda)) {
-        store.put(Table.AGENDAS.key(workflow.id()), agenda.toByteArray());
-      }
-      workflow.storedAgenda = agenda;
-      store.put(Table.RECORDS.key(workflow.id()), workflow.toRecord().toByteArray());
-      if (agenda == null) {
-        inMemory.remove(workflow.id());
-      }
-    }
+    changed.forEach(this::write);
     changed.clear();
+    stirring.clear();
+  }
+
+  private void write(Workflow workflow) {
+    var agenda = workflow.agenda();
+    if (agenda == null && workflow.storedAgenda != null) {
+      store.delete(Table.AGENDAS.key(workflow.id()));
+    } else if (agenda != null && !agenda.equals(workflow.storedAgenda)) {
+      store.put(Table.AGENDAS.key(workflow.id()), agenda.toByteArray());
+    }
+    workflow.storedAgenda = agenda;
+    workflow.writtenAt = saves;
+    store.put(Table.RECORDS.key(workflow.id()), workflow.toRecord().toByteArray());
+    if (agenda == null) {
+      inMemory.remove(workflow.id());
+    }
   }
 }
