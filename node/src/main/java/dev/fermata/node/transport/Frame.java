@@ -1,8 +1,12 @@
 package dev.fermata.node.transport;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import dev.fermata.core.schema.Packet;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +37,27 @@ record Frame(Kind kind, byte[] body) {
 
   private static final int HEAD_BYTES = 6;
   private static final Kind[] KINDS = Kind.values();
+
+  /**
+   * Most bytes are in replication's messages, which are read where they lie. Other packets are
+   * copied, since a small part that is kept for long would keep the whole frame.
+   */
+  Packet packet() throws IOException {
+    var in = UnsafeByteOperations.unsafeWrap(body).newCodedInput();
+    in.enableAliasing(isReplication());
+    return Packet.parseFrom(in);
+  }
+
+  private boolean isReplication() throws IOException {
+    var fields = CodedInputStream.newInstance(body);
+    int tag = fields.readTag();
+    while (tag != 0
+        && WireFormat.getTagFieldNumber(tag) < Packet.REPLICATION_FIELD_NUMBER
+        && fields.skipField(tag)) {
+      tag = fields.readTag();
+    }
+    return WireFormat.getTagFieldNumber(tag) == Packet.REPLICATION_FIELD_NUMBER;
+  }
 
   static void write(ByteBuf heap, Kind kind) {
     write(heap, kind, Empty.getDefaultInstance());

@@ -178,7 +178,7 @@ final class Link extends ByteToMessageDecoder {
       case PACKET -> {
         idleTicks = 0;
         owesNod = true;
-        var packet = Packet.parseFrom(frame.body());
+        var packet = frame.packet();
         // Gossip is how a node joins, or learns that it has come to the wrong cluster.
         if (directory.isFellow(theirs) || packet.hasGossip()) {
           owner.received(sender, packet);

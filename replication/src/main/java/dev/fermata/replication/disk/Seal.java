@@ -1,5 +1,6 @@
 package dev.fermata.replication.disk;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -33,19 +34,35 @@ public final class Seal {
     return sealed;
   }
 
-  /** Another format on the disk stops the node. What a peer sends in one is only dropped. */
-  public static boolean hasOurFormat(byte[] sealed) {
-    return sealed.length >= RECORD_AT && sealed[VERSION_AT] == VERSION;
+  /** A peer's record, whose bytes are not copied. Null if it is damaged or of another format. */
+  public static <T> @Nullable T openInPlace(ByteString sealed, Parser<T> parser) {
+    if (sealed.size() < RECORD_AT || sealed.byteAt(VERSION_AT) != VERSION) {
+      return null;
+    }
+    var bytes = sealed.asReadOnlyByteBuffer();
+    int checksum = bytes.getInt();
+    var crc = new CRC32C();
+    crc.update(bytes);
+    if (checksum != (int) crc.getValue()) {
+      return null;
+    }
+    var in = sealed.substring(RECORD_AT).newCodedInput();
+    in.enableAliasing(true);
+    try {
+      return parser.parseFrom(in);
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
   }
 
-  /** The record, or null if it is missing or damaged. */
+  /** The record, or null if it is missing or damaged. Another format stops the node. */
   public static <T> @Nullable T open(byte @Nullable [] sealed, Parser<T> parser) {
     if (sealed == null
         || sealed.length < RECORD_AT
         || ByteBuffer.wrap(sealed).getInt() != checksum(sealed)) {
       return null;
     }
-    if (!hasOurFormat(sealed)) {
+    if (sealed[VERSION_AT] != VERSION) {
       throw new IllegalStateException(
           "Found a record of format %d, but this build reads only format %d. Nothing was changed. Run the version of Fermata that wrote it."
               .formatted(sealed[VERSION_AT], VERSION));

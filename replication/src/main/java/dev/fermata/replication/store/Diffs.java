@@ -39,8 +39,7 @@ public final class Diffs {
 
   /** Null if it is damaged. */
   public static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> placeOf) {
-    byte[] bytes = sealed.toByteArray();
-    Diff diff = Seal.hasOurFormat(bytes) ? Seal.open(bytes, Diff.parser()) : null;
+    Diff diff = Seal.openInPlace(sealed, Diff.parser());
     if (diff == null || diff.getKeysCount() != diff.getValuesCount()) {
       return null;
     }
