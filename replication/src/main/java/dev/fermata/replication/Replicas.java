@@ -95,6 +95,8 @@ public final class Replicas implements Logs {
       var in = message.newCodedInput();
       in.enableAliasing(true);
       replica.receive(node, Envelope.parseFrom(in));
+      // A leader waits for this, so the disk should work on it while the loop does other things.
+      host.writer.write();
     } catch (IOException e) {
       LOG.warn("Dropped a message from {} for group {}: {}", node, group, e.getMessage());
     }
@@ -143,7 +145,7 @@ public final class Replicas implements Logs {
     }
     if (!afterwards.isEmpty()) {
       flushing = true;
-      host.disk.flushState(
+      host.disk.flushStateAtLeisure(
           () -> {
             flushing = false;
             afterwards.forEach(Runnable::run);

@@ -75,7 +75,7 @@ final class Tenure<C extends MessageLite, R> {
   private void pumpSoon() {
     if (!pumping) {
       pumping = true;
-      guard.host.loop.soon(
+      guard.host.loop.late(
           () -> {
             pumping = false;
             pump();

@@ -50,7 +50,7 @@ public final class Positions implements Sequencer {
   public void next(Consumer<Position> then) {
     gathering.add(then);
     if (gathering.size() == 1) {
-      loop.soon(this::send);
+      loop.late(this::send);
     }
   }
 

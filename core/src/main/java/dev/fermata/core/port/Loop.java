@@ -23,6 +23,14 @@ public interface Loop {
   /** Runs a task after those that are ready now, which is how work gathers into batches. */
   void soon(Runnable task);
 
+  /**
+   * Runs a task when the turn has nothing else to do but write. What it sends leaves no later than
+   * if it had run soon, and carries all that the turn has brought.
+   */
+  default void late(Runnable task) {
+    soon(task);
+  }
+
   /** Runs a task later. Timers that are pending cost a heap entry each, so share them. */
   Timer after(long millis, Runnable task);
 

@@ -15,7 +15,7 @@ public final class JvmFlags {
 
   /** Any node's pause is in the tail of every commit, but this needs spare cores and memory. */
   private static final List<String> WITHOUT_PAUSES =
-      List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=1280m", "-XX:ZUncommitDelay=30");
+      List.of("-XX:+UseZGC", "-XX:ZUncommitDelay=30");
 
   private static final List<String> WITH_SHORT_PAUSES =
       List.of(
@@ -59,11 +59,17 @@ public final class JvmFlags {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+ExitOnOutOfMemoryError"));
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
+      long heapBytes = memoryBytes() / 100 * percentOfMemory;
       boolean roomy =
           cores / nodes >= 3
-              && memoryBytes() / 100 * percentOfMemory >= 2L << 30
+              && heapBytes >= 2L << 30
               && own.stream().noneMatch(flag -> flag.matches("-Xmx.*|-XX:Max(RAM|Heap).*"));
       flags.addAll(roomy ? WITHOUT_PAUSES : WITH_SHORT_PAUSES);
+      if (roomy) {
+        // A collection slows every lane while it lasts, and with less room they follow each other.
+        long megabytes = Math.clamp(Math.min(512L * cores / nodes, heapBytes >> 21), 1280, 3072);
+        flags.add("-XX:SoftMaxHeapSize=" + megabytes + "m");
+      }
     }
     flags.addAll(own);
     return flags;

@@ -39,6 +39,7 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private final RandomGenerator chance = new Chance();
   private final long originNanos = System.nanoTime();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> lateTasks = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
 
   private boolean turnIsDue;
@@ -91,6 +92,12 @@ public final class LaneLoop implements Loop, Turns, Executor {
   }
 
   @Override
+  public void late(Runnable task) {
+    lateTasks.add(task);
+    askForTurn();
+  }
+
+  @Override
   public void last(Runnable write) {
     writes.add(write);
     askForTurn();
@@ -105,16 +112,20 @@ public final class LaneLoop implements Loop, Turns, Executor {
 
   private void turn() {
     long end = System.nanoTime() + TURN_NANOS;
-    for (int done = 1; !tasks.isEmpty(); done++) {
-      tasks.remove().run();
+    for (int done = 1; hasTasks(); done++) {
+      (tasks.isEmpty() ? lateTasks : tasks).remove().run();
       if (done % TASKS_BETWEEN_LOOKS_AT_THE_CLOCK == 0 && System.nanoTime() - end > 0) {
         break;
       }
     }
+    // In a turn that was cut short. Otherwise a lane that is never idle would never replicate.
+    for (int left = lateTasks.size(); left > 0; left--) {
+      lateTasks.remove().run();
+    }
     while (!writes.isEmpty()) {
       writes.remove().run();
     }
-    turnIsDue = !tasks.isEmpty();
+    turnIsDue = hasTasks();
     if (turnIsDue) {
       // Netty runs an executed task before it looks at the sockets again, and a scheduled one
       // after.
@@ -123,6 +134,10 @@ public final class LaneLoop implements Loop, Turns, Executor {
       restIsDue = true;
       thread.executeAfterEventLoopIteration(this::rest);
     }
+  }
+
+  private boolean hasTasks() {
+    return !tasks.isEmpty() || !lateTasks.isEmpty();
   }
 
   /** Comes after Netty's own tasks, so that nothing that is ready to be written waits for it. */

@@ -28,6 +28,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +74,12 @@ final class Node {
     // These three take a few hundred milliseconds each, and need nothing of one another.
     var opening =
         supplyAsync(
-            () -> Storage.open(options.data, pace::restAfterSync), Thread.ofPlatform()::start);
+            () ->
+                Storage.open(
+                    options.data,
+                    pace::restAfterSync,
+                    Duration.ofMillis(REPLICATION.flushMillis())),
+            Thread.ofPlatform()::start);
     var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
     threads = new Threads(options.lanes().count(), pace, Halt::because);
 

@@ -8,6 +8,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -25,6 +26,16 @@ final class DiskThread implements AutoCloseable {
   private volatile boolean closing;
 
   DiskThread(String name, Path folder, Consumer<List<Change>> operation, LongConsumer rest) {
+    this(name, folder, () -> {}, operation, rest);
+  }
+
+  /** {@code first} runs on the new thread before it serves. */
+  DiskThread(
+      String name,
+      Path folder,
+      Runnable first,
+      Consumer<List<Change>> operation,
+      LongConsumer rest) {
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -33,7 +44,11 @@ final class DiskThread implements AutoCloseable {
                 (_, failure) -> {
                   throw DiskFailure.halt(folder, failure);
                 })
-            .unstarted(() -> serve(operation, rest));
+            .unstarted(
+                () -> {
+                  first.run();
+                  serve(operation, rest);
+                });
     thread.start();
   }
 
@@ -74,6 +89,7 @@ final class DiskThread implements AutoCloseable {
   public void close() {
     closing = true;
     queue.add(STOP);
+    LockSupport.unpark(thread); // It may be resting.
     try {
       thread.join();
     } catch (InterruptedException e) {

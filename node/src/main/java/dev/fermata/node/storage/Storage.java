@@ -14,8 +14,10 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,10 @@ public final class Storage implements Records, AutoCloseable {
   private final DiskThread logSyncs;
   private final DiskThread stateWrites;
   private final DiskThread stateFlushes;
+  private final DiskThread sharedFlushes;
 
-  private Storage(Path folder, FileChannel lock, LongConsumer rest) throws IOException {
+  private Storage(Path folder, FileChannel lock, LongConsumer rest, Duration leisure)
+      throws IOException {
     this.folder = folder;
     this.lock = lock;
     NativeLibrary.load();
@@ -47,9 +51,15 @@ public final class Storage implements Records, AutoCloseable {
     // The folders may be new, and a power cut must not take their names away.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
-    logSyncs = new DiskThread("log-sync", folder, log::write, rest);
+    logSyncs = new DiskThread("log-sync", folder, Urgency::raiseForThisThread, log::write, rest);
     stateWrites = new DiskThread("state-write", folder, state::write, _ -> {});
     stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush(), _ -> {});
+    sharedFlushes =
+        new DiskThread(
+            "state-leisure",
+            folder,
+            _ -> state.flush(),
+            began -> LockSupport.parkNanos(began + leisure.toNanos() - System.nanoTime()));
   }
 
   /**
@@ -58,15 +68,17 @@ public final class Storage implements Records, AutoCloseable {
    * @throws IllegalStateException if it is in use or cannot be written
    */
   public static Storage open(Path dataFolder) {
-    return open(dataFolder, _ -> {});
+    return open(dataFolder, _ -> {}, Duration.ZERO);
   }
 
   /**
    * Opens a folder whose syncs may be spaced out, so that each carries more.
    *
    * @param rest may block after a sync has been answered; it is given the time at which that began
+   * @param leisure the least time between flushes that can wait. Each makes files to be searched
+   *     and merged, so the loops share theirs
    */
-  public static Storage open(Path dataFolder, LongConsumer rest) {
+  public static Storage open(Path dataFolder, LongConsumer rest, Duration leisure) {
     try {
       Path folder = Files.createDirectories(dataFolder).toRealPath();
       FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
@@ -74,7 +86,7 @@ public final class Storage implements Records, AutoCloseable {
         if (lock.tryLock() == null) {
           throw new OverlappingFileLockException();
         }
-        return new Storage(folder, lock, rest);
+        return new Storage(folder, lock, rest, leisure);
       } catch (IOException | RuntimeException e) {
         lock.close();
         throw e;
@@ -133,7 +145,7 @@ public final class Storage implements Records, AutoCloseable {
   /** Stop the loops first: a read after this throws. */
   @Override
   public void close() {
-    List.of(logSyncs, stateWrites, stateFlushes).forEach(DiskThread::close);
+    List.of(logSyncs, stateWrites, stateFlushes, sharedFlushes).forEach(DiskThread::close);
     log.close();
     state.close();
     tuning.close();
@@ -179,6 +191,11 @@ public final class Storage implements Records, AutoCloseable {
     @Override
     public void flushState(Runnable durable) {
       stateFlushes.submit(List.of(), loop, durable);
+    }
+
+    @Override
+    public void flushStateAtLeisure(Runnable durable) {
+      sharedFlushes.submit(List.of(), loop, durable);
     }
 
     @Override

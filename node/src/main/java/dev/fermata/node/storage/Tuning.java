@@ -17,8 +17,9 @@ import org.rocksdb.SstFileManager;
 import org.rocksdb.WALRecoveryMode;
 
 /**
- * RocksDB's settings. Its native memory is at most three memtables of 16 MB for each database, and
- * one cache of 64 MB, and about 2 bytes of filter and index for each key of the state.
+ * RocksDB's settings. Its native memory is at most three memtables of 16 MB for the log and three
+ * of 64 MB for the state, one cache of 64 MB, and about 2 bytes of filter and index for each key of
+ * the state.
  */
 final class Tuning implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -36,14 +37,17 @@ final class Tuning implements AutoCloseable {
           .setCompressionType(CompressionType.NO_COMPRESSION)
           // Writing over an old file changes no metadata, so a sync is one write instead of three.
           .setRecycleLogFileNum(3)
-          .setLevel0FileNumCompactionTrigger(16)
-          .setLevel0SlowdownWritesTrigger(64)
-          .setLevel0StopWritesTrigger(96)
+          // A compaction copies the entries that are still kept, so it should find few of them.
+          .setLevel0FileNumCompactionTrigger(40)
+          .setLevel0SlowdownWritesTrigger(96)
+          .setLevel0StopWritesTrigger(128)
           .setMaxBytesForLevelBase(1024 * MB)
           .setTableFormatConfig(table().setBlockSize(32 << 10));
 
   final Options state =
       common()
+          // What is overwritten or deleted within a few seconds then never reaches the disk.
+          .setWriteBufferSize(64 * MB)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setMemtablePrefixBloomSizeRatio(0.05)
           .setMemtableWholeKeyFiltering(true)

@@ -5,49 +5,47 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
-/** Carries packets from one lane to another of the same node: as they are, and once a turn. */
+/**
+ * Carries packets from one lane to another of the same node, as they are. The other lane takes all
+ * that have gathered whenever it is free, and need not wait for this one's turn to end.
+ */
 final class Courier {
   /** Beyond this the other lane is stuck, and packets are lost as they would be on any network. */
   private static final int MOST_UNDELIVERED = 1_000_000;
 
   private record Parcel(String node, Packet packet) {}
 
-  private final LaneLoop from;
   private final LaneLoop to;
   private final Supplier<Receiver> receiver;
-  private final AtomicInteger undelivered = new AtomicInteger();
   private List<Parcel> bag = new ArrayList<>();
 
-  Courier(LaneLoop from, LaneLoop to, Supplier<Receiver> receiver) {
-    this.from = from;
+  Courier(LaneLoop to, Supplier<Receiver> receiver) {
     this.to = to;
     this.receiver = receiver;
   }
 
   /** Takes a packet that came from the given node, which may be this one. */
   void carry(String node, Packet packet) {
-    if (bag.isEmpty()) {
-      from.last(this::leave);
+    if (isFirstInBag(new Parcel(node, packet))) {
+      to.execute(this::deliver);
     }
-    bag.add(new Parcel(node, packet));
   }
 
-  private void leave() {
+  private synchronized boolean isFirstInBag(Parcel parcel) {
+    return bag.size() < MOST_UNDELIVERED && bag.add(parcel) && bag.size() == 1;
+  }
+
+  private synchronized List<Parcel> emptyBag() {
     var parcels = bag;
     bag = new ArrayList<>();
-    if (undelivered.get() < MOST_UNDELIVERED) {
-      undelivered.addAndGet(parcels.size());
-      to.execute(() -> deliver(parcels));
-    }
+    return parcels;
   }
 
-  private void deliver(List<Parcel> parcels) {
-    undelivered.addAndGet(-parcels.size());
+  private void deliver() {
     var lane = receiver.get();
-    for (var parcel : parcels) {
+    for (var parcel : emptyBag()) {
       lane.receive(parcel.node(), parcel.packet());
     }
   }

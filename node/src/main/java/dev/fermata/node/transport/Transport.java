@@ -93,7 +93,7 @@ public final class Transport {
           new Links(lane, loop, directory, sockets, this::arrive, Transport.this::tellAllOfLoss);
       for (var other : loops) {
         int index = couriers.size();
-        couriers.add(new Courier(loop, other, () -> endpoint(index).receiver));
+        couriers.add(new Courier(other, () -> endpoint(index).receiver));
       }
     }
 

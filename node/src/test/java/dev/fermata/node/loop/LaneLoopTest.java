@@ -46,6 +46,30 @@ class LaneLoopTest {
   }
 
   @Test
+  void aLateTaskComesBetweenTheOthersAndTheWrites() {
+    var order = new ArrayList<String>();
+    var done = new CompletableFuture<List<String>>();
+    loop.execute(
+        () -> {
+          loop.last(() -> done.complete(List.copyOf(order)));
+          loop.late(() -> order.add("late"));
+          loop.soon(() -> loop.soon(() -> order.add("soon")));
+        });
+    assertThat(done.join()).containsExactly("soon", "late");
+  }
+
+  @Test
+  void aTaskThatNeverStopsDoesNotStarveALateOne() {
+    var ran = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          spinUntil(ran);
+          loop.late(() -> ran.complete(true));
+        });
+    assertThat(ran.join()).isTrue();
+  }
+
+  @Test
   void aTaskThatNeverStopsDoesNotStarveTheSockets() throws IOException {
     var heard = new CompletableFuture<Boolean>();
     var listening = new CompletableFuture<NetServer>();

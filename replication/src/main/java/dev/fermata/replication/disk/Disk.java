@@ -40,6 +40,11 @@ public interface Disk {
   /** Calls back once all the state that was readable at this call would survive a power cut. */
   void flushState(Runnable durable);
 
+  /** The same, but it may wait a few seconds to share a flush, and be overtaken meanwhile. */
+  default void flushStateAtLeisure(Runnable durable) {
+    flushState(durable);
+  }
+
   /** A group's mark, which is kept outside the data folder and lasts until the machine reboots. */
   @Nullable Mark mark(int group);
 

@@ -29,7 +29,13 @@ public final class LogWriter {
     waiting.add(source);
   }
 
-  private void write() {
+  /**
+   * Hands over what has gathered. Unless it is asked sooner, it does so in the course of the turn.
+   */
+  public void write() {
+    if (waiting.isEmpty()) {
+      return;
+    }
     var changes = new ArrayList<Change>();
     var afterwards = new ArrayList<Runnable>(waiting.size());
     for (Source source : waiting) {
