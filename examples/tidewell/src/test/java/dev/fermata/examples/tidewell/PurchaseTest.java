@@ -184,13 +184,16 @@ class PurchaseTest {
   void aShortageThatIsOverCostsAWaitingPurchaseNothing() {
     suppliers.answer(_ -> new Quote("q", 100));
     var purchases = List.of(start(1, 0, 0), start(1, 0, 0), start(1, 0, 0));
+    var approvals = List.of(approver.next(), approver.next(), approver.next());
+    cluster.skip(Duration.ofMinutes(1));
     cluster.take(STOCK.at("i9"), new Unit(), 5);
-    approver.next().answer(new Verdict("a", true));
-    approver.next().answer(new Verdict("a", true));
-    assertThat(purchases.subList(0, 2)).extracting(Run::abortReason).containsOnly("sold-out");
+    for (int n = 0; n < 2; n++) {
+      approvals.get(n).answer(new Verdict("a", true));
+      assertThat(purchases.get(n).abortReason()).isEqualTo("sold-out");
+    }
 
     cluster.put(STOCK.at("i9"), new Unit(), 1);
-    approver.next().answer(new Verdict("a", true));
+    approvals.getLast().answer(new Verdict("a", true));
 
     assertThat(purchases.getLast().committed().status().getRewinds()).isZero();
   }
