@@ -80,6 +80,9 @@ public final class LoadCommand implements Runnable {
   @Option(names = "--history", description = "The *.history file to write.")
   Path history = Path.of("load" + HistoryFile.SUFFIX);
 
+  @Option(names = "--direct", description = "Asks each workflow's home's leader, not any node.")
+  boolean direct;
+
   @Mixin TrafficOptions traffic = new TrafficOptions();
 
   @Override
@@ -90,6 +93,9 @@ public final class LoadCommand implements Runnable {
     try (var file = new HistoryFile(history);
         var pulse = new Pulse();
         var driver = new Driver(cluster, loops, Clock.LOCAL, file.andThen(pulse))) {
+      if (direct) {
+        driver.preferHomes();
+      }
       var load = new Share(driver, market, traffic.traffic(), part, seed);
       if (crowd != null) {
         load.crowd(crowd, rates.getFirst(), ids(driver));

@@ -48,6 +48,9 @@ public final class StubsCommand implements Callable<Integer> {
       description = "Keeps the time of these stubs, when stubs run on several machines.")
   @Nullable URI clock;
 
+  @Option(names = "--direct", description = "Posts answers to their home's leader, not to any node.")
+  boolean direct;
+
   @Mixin TrafficOptions traffic = new TrafficOptions();
 
   @Override
@@ -58,6 +61,9 @@ public final class StubsCommand implements Callable<Integer> {
     }
     var stubs = Stubs.start(host, port, loops, cluster, pass, witness());
     traffic.traffic().tune(stubs);
+    if (direct) {
+      stubs.preferHomes();
+    }
     System.out.print(
         "Listening. To use these stubs:\n  ./fermata deploy examples/tidewell/target/tidewell.jar --cluster "
             + cluster.getFirst());

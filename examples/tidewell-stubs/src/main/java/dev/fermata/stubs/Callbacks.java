@@ -40,6 +40,10 @@ final class Callbacks implements AutoCloseable {
     this.witness = witness;
   }
 
+  void preferHomes() {
+    cluster.preferHomes();
+  }
+
   int owed() {
     return owed.get();
   }
@@ -96,8 +100,9 @@ final class Callbacks implements AutoCloseable {
   private void send(Answer answer) {
     var visit = answer.visit();
     long sentAt = Clock.LOCAL.now();
+    var reply = Request.post("/v1/replies/" + visit.token(), visit.answer(answer.termsBytes()));
     cluster
-        .send(Request.post("/v1/replies/" + visit.token(), visit.answer(answer.termsBytes())))
+        .send(reply.about(visit.workflow()))
         .thenAccept(
             response -> {
               witness.replied(visit, sentAt, Clock.LOCAL.now(), response.status() == 200);

@@ -104,6 +104,11 @@ public final class Stubs implements AutoCloseable {
     return URI.create("http://" + host + ":" + port);
   }
 
+  /** Posts each answer to the node that leads its home, and not to any node. */
+  public void preferHomes() {
+    callbacks.preferHomes();
+  }
+
   public void behave(Service service, Behaviour behaviour) {
     Objects.requireNonNull(desks.get(path(service))).behave(behaviour);
   }

@@ -70,6 +70,11 @@ public final class Driver implements AutoCloseable {
     return clock;
   }
 
+  /** Submits and awaits each workflow at the node that leads its home, and not at any node. */
+  public void preferHomes() {
+    nodes.preferHomes();
+  }
+
   public void record(Event event) {
     history.accept(event);
   }
@@ -171,7 +176,7 @@ public final class Driver implements AutoCloseable {
     record(submission);
     return Request.put(
         "/v1/workflows/" + submission.workflow(),
-        "{\"type\":\"" + submission.type() + "\",\"input\":" + submission.input() + "}");
+        "{\"type\":\"" + submission.type() + "\",\"input\":" + submission.input() + "}").about(submission.workflow());
   }
 
   private CompletableFuture<Optional<Status>> offer(String id, Request request, int retries) {
@@ -196,7 +201,7 @@ public final class Driver implements AutoCloseable {
   }
 
   private CompletableFuture<Status> poll(String id) {
-    var request = Request.get("/v1/workflows/" + id + "?wait=60s");
+    var request = Request.get("/v1/workflows/" + id + "?wait=60s").about(id);
     return nodes.send(request).thenCompose(response -> outcome(status(request, response)));
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.stubs.http;
 
+import java.util.OptionalInt;
 import io.vertx.core.Context;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
@@ -23,15 +24,20 @@ public final class AnyNode implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 5;
   private static final long LONGEST_PAUSE_MILLIS = 1000;
 
+  private static final long MILLIS_BETWEEN_LAYOUTS = 5000;
+
   private final Vertx vertx;
+  private final List<URI> nodes;
   private final Pass pass;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
   private final String deployment;
+  private volatile Homes homes = Homes.UNKNOWN;
   private volatile boolean closed;
 
   public AnyNode(Vertx vertx, int loops, List<URI> nodes, Dialect dialect, Pass pass) {
     this.pass = pass;
     this.vertx = vertx;
+    this.nodes = nodes;
     this.deployment =
         vertx
             .deployVerticle(
@@ -39,6 +45,17 @@ public final class AnyNode implements AutoCloseable {
                     context -> Future.succeededFuture(lanes.add(new Lane(context, nodes, dialect))),
                 new DeploymentOptions().setInstances(loops))
             .await();
+  }
+
+  /** From now on, the first try of a request about a workflow goes to its {@link Homes home}. */
+  public void preferHomes() {
+    var _ =
+        send(Request.get("/v1/cluster"))
+            .thenAccept(
+                layout -> {
+                  homes = Homes.of(layout, nodes);
+                  vertx.setTimer(MILLIS_BETWEEN_LAYOUTS, _ -> preferHomes());
+                });
   }
 
   /** Sends a request until some node gives a definite answer other than "overloaded". */
@@ -97,7 +114,7 @@ public final class AnyNode implements AutoCloseable {
     }
 
     void attempt(Request request, boolean insist, long pause, CompletableFuture<Response> answer) {
-      nextLink()
+      (pause == FIRST_PAUSE_MILLIS ? bestLink(request) : nextLink())
           .send(
               request,
               response -> {
@@ -110,6 +127,13 @@ public final class AnyNode implements AutoCloseable {
                   vertx.setTimer(now, _ -> attempt(request, true, next, answer));
                 }
               });
+    }
+
+    private Link bestLink(Request request) {
+      var home = request.workflow() == null ? OptionalInt.empty() : homes.nodeFor(request.workflow());
+      return home.isEmpty() || links.get(home.getAsInt()).isSuspect()
+          ? nextLink()
+          : links.get(home.getAsInt());
     }
 
     private Link nextLink() {

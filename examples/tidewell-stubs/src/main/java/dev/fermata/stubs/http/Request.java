@@ -1,9 +1,22 @@
 package dev.fermata.stubs.http;
 
+import org.jspecify.annotations.Nullable;
 import io.vertx.core.http.HttpMethod;
 
-/** A request that is safe to send again, as all of Fermata's are. */
-public record Request(HttpMethod method, String path, String body) {
+/**
+ * A request that is safe to send again, as all of Fermata's are.
+ *
+ * @param workflow the one that it is about, if that is known
+ */
+public record Request(HttpMethod method, String path, String body, @Nullable String workflow) {
+  public Request(HttpMethod method, String path, String body) {
+    this(method, path, body, null);
+  }
+
+  public Request about(String id) {
+    return new Request(method, path, body, id);
+  }
+
   public static Request get(String path) {
     return new Request(HttpMethod.GET, path, "");
   }
