@@ -1,6 +1,5 @@
 package dev.fermata.stubs.http;
 
-import java.util.OptionalInt;
 import io.vertx.core.Context;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
@@ -12,6 +11,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -130,7 +130,8 @@ public final class AnyNode implements AutoCloseable {
     }
 
     private Link bestLink(Request request) {
-      var home = request.workflow() == null ? OptionalInt.empty() : homes.nodeFor(request.workflow());
+      var home =
+          request.workflow() == null ? OptionalInt.empty() : homes.nodeFor(request.workflow());
       return home.isEmpty() || links.get(home.getAsInt()).isSuspect()
           ? nextLink()
           : links.get(home.getAsInt());

@@ -27,8 +27,10 @@ public final class Homes {
     this.leaders = leaders;
   }
 
-  /** Reads the answer to {@code GET /v1/cluster}. A leader that is not among the nodes is unknown. */
-  static Homes of(Response layout, List<URI> nodes) {
+  /**
+   * Reads the answer to {@code GET /v1/cluster}. A leader that is not among the nodes is unknown.
+   */
+  public static Homes of(Response layout, List<URI> nodes) {
     JsonNode cluster;
     try {
       cluster = JSON.readTree(layout.body());
@@ -47,13 +49,13 @@ public final class Homes {
             .toArray());
   }
 
-  OptionalInt nodeFor(String workflow) {
+  public OptionalInt nodeFor(String workflow) {
     int node = leaders.length == 0 ? NOBODY : leaders[shardOf(workflow, leaders.length)];
     return node == NOBODY ? OptionalInt.empty() : OptionalInt.of(node);
   }
 
   /** What {@code GET /v1/placement} would say. */
-  public static int shardOf(String workflow, int shards) {
+  private static int shardOf(String workflow, int shards) {
     long hash = 0xcbf29ce484222325L;
     for (byte b : workflow.getBytes(UTF_8)) {
       hash = (hash ^ (b & 0xff)) * 0x100000001b3L;

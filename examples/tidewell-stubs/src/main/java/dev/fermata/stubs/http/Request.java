@@ -1,7 +1,7 @@
 package dev.fermata.stubs.http;
 
-import org.jspecify.annotations.Nullable;
 import io.vertx.core.http.HttpMethod;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request that is safe to send again, as all of Fermata's are.
