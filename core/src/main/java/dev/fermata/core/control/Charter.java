@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.route.Groups;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
@@ -19,13 +20,10 @@ public final class Charter {
 
     var draft = new Draft(blank.build());
     var layout = new Layout(draft);
-    for (int group = 0; group <= shards; group++) {
-      var voters = new ArrayList<String>();
-      while (voters.size() < layout.size(group)) {
-        voters.add(layout.bestBeside(voters, _ -> true).orElseThrow());
-      }
-      layout.want(group, voters);
-    }
+    // Shards come first, so that they fall on the same sets of nodes again and again. A node then
+    // replicates with two others, and its shards share their writes.
+    IntStream.range(0, shards).forEach(shard -> place(layout, Groups.ofShard(shard)));
+    place(layout, Groups.CONTROL);
     Leads.spread(draft);
 
     var charter = draft.build().toBuilder();
@@ -33,5 +31,13 @@ public final class Charter {
       group.addAllFounders(List.copyOf(group.getWantedList())).setMoving(false);
     }
     return charter.build();
+  }
+
+  private static void place(Layout layout, int group) {
+    var voters = new ArrayList<String>();
+    while (voters.size() < layout.size(group)) {
+      voters.add(layout.bestBeside(voters, _ -> true).orElseThrow());
+    }
+    layout.want(group, voters);
   }
 }

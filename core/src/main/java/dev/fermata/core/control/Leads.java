@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.route.Groups;
 import static java.util.Comparator.comparingInt;
 
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class Leads {
       var best =
           comparingInt((String node) -> canLead(node) ? 0 : 1)
               .thenComparingInt(this::count)
+              .thenComparing(this::handsOutPositions)
               .thenComparingInt(this::countInZoneOf);
       give(group, voters.stream().min(best).orElseThrow());
     }
@@ -75,6 +77,11 @@ final class Leads {
       }
     }
     return false;
+  }
+
+  /** Every commit waits for that node, so it is the last among equals to get a shard. */
+  private boolean handsOutPositions(String node) {
+    return ledBy(node).contains(Groups.CONTROL);
   }
 
   private boolean canLead(String node) {

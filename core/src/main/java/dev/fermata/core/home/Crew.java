@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * The nodes that run one home's workflows. The leader runs them itself, which saves every hop,
- * except for a fair share that goes to a few of the nodes that lead no shard.
+ * except for a fair share that goes to a few of the nodes that lead nothing. The control group's
+ * leader is spared too, since every commit waits for it.
  */
 final class Crew {
   private final int shard;
@@ -56,7 +57,6 @@ final class Crew {
     apprentice.see(view, Groups.ofShard(shard), router.self().getNode());
     var busy =
         view.getGroupsList().stream()
-            .skip(1)
             .map(GroupInfo::getPreferredLeader)
             .filter(leader -> !alwaysElsewhere)
             .collect(Collectors.toSet());

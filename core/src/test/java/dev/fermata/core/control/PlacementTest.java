@@ -12,6 +12,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,6 +50,24 @@ class PlacementTest implements Planner.Reach {
     var charter = view;
     settle();
     assertThat(view).isEqualTo(charter);
+  }
+
+  @Test
+  void aCharterPutsAllOfANodesShardsOnTheSameThreeNodes() {
+    found(27, 3, 64, 3);
+
+    var shards = view.getGroupsList().stream().skip(1);
+    assertThat(shards.map(shard -> Set.copyOf(shard.getReplicasList())).distinct()).hasSize(9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 8", "27, 26", "48, 64", "120, 64"})
+  void theControlLeaderLeadsNoShardIfThatMakesNoOtherNodeTheBusiest(int nodes, int shards) {
+    found(nodes, 3, shards, 3);
+
+    var leaders = view.getGroupsList().stream().map(GroupInfo::getPreferredLeader).toList();
+    assertThat(leaders).containsOnlyOnce(leaders.getFirst());
+    assertEven();
   }
 
   @Test

@@ -76,7 +76,7 @@ class DeployTest {
         fleet.kill(view.getGroups(Groups.ofShard(dead)).getReplicas(0));
       }
 
-      var node = fleet.node("n1");
+      var node = fleet.node(view.getGroups(Groups.CONTROL).getReplicas(0));
       var library =
           new Library(
               node.lane(0).router(), node.loops().getFirst(), new ProgramCache(Loading::of));
