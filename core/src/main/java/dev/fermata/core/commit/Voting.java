@@ -79,7 +79,7 @@ final class Voting {
     // Requests for positions cannot be called off, so none must pile up in vain.
     if (unasked.isEmpty() && !router.isLeaderless(Groups.CONTROL)) {
       fetchesEarly = true;
-      positions.next(this::onEarly);
+      positions.nextAtLeisure(this::onEarly);
     }
   }
 

@@ -38,6 +38,7 @@ public final class Positions implements Sequencer {
   private final Witnesses witnesses;
   private List<Consumer<Position>> gathering = new ArrayList<>();
   private int inFlight;
+  private boolean sendIsDue;
 
   public Positions(Router router, Loop loop) {
     this.router = router;
@@ -49,8 +50,26 @@ public final class Positions implements Sequencer {
   @Override
   public void next(Consumer<Position> then) {
     gathering.add(then);
-    if (gathering.size() == 1) {
-      loop.late(this::send);
+    sendSoon();
+  }
+
+  /** Waits for a request that is out, so the requests follow the round trip and not the load. */
+  @Override
+  public void nextAtLeisure(Consumer<Position> then) {
+    gathering.add(then);
+    if (inFlight == 0) {
+      sendSoon();
+    }
+  }
+
+  private void sendSoon() {
+    if (!sendIsDue) {
+      sendIsDue = true;
+      loop.late(
+          () -> {
+            sendIsDue = false;
+            send();
+          });
     }
   }
 

@@ -10,4 +10,11 @@ public interface Sequencer {
    * got before this call. It may take for ever.
    */
   void next(Consumer<Position> then);
+
+  /**
+   * The same, for one who has a round trip to spare, in which others may come to share a request.
+   */
+  default void nextAtLeisure(Consumer<Position> then) {
+    next(then);
+  }
 }

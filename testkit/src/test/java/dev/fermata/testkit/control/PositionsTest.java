@@ -34,6 +34,21 @@ class PositionsTest {
   }
 
   @Test
+  void thoseAtLeisureWaitForTheRequestThatIsOutOrForSomebodyInAHurry() {
+    askAtLeisure("first");
+    askAtLeisure("b");
+    askAtLeisure("c");
+    assertThat(stage.asked).hasSize(1);
+
+    answer(0, 10);
+    assertThat(got).containsExactly("first 10");
+    askAtLeisure("d");
+    ask("hurried");
+    stage.settle();
+    assertThat(stage.asked).extracting(a -> a.request().getPositions()).containsExactly(1, 2, 2);
+  }
+
+  @Test
   void whileTheLeaderIsSilentAskersGatherIntoOneRequest() {
     for (int i = 0; i < 100; i++) {
       ask("asker");
@@ -63,6 +78,11 @@ class PositionsTest {
 
   private void ask(String name) {
     positions.next(position -> got.add(name + " " + position.getCounter()));
+  }
+
+  private void askAtLeisure(String name) {
+    positions.nextAtLeisure(position -> got.add(name + " " + position.getCounter()));
+    stage.settle();
   }
 
   private void answer(int request, long first) {
