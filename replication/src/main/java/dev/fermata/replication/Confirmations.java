@@ -46,10 +46,20 @@ final class Confirmations {
         && confirmedRound() > earlierPingAfterRound;
   }
 
-  /** Pings the voters if that is due, or if the last ping may have been lost. */
-  void ask() {
+  /** An entry is about to be sent, and its answers will serve as well as a ping's. */
+  void onEntry() {
+    pingedAfterRound = guard.post.round();
+    pingedAt = guard.host.now();
+  }
+
+  /**
+   * Pings the voters if that is due and no entry is about to do it, or if the last ping or entry
+   * has been out for long.
+   */
+  void ask(boolean entryFollows) {
     long now = guard.host.now();
-    if (waiters.isEmpty() || (now - pingedAt <= Host.TICK_MILLIS && !isPingDue())) {
+    if (waiters.isEmpty()
+        || (now - pingedAt <= Host.TICK_MILLIS && (entryFollows || !isPingDue()))) {
       return;
     }
     earlierPingAfterRound = pingedAfterRound;

@@ -67,7 +67,7 @@ final class Tenure<C extends MessageLite, R> {
   void carryOn() {
     leadership.confirmations.release();
     if (((proposals.hasWaiting() || leadership.reshaper.isHandingOver()) && isAllCommitted())
-        || leadership.confirmations.isPingDue()) {
+        || (leadership.confirmations.isPingDue() && !proposals.hasWaiting())) {
       pumpSoon();
     }
   }
@@ -93,10 +93,11 @@ final class Tenure<C extends MessageLite, R> {
         && proposals.hasWaiting()
         && !guard.owner.isCongested()) {
       int maxBytes = guard.host.settings.batchBytes();
+      leadership.confirmations.onEntry();
       guard.engine.append(proposals.nextEntry(guard.log.last() + 1, maxBytes));
     }
     leadership.confirmations.release();
-    leadership.confirmations.ask();
+    leadership.confirmations.ask(proposals.hasWaiting());
   }
 
   private boolean isAllCommitted() {
