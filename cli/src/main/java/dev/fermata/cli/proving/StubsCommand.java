@@ -48,7 +48,9 @@ public final class StubsCommand implements Callable<Integer> {
       description = "Keeps the time of these stubs, when stubs run on several machines.")
   @Nullable URI clock;
 
-  @Option(names = "--direct", description = "Posts answers to their home's leader, not to any node.")
+  @Option(
+      names = "--direct",
+      description = "Posts answers to their home's leader, not to any node.")
   boolean direct;
 
   @Mixin TrafficOptions traffic = new TrafficOptions();

@@ -1,8 +1,8 @@
 package dev.fermata.core.control;
 
-import dev.fermata.core.route.Groups;
 import static java.util.Comparator.comparingInt;
 
+import dev.fermata.core.route.Groups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

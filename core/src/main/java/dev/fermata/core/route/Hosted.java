@@ -18,15 +18,17 @@ final class Hosted {
 
   private final class Open implements Consumer<Response> {
     private final Asker asker;
+    private final boolean unhurried;
 
-    Open(Asker asker) {
+    Open(Asker asker, boolean unhurried) {
       this.asker = asker;
+      this.unhurried = unhurried;
     }
 
     @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        answer(Packet.newBuilder().setResponse(response));
+        answer(Packet.newBuilder().setResponse(response).setUnhurried(unhurried));
       }
     }
 
@@ -42,8 +44,9 @@ final class Hosted {
 
   /** A repeat of a request that is still open is dropped, or being slow would bring more work. */
   void serve(String node, Packet packet) {
-    var reply = new Open(new Asker(node, packet.getReplyLane(), packet.getId()));
-    if (open.putIfAbsent(reply.asker, reply) == null) {
+    var asker = new Asker(node, packet.getReplyLane(), packet.getId());
+    var reply = new Open(asker, packet.getUnhurried());
+    if (open.putIfAbsent(asker, reply) == null) {
       server.serve(packet.getRequest(), reply);
     }
   }

@@ -239,6 +239,8 @@ public final class Router {
     long timeout = FIRST_TIMEOUT_MILLIS << Math.min(ask.timeouts, MOST_DOUBLINGS);
     ask.resendAt = loop.millis() + ask.holdMillis + timeout;
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
+    // A commit has been acknowledged by the time that it is settled.
+    packet.setUnhurried(ask.request.getSpace().hasSettle());
     send(node, packet.setRequest(ask.request).build());
   }
 

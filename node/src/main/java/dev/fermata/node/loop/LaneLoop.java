@@ -147,6 +147,11 @@ public final class LaneLoop implements Loop, Turns, Executor {
     wokeAtNanos = System.nanoTime();
   }
 
+  /** How long a write that nobody waits for may wait for another to share. */
+  public long leisureMillis() {
+    return pace.leisureMillis();
+  }
+
   @Override
   public Timer after(long millis, Runnable task) {
     var scheduled = thread.schedule(() -> run(task), millis, MILLISECONDS);

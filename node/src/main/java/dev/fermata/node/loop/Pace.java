@@ -29,6 +29,11 @@ public final class Pace {
 
   private static final int TURNS_IN_A_SYNC = 2;
 
+  /** Among 27 busy nodes, about the time from one packet for a given peer to the next. */
+  private static final long LONGEST_LEISURE_MILLIS = 12;
+
+  private static final double SCARCE_CORES_FOR_A_LANE = 2;
+
   /** By about this much the kernel lets a sleep run over. */
   private static final long SLACK_NANOS = MICROSECONDS.toNanos(50);
 
@@ -40,11 +45,22 @@ public final class Pace {
 
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
   private final List<Thread> lanes = new CopyOnWriteArrayList<>();
+  private final double longestTurnNanos;
   private long lookedAtNanos = System.nanoTime();
   private long usedNanos;
   private double use;
   private long busyLooks;
   private volatile long turnNanos;
+  private volatile long leisureMillis;
+
+  public Pace() {
+    this(1);
+  }
+
+  /** Where lanes are few among the cores, they keep nobody from one, and so rest less. */
+  public Pace(double coresForALane) {
+    longestTurnNanos = LONGEST_TURN_NANOS * Math.min(1, SCARCE_CORES_FOR_A_LANE / coresForALane);
+  }
 
   void watch(Thread lane) {
     lanes.add(lane);
@@ -63,12 +79,17 @@ public final class Pace {
     use += WEIGHT * (latestUse - use);
     busyLooks = use > EASY ? busyLooks + 1 : 0;
     double share = busyLooks > LOOKS_OF_A_BURST ? Math.min((use - EASY) / (BUSY - EASY), 1) : 0;
-    turnNanos = (long) (LONGEST_TURN_NANOS * share);
+    turnNanos = (long) (longestTurnNanos * share);
+    leisureMillis = (long) (LONGEST_LEISURE_MILLIS * share);
   }
 
   /** The least time from the beginning of one turn to that of the next. */
   long turnNanos() {
     return turnNanos;
+  }
+
+  long leisureMillis() {
+    return leisureMillis;
   }
 
   void restAfterTurn(long beganAtNanos) {

@@ -70,7 +70,7 @@ final class Node {
     var own = options.ownAddress();
     door = options.locks.door(own, options.host);
     serviceHeaders = options.locks.serviceHeaders();
-    var pace = new Pace();
+    var pace = new Pace((double) options.cores() / options.lanes().count());
     // These three take a few hundred milliseconds each, and need nothing of one another.
     var opening =
         supplyAsync(

@@ -141,9 +141,14 @@ final class Options {
     }
   }
 
+  /** This node's share of the machine's. */
+  int cores() {
+    return Runtime.getRuntime().availableProcessors() / (Math.max(0, neighbours) + 1);
+  }
+
   Lanes lanes() {
     // Fewer lanes would cost less CPU, but a commit waits for some twenty turns of them.
-    int cores = Runtime.getRuntime().availableProcessors() / (Math.max(0, neighbours) + 1);
+    int cores = cores();
     int count = lanes == null ? (cores <= 2 ? 1 : Math.min(cores, MOST_DEFAULT_LANES)) : lanes;
     if (count < 1 || count > MOST_LANES) {
       throw new IllegalArgumentException("--lanes must be from 1 to " + MOST_LANES + ".");

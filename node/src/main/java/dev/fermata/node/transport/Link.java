@@ -1,5 +1,6 @@
 package dev.fermata.node.transport;
 
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
@@ -55,6 +56,8 @@ final class Link extends ByteToMessageDecoder {
 
   private @Nullable Channel channel;
   private @Nullable ByteBuf unsent;
+  private Loop.@Nullable Timer leisure;
+  private boolean flushIsDue;
   private Hello ours;
   private Hello theirs = Hello.getDefaultInstance();
   private String sender;
@@ -107,7 +110,7 @@ final class Link extends ByteToMessageDecoder {
   void send(Packet packet) {
     idleTicks = 0;
     awaitsWord = true;
-    var buffer = outgoing();
+    var buffer = outgoing(packet.getUnhurried() ? loop.leisureMillis() : 0);
     if (!ours.getCluster().equals(directory.cluster())) {
       ours = ours.toBuilder().setCluster(directory.cluster()).build();
       Frame.write(buffer, Kind.HELLO, ours);
@@ -120,15 +123,34 @@ final class Link extends ByteToMessageDecoder {
     }
   }
 
-  private ByteBuf outgoing() {
+  /**
+   * What is put here leaves at the end of this turn, or with whatever does within the given time.
+   */
+  private ByteBuf outgoing(long withinMillis) {
+    if (withinMillis == 0) {
+      flushSoon();
+    } else if (unsent == null) {
+      leisure = loop.after(withinMillis, this::flushSoon);
+    }
     if (unsent == null) {
       unsent = ByteBufAllocator.DEFAULT.heapBuffer(4 << 10);
-      loop.last(flush);
     }
     return unsent;
   }
 
+  private void flushSoon() {
+    if (leisure != null) {
+      leisure.cancel();
+      leisure = null;
+    }
+    if (!flushIsDue) {
+      flushIsDue = true;
+      loop.last(flush);
+    }
+  }
+
   private void flush() {
+    flushIsDue = false;
     if (greeted && channel != null && unsent != null) {
       var bytes = unsent;
       unsent = null;
@@ -144,11 +166,11 @@ final class Link extends ByteToMessageDecoder {
     } else if (++idleTicks == TICKS_UNTIL_IDLE) {
       owner.retired(this);
       awaitsWord = true;
-      Frame.write(outgoing(), Kind.BYE);
+      Frame.write(outgoing(0), Kind.BYE);
     } else if (idleTicks > TICKS_UNTIL_IDLE + TICKS_UNTIL_SILENT) {
       close(new IOException("it did not hang up"));
     } else if (owesNod) {
-      Frame.write(outgoing(), Kind.NOD);
+      Frame.write(outgoing(0), Kind.NOD);
     }
   }
 

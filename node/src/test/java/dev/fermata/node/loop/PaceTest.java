@@ -28,4 +28,15 @@ class PaceTest {
     assertThat(after(50, 1)).isEqualTo(most);
     assertThat(after(10, 0)).isZero();
   }
+
+  @Test
+  void spareCoresShortenTheRestsButNotTheLeisure() {
+    var roomy = new Pace(4);
+    for (int look = 0; look < 50; look++) {
+      roomy.see(1);
+    }
+
+    assertThat(roomy.turnNanos()).isEqualTo(after(50, 1) / 2);
+    assertThat(roomy.leisureMillis()).isEqualTo(pace.leisureMillis()).isPositive();
+  }
 }

@@ -5,11 +5,13 @@ import dev.fermata.core.route.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
+import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.security.Security;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -76,6 +78,20 @@ final class Peer implements AutoCloseable {
 
   void on(int lane, Consumer<Network> action) {
     threads.loops().get(lane).execute(() -> action.accept(transport.endpoint(lane)));
+  }
+
+  /** Keeps both lanes from sleeping for this long, so that the node takes itself for busy. */
+  void toil(Duration time) {
+    long end = System.nanoTime() + time.toNanos();
+    for (var loop : threads.loops()) {
+      loop.execute(() -> spin(loop, end));
+    }
+  }
+
+  private static void spin(LaneLoop loop, long endNanos) {
+    if (System.nanoTime() - endNanos < 0) {
+      loop.soon(() -> spin(loop, endNanos));
+    }
   }
 
   void send(String node, Packet packet) {

@@ -17,6 +17,7 @@ import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -68,6 +69,26 @@ class TransportTest {
         assertThat(ids.add(arrival.packet().getId())).isTrue();
       }
     }
+  }
+
+  @Test
+  void unhurriedPacketsOfABusyNodeKeepTheirOrderAndNeedNoOtherToFollow() throws Exception {
+    a.send("b", packet(0, 0));
+    b.arrivals.take();
+    a.toil(Duration.ofSeconds(2));
+
+    for (int round = 0; round < 100; round++) {
+      var packets = List.of(unhurried(packet(0, 1)), packet(0, 2), unhurried(packet(0, 3)));
+      packets.forEach(packet -> a.send("b", packet));
+      for (var packet : packets) {
+        assertThat(b.arrivals.take().packet()).isEqualTo(packet);
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private static Packet unhurried(Packet packet) {
+    return packet.toBuilder().setUnhurried(true).build();
   }
 
   @Test

@@ -175,8 +175,9 @@ public final class Driver implements AutoCloseable {
   private Request announce(Submission submission) {
     record(submission);
     return Request.put(
-        "/v1/workflows/" + submission.workflow(),
-        "{\"type\":\"" + submission.type() + "\",\"input\":" + submission.input() + "}").about(submission.workflow());
+            "/v1/workflows/" + submission.workflow(),
+            "{\"type\":\"" + submission.type() + "\",\"input\":" + submission.input() + "}")
+        .about(submission.workflow());
   }
 
   private CompletableFuture<Optional<Status>> offer(String id, Request request, int retries) {
