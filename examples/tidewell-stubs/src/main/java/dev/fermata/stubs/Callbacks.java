@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -70,14 +71,16 @@ final class Callbacks implements AutoCloseable {
 
   synchronized int release(Predicate<Visit> which) {
     var all = held;
+    var released = new ConcurrentLinkedQueue<Runnable>();
     held = new ArrayList<>();
     for (var answer : all) {
       if (which.test(answer.visit())) {
-        post(answer);
+        released.add(() -> post(answer));
       } else {
         held.add(answer);
       }
     }
+    cluster.interleave(released);
     return all.size() - held.size();
   }
 

@@ -11,10 +11,13 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
  * Sends requests to the nodes of a cluster in turn, from any thread, over one connection for each
@@ -23,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class AnyNode implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 5;
   private static final long LONGEST_PAUSE_MILLIS = 1000;
+  private static final int SENDERS_AT_A_TIME = 32;
 
   private static final long MILLIS_BETWEEN_LAYOUTS = 5000;
 
@@ -68,6 +72,14 @@ public final class AnyNode implements AutoCloseable {
     return start(request, false);
   }
 
+  /**
+   * Runs tasks that send requests, as fast as the loops can but a few at a time. A request that
+   * falls due meanwhile would otherwise wait in this process for all of them.
+   */
+  public void interleave(Queue<Runnable> senders) {
+    lanes.forEach(lane -> lane.interleave(senders));
+  }
+
   /** Sends a request once, to the node with this index, however sick it seems. */
   public CompletableFuture<Response> sendOnce(int node, Request request) {
     var answer = new CompletableFuture<Response>();
@@ -111,6 +123,19 @@ public final class AnyNode implements AutoCloseable {
       this.links =
           nodes.stream().map(node -> new Link(client, node, dialect, pass.token())).toList();
       vertx.setPeriodic(Link.TICK_MILLIS, _ -> links.forEach(Link::tick));
+    }
+
+    void interleave(Queue<Runnable> senders) {
+      context.runOnContext(
+          _ -> {
+            Stream.generate(senders::poll)
+                .limit(SENDERS_AT_A_TIME)
+                .filter(Objects::nonNull)
+                .forEach(Runnable::run);
+            if (!senders.isEmpty()) {
+              interleave(senders);
+            }
+          });
     }
 
     void attempt(Request request, boolean insist, long pause, CompletableFuture<Response> answer) {
