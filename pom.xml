@@ -19,7 +19,9 @@
     <module>api</module>
     <module>continuations</module>
     <module>core</module>
+    <module>memory</module>
     <module>replication</module>
+    <module>prelude</module>
     <module>http</module>
     <module>node</module>
     <module>client</module>

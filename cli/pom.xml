@@ -22,6 +22,12 @@
       <artifactId>fermata-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- For the projects that 'fermata new' makes. -->
+    <dependency>
+      <groupId>dev.fermata</groupId>
+      <artifactId>fermata-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
       <artifactId>fermata-proving</artifactId>
@@ -86,6 +92,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- Tests start hundreds of nodes, most of which live for a few seconds. -->
+          <environmentVariables>
+            <FERMATA_PRELUDE>false</FERMATA_PRELUDE>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>

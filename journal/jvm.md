@@ -71,8 +71,6 @@ Answer-to-ack p99 in a new cluster's first ten seconds. The driver is cold too.
   3.25 and 3.21, and 18 and 15. It has not run at the highest rate, nor on a node that returns under load.
 - At 4,200 a second, "both" and "no pruning" cost 2.11 and 2.16 ms against 1.97, with a p99 of 67 and 82 against 48.
 
-Not built: rehearsing purchases inside a node before it opens its port.
-
 ## Fresh memory
 
 Why had the comparison with the peers sustained 1,518 a second, when a sweep had done 2,200? Fermata goes first, on a new machine, and
@@ -84,3 +82,8 @@ was another cause, and has been fixed. We did not tell their shares apart, and t
 74. Such a tail had been seen before, in the trial after the one at 25 a second, so we looked for something that decays while a node is
 idle. One node's logs, on another machine, showed two deoptimisations and 28 MB of heap given back in that time, which is not it.
 The slow run's machine waited 9.5 s for its host's processors, and the other 2.4 s. Its disk was not timed.
+
+## The prelude
+
+**Problem.** The code for trouble first runs when the trouble comes. Classes load, lambdas link and compiled code is thrown away, on
+the lanes, at the worst moment. So a node now plays through such trouble at its start, in memory.

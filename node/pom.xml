@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
+      <artifactId>fermata-prelude</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.fermata</groupId>
       <artifactId>fermata-http</artifactId>
       <version>${project.version}</version>
     </dependency>

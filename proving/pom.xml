@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-testkit</artifactId>
+      <artifactId>fermata-memory</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-testkit</artifactId>
+      <artifactId>fermata-memory</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -9,12 +9,12 @@
   </parent>
 
   <artifactId>fermata-testkit</artifactId>
-  <description>The in-memory ports, for authors' tests.</description>
+  <description>A cluster in memory, for authors' tests.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-core</artifactId>
+      <artifactId>fermata-memory</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -24,21 +24,25 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("/schema/"))
           .importPackages("dev.fermata");
 
-  private static final String[] DETERMINISTIC = {"dev.fermata.core..", "dev.fermata.replication.."};
+  private static final String[] DETERMINISTIC = {
+    "dev.fermata.core..", "dev.fermata.replication..", "dev.fermata.prelude.."
+  };
 
   @ParameterizedTest(name = "{0} uses only {1}")
   @CsvSource({
     "api,           ''",
     "continuations, ''",
     "core,          api continuations",
+    "memory,        core",
     "replication,   core.port",
+    "prelude,       api core memory replication",
     "http,          ''",
-    "node,          core replication http",
+    "node,          core replication prelude http",
     "client,        ''",
-    "testkit,       api continuations core replication",
+    "testkit,       api continuations core memory",
     "examples,      api",
     "stubs,         http",
-    "proving,       api continuations core replication http node client testkit examples stubs",
+    "proving,       api continuations core memory replication http node client examples stubs",
   })
   void eachModuleUsesOnlyThoseAboveIt(String module, String allowed) {
     var own = "dev.fermata." + module + "..";

@@ -2,9 +2,9 @@ package dev.fermata.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.memory.Scheduler;
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.schema.Envelope;
-import dev.fermata.testkit.memory.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

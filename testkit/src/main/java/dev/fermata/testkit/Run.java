@@ -7,7 +7,7 @@ import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Misfit;
-import dev.fermata.testkit.memory.SoloCluster;
+import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -1,6 +1,6 @@
 package dev.fermata.testkit;
 
-import dev.fermata.testkit.memory.Scheduler;
+import dev.fermata.memory.Scheduler;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 

@@ -5,7 +5,7 @@ import dev.fermata.core.port.Outside;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.workflow.binding.Decoder;
-import dev.fermata.testkit.memory.SoloCluster;
+import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -13,7 +13,7 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
-import dev.fermata.testkit.memory.SoloCluster;
+import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -30,7 +30,8 @@ public final class NewCommand implements Callable<Integer> {
 
   private static final String API = "fermata-api-.*";
   private static final String TESTKIT_AND_WHAT_IT_USES =
-      "(fermata-(testkit|core|continuations)|asm|protobuf-java|slf4j-api|jackson-core-2)[-.].*";
+      "(fermata-(testkit|memory|core|continuations)|asm|protobuf-java|slf4j-api|jackson-core-2)"
+          + "[-.].*";
 
   @Parameters(
       paramLabel = "DIR",

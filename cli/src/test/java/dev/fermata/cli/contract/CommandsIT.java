@@ -118,6 +118,27 @@ class CommandsIT {
   }
 
   @Test
+  void thePreludeLeavesNoTraceButOneLineInTheLog() throws Exception {
+    var plan = Plan.of(dir).nodes(1).replicas(1).shards(1).port(0).nodeFlags(List.of("--prelude"));
+    var cluster = LocalCluster.up(plan);
+    var log = Path.of(cluster.member("n1").log());
+    try (var client = Client.of(cluster.urls())) {
+      int puts = 0;
+      do {
+        client.transact("put-" + ++puts, new Transaction().put("seats", "gala", Map.of(), 1));
+        Thread.sleep(100);
+      } while (!Files.readString(log).contains("The prelude"));
+
+      assertThat(client.read(Query.of("seats")).count(0)).isEqualTo(puts);
+      assertThat(client.cluster().get("nodes")).hasSize(1);
+      assertThat(log)
+          .content()
+          .contains("The prelude is over")
+          .doesNotContainPattern("\\bn[23]\\b");
+    }
+  }
+
+  @Test
   void aPortInUseIsNamedAndNothingIsFounded() throws IOException {
     try (var taken = new ServerSocket(0)) {
       var port = Integer.toString(taken.getLocalPort());

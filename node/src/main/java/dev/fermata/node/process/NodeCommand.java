@@ -2,6 +2,7 @@ package dev.fermata.node.process;
 
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.storage.DiskFailure;
+import dev.fermata.prelude.Prelude;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
@@ -47,6 +48,9 @@ public final class NodeCommand implements Callable<Integer> {
     try {
       var node = new Node(options);
       Runtime.getRuntime().addShutdownHook(new Thread(node::takeLeave, "leaving"));
+      if (options.playsPrelude()) {
+        Backstage.play(Prelude::play);
+      }
       refusal = node.awaitRefusal();
     } catch (IOException
         | UncheckedIOException

@@ -24,6 +24,9 @@ final class Options {
   private static final int MOST_LANES = 64;
   private static final int MOST_DEFAULT_LANES = 4;
 
+  /** With fewer, it and its compiling would take the cores that the first requests need. */
+  private static final int FEWEST_CORES_FOR_PRELUDE = 3;
+
   @Option(
       names = "--id",
       required = true,
@@ -110,8 +113,20 @@ final class Options {
   @Option(
       names = "--neighbours",
       paramLabel = "N",
-      description = "How many other nodes share these cores, for the default of --lanes.")
+      description = "How many other nodes share these cores, for the defaults that count them.")
   int neighbours;
+
+  @Option(
+      names = "--prelude",
+      negatable = true,
+      fallbackValue = "true",
+      defaultValue = "${env:FERMATA_PRELUDE}",
+      showDefaultValue = Visibility.NEVER,
+      description = {
+        "At the start, play through failures in memory, so that real ones meet compiled code.",
+        "Default: FERMATA_PRELUDE, or else on with 3 cores or more."
+      })
+  @Nullable Boolean prelude;
 
   @Mixin Locks locks = new Locks();
 
@@ -154,6 +169,10 @@ final class Options {
       throw new IllegalArgumentException("--lanes must be from 1 to " + MOST_LANES + ".");
     }
     return new Lanes(count, count, count);
+  }
+
+  boolean playsPrelude() {
+    return prelude == null ? cores() >= FEWEST_CORES_FOR_PRELUDE : prelude;
   }
 
   Settings settings() {

@@ -8,7 +8,7 @@ import dev.fermata.core.snapshot.Snapshots.Reading;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.testkit.memory.SoloCluster;
+import dev.fermata.memory.SoloCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

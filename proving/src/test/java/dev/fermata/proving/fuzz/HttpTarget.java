@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.fermata.http.Port;
+import dev.fermata.memory.SoloCluster;
 import dev.fermata.node.gateway.Door;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
-import dev.fermata.testkit.memory.SoloCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

@@ -10,7 +10,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.tidewell.Purchase;
-import dev.fermata.testkit.memory.Scheduler;
+import dev.fermata.memory.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

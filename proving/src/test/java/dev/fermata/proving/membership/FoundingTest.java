@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Overview;
 import dev.fermata.core.route.Outcome;
-import dev.fermata.testkit.memory.MemoryNode;
+import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

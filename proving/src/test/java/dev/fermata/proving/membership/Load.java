@@ -13,7 +13,7 @@ import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.tuple.SerialOrder;
-import dev.fermata.testkit.memory.MemoryNode;
+import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

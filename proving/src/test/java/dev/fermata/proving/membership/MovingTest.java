@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.lane.Overview;
 import dev.fermata.core.route.Outcome;
-import dev.fermata.testkit.memory.MemoryNode;
+import dev.fermata.memory.MemoryNode;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
-import dev.fermata.testkit.memory.MemoryStore;
+import dev.fermata.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -20,7 +20,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Portrait;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.testkit.memory.SoloCluster;
+import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.fermata.testkit.port;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Admission;
-import dev.fermata.testkit.memory.MemoryLoop;
-import dev.fermata.testkit.memory.Scheduler;
+import dev.fermata.memory.MemoryLoop;
+import dev.fermata.memory.Scheduler;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -12,8 +12,8 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.View;
-import dev.fermata.testkit.memory.MemoryLoop;
-import dev.fermata.testkit.memory.Scheduler;
+import dev.fermata.memory.MemoryLoop;
+import dev.fermata.memory.Scheduler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package dev.fermata.proving.simulation.storm;
 
+import dev.fermata.memory.MemoryLoop;
 import dev.fermata.proving.simulation.world.Computer;
-import dev.fermata.testkit.memory.MemoryLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

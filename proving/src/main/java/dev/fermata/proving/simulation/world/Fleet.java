@@ -5,7 +5,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.program.Loading;
 import dev.fermata.core.schema.View;
-import dev.fermata.testkit.memory.MemoryNetwork;
+import dev.fermata.memory.MemoryNetwork;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

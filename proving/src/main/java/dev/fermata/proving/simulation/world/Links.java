@@ -1,7 +1,7 @@
 package dev.fermata.proving.simulation.world;
 
 import dev.fermata.core.schema.Packet;
-import dev.fermata.testkit.memory.MemoryNetwork;
+import dev.fermata.memory.MemoryNetwork;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

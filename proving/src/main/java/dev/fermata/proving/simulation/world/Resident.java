@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
-import dev.fermata.testkit.memory.MemoryStore;
+import dev.fermata.memory.MemoryStore;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.fermata.proving.simulation.world;
 
+import dev.fermata.memory.Scheduler;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.history.History;
-import dev.fermata.testkit.memory.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;

@@ -1,4 +1,4 @@
-package dev.fermata.testkit.memory;
+package dev.fermata.memory;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;

@@ -1,4 +1,4 @@
-package dev.fermata.testkit.memory;
+package dev.fermata.memory;
 
 import java.util.ArrayDeque;
 import java.util.Queue;

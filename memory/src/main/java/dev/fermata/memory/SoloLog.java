@@ -1,4 +1,4 @@
-package dev.fermata.testkit.memory;
+package dev.fermata.memory;
 
 import static dev.fermata.core.port.Invariants.invariant;
 

@@ -1,4 +1,4 @@
-package dev.fermata.testkit.memory;
+package dev.fermata.memory;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;

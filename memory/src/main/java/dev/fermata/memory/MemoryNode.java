@@ -1,4 +1,4 @@
-package dev.fermata.testkit.memory;
+package dev.fermata.memory;
 
 import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Lane;

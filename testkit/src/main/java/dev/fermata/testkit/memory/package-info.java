@@ -1,5 +1,0 @@
-/**
- * The ports, in memory and in virtual time. Everything runs on the caller's thread, in an order
- * that a seed decides. Start at {@link dev.fermata.testkit.memory.Scheduler}.
- */
-package dev.fermata.testkit.memory;
