@@ -45,7 +45,7 @@ final class Leads {
       var best =
           comparingInt((String node) -> canLead(node) ? 0 : 1)
               .thenComparingInt(this::count)
-              .thenComparing(this::handsOutPositions)
+              .thenComparing(this::isLastAmongEquals)
               .thenComparingInt(this::countInZoneOf);
       give(group, voters.stream().min(best).orElseThrow());
     }
@@ -79,9 +79,14 @@ final class Leads {
     return false;
   }
 
-  /** Every commit waits for that node, so it is the last among equals to get a shard. */
-  private boolean handsOutPositions(String node) {
-    return ledBy(node).contains(Groups.CONTROL);
+  /**
+   * Breaks a tie. Handing out positions is less work than a shard, so the control leader takes its
+   * full share if the shards divide evenly. If some nodes must lead fewer anyway, it is one of
+   * them.
+   */
+  private boolean isLastAmongEquals(String node) {
+    boolean even = (draft.groups().size() - 1) % Math.max(1, draft.nodesThatTakeReplicas()) == 0;
+    return ledBy(node).contains(Groups.CONTROL) != even;
   }
 
   private boolean canLead(String node) {

@@ -70,6 +70,18 @@ class PlacementTest implements Planner.Reach {
     assertEven();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0, 3", "3, 3, 3", "3, 0, 12", "9, 3, 18", "27, 3, 27"})
+  void shardsThatDivideEvenlyAreLedEvenly(int nodes, int zones, int shards) {
+    found(nodes, zones, shards, 3);
+
+    var leads =
+        view.getGroupsList().stream()
+            .skip(1)
+            .collect(groupingBy(GroupInfo::getPreferredLeader, counting()));
+    assertThat(leads.values()).hasSize(nodes).containsOnly((long) shards / nodes);
+  }
+
   @Test
   void withNodesToSpareEachZoneLeadsItsShare() {
     found(300, 3, 64, 3);
