@@ -52,9 +52,30 @@ fresh cluster the same setting gave 68, 179 and 68 ms. [docs/scenarios.md](../do
 - **That a fixed rate tells a crowd.** Steady trade above it, in a channel that every workflow reads, would have waited for ever more.
   A rush is now measured against the channel's own recent rate.
 
+## Three humps
+
+With that, the bystanders' p99 was still 3 to 11 times their calm one. A p99 hides where in the 1.25 s they suffer, so we printed their
+waits by when they fell due, and saw three separate things. Each cell is mean / worst in ms, from one run with the nodes on 15 cores of a busy machine.
+
+| | The first 20 ms | The plateau, at 0.3 s | Once stock has run out, at 0.8 s |
+| --- | --- | --- | --- |
+| As it was | 75 / 105 | 18 / 27 | 80 / 165 |
+| No resting in a burst, and a check before a doomed attempt | 38 / 44 | 8 / 17 | 81 / 137 |
+| And code that has run before | 58 / 65 | 7 / 14 | 10 / 22 |
+| And stubs that let a due approval pass, with the machine busier | 25 / 34 | 22 / 71 | 55 / 170 |
+
+- **The plateau was our own [resting](waking-less.md).** It began 0.2 s into the rush, with cores to spare. Now load must have lasted for 1.5 s.
+- **The losers were not dear, but cold.** We first halved their work: a worker remembers what it has just seen run out, and checks a claim on
+  that before it makes an attempt. It stays, since it saves four replicated writes, but it gained little. The JVM's log then showed 63 classes
+  loading, one after another, as the first purchase lost. Compiling without pruning did not help (100 / 193). Running the simulation for 15 s at a
+  node's start did, and became [the prelude](jvm.md).
+- **The first hump was in the stubs**, so our first guess had been right, only too early. They need 23 to 76 ms to write 5,000 posts, and an
+  approval that fell due meanwhile stayed in their process until then. They now write 32 at a time, with others between. The crowd still comes
+  as fast as they can write, and on the same connections. **This changes the measurement, not Fermata**; a service that does queue so will see its own delay.
+
+The last row shows how much a busy machine adds. [docs/scenarios.md](../docs/scenarios.md) has the runs on a quiet one.
+
 ## What it costs, and what is left
 
 - The crowd itself takes 1.25 s where it could take 0.3 to 0.9. A home with no other trade does not pace.
-- Bystanders who are due in the first 40 ms wait 50 to 90 ms, while the gateways read the crowd's posts from the same connections.
-- When the stock runs out, the losers cost about twice as much, in code that has never run. Compilers took 4 of 15 core-seconds.
 - Only sleepers are paced: workflows that are parked, with every open call accepted by a 202.

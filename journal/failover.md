@@ -70,6 +70,32 @@ A follower that takes diffs has never run the shard's code. On 24 machines, a su
 A lane now applies its first 5,000 entries itself. **No gain has been shown:** the worst wait was 2.0 s without that, and 1.9 s with it
 on 120 machines.
 
+## The ninth death
+
+In `bench death-at-peak` at 2,000 a second, the first seven deaths cost under 2 s each, and some later one 4 to 10 s. **We blamed cold JVMs
+and a busy machine, and both were wrong.** A record of each thread's CPU showed RocksDB and the collector at work on the node that had last
+returned, and a profile showed it copying whole shards. The 8 MB of log that a group kept had lasted for less than its 8 s of absence. A copy
+takes as long as the state is large, so after 300,000 purchases it was not done when the next node died, and the group had no majority until
+it was. With a day's journals, every restart would have meant minutes without a spare replica.
+
+| Option | Verdict |
+| --- | --- |
+| Always keep minutes of log | Rejected on paper: every compaction would write it again, also while nothing is wrong. |
+| Copy only what has changed | Not built. The shards share RocksDB's files, and deletions would need a history of their own. |
+| **Keep the log while a member is away**, for up to two minutes | Chosen. The leader names the index in every append, since a follower may lead next. |
+
+The first version trimmed right up to what the absent member held, and that still led to a copy: after a restart a replica knows less to be committed
+than it holds. The 8 MB are now a margin below that. The price is disk, up to 2 GB a group, and that applying a purchase costs more than copying it.
+
+| Three nodes on 12 cores of a busy machine, one run each | Deaths | The affected: p99, worst | Refused |
+| --- | --- | --- | --- |
+| Before (`304630d`) | 10 | 11.3 s, 19.5 s | 15,863 |
+| With the log kept (`29e2734`) | 10 | 2.06 s, 3.25 s | 4,304 |
+| Later, with less else running | 4 | 1.31 s, 1.55 s | 0 |
+| The same, compiled without pruning branches that were never taken | 4 | 1.39 s, 1.67 s | 501 |
+
+[docs/scenarios.md](../docs/scenarios.md) has the final runs.
+
 ## A return
 
 | When the first lead goes back to a restarted node, at 1,000 a second | Worst second's p99, or worst wait |

@@ -4,6 +4,7 @@ import dev.fermata.proving.bench.Bench;
 import dev.fermata.proving.bench.Load;
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.driver.Example;
+import dev.fermata.proving.driver.Heap;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.driver.Setup;
 import dev.fermata.proving.scenario.Scenario;
@@ -79,6 +80,7 @@ public final class BenchCommand implements Callable<Integer> {
             Duration.ofSeconds(warmUpSeconds),
             duration.orElse(USUAL_DURATION),
             seed != null ? seed : ThreadLocalRandom.current().nextLong(1L << 48));
+    Heap.keepSmall();
     if (peers.wanted) {
       return peers.run(rig, load.traffic(), load.seed(), spec.commandLine().getParseResult());
     }
