@@ -69,3 +69,4 @@
 | A restored `a(?i)b` matched `Ab`, since a `Pattern` tells only its last flags. A restored `Locale.of("en", "USA")` had lost its country. | Reading the codec; then `CodecTest` | Neither is saved, which costs a checkpoint and no answer. |
 | `BitSet.size` and `StringBuilder.capacity` tell of spare room, which a checkpoint does not keep. | Reading the codec | They are refused at deploy. |
 | On slow lanes, a backlog of 3,000 hot transfers still spent all the time on asking again and being reminded: 162 had ended after five minutes. | The independent check; then `BacklogTest`, in which tasks take time | [Waiting costs less the longer it lasts](hot-tuples.md#a-backlog-that-fed-itself). |
+| A restart of eight seconds under load cost a copy of every shard, and a second death meanwhile stalled commits for up to 19 s. | `bench death-at-peak`; then `ReplicasTest` | [The log is kept for a member that is away](failover.md#the-ninth-death). |
