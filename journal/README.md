@@ -36,7 +36,7 @@ that was busy with other work; the pages say which.
 | [HTTP beneath the framework](http.md) | Fifteen exchanges a purchase, the interpreter's garbage, and a driver that keeps up |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |
 | [Shorter tails](shorter-tails.md) | What the slowest purchases wait for: a core, the end of a turn, a save, the collector |
-| [The JVM](jvm.md) | Collectors, huge pages and cold starts: nothing gained |
+| [The JVM](jvm.md) | Collectors and huge pages, which gained nothing; cold starts, and the prelude |
 | [Peers](peers.md) | Restate and DBOS under our own driver |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
 

@@ -86,4 +86,39 @@ The slow run's machine waited 9.5 s for its host's processors, and the other 2.4
 ## The prelude
 
 **Problem.** The code for trouble first runs when the trouble comes. Classes load, lambdas link and compiled code is thrown away, on
-the lanes, at the worst moment. So a node now plays through such trouble at its start, in memory.
+the lanes, at the worst moment. We saw it in `bench hot-item --variant scarce`: other purchases were quick while the crowd was being
+served, and slow from the moment that the stock ran out.
+
+| Option | Their worst wait from then on, in ms |
+| --- | --- |
+| Nothing | 145, 155 |
+| `-XX:PerMethodTrapLimit=0`, so that no branch is left out as never taken | 193 |
+| A prototype: 15 s of the simulation's seeds at each start | 29 |
+| **A fixed script on three nodes in memory** (`Prelude`) | 41, 46 |
+
+The prototype did best, but a node cannot depend on its own tests, and random faults for a time are not a bounded piece of work. The
+script has about a thousand bookings of a small program: three crowds for too few seats, each followed by the loss and return of a node.
+`PreludeTest` counts the trouble that it meets. We had called it a warm-up, but that is the benchmarks' word for load that is not timed.
+
+We feared two costs: that its thread would take a core from a cold node, and that call sites which have seen the ports in memory would be
+slower for the real ones. **Neither showed.** The runs alternated, on three nodes with 12 cores, or 15 for the crowds.
+
+| | Without | With |
+| --- | --- | --- |
+| A new cluster's first ten seconds at 1,200 a second: p99 in ms | 1,424; 1,452 | 503; 929 |
+| The same: purchases refused | 1,031; 1,146 | 0; 0 |
+| After 30 s at 2,500 a second: CPU ms a purchase; p99 in ms | 3.21; 47 | 3.05; 32 |
+| Bystanders' p99 in ms, beside a crowd with too little stock | 136 | 51; 39 |
+| The same, with enough | 50 | 77; 29 |
+
+The start is probably better because the prelude runs while the cluster is founded and stocked, which makes it a head start. The third row is
+one pair, so it shows no gain, only no great loss. The last row is noise. Three of the four crowds with a prelude still missed the target of
+three times the calm p99.
+
+- **It costs 6.5 to 8.5 s of its thread's CPU**, and the compilers' on top. We aimed at 5, and missed. Nearly all of that is being
+  cold: a longer draft took 12.4 s on busy cores, and 3.2 s when it was played again.
+- **It does not reach** the gateway, the transport, RocksDB, or the rewinds in the user's own program. Nor does it copy a state: we expected a
+  node with an empty disk to need that, and the test showed that it is sent the whole log instead.
+- **`practiceEntries` and `Apprentice` stay.** They warm just what it does not reach, the first with real entries on RocksDB and the second with
+  the real program, and a node with fewer than three cores has nothing else. We did not measure it without them. `practiceEntries` has
+  [never shown a gain](failover.md#a-death), and is the one to try removing.

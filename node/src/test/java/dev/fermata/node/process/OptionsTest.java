@@ -1,0 +1,21 @@
+package dev.fermata.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class OptionsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "--neighbours 10000,           false",
+    "--neighbours 10000 --prelude, true",
+    "--no-prelude,                 false",
+  })
+  void aNodeThatIsShortOfCoresPlaysThePreludeOnlyIfItIsToldTo(String flags, boolean plays) {
+    var options =
+        CommandLine.populateCommand(new Options(), ("--id n --data d " + flags).split(" "));
+    assertThat(options.playsPrelude()).isEqualTo(plays);
+  }
+}
