@@ -3,7 +3,7 @@ package dev.fermata.proving.membership;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
-import dev.fermata.testkit.memory.MemoryNode;
+import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
