@@ -47,3 +47,4 @@ version was never committed, the one that stands was judged against the design a
 | The story `turns-behind-a-dead-home.txt` | A waiter that has stood aside is refused when its 10 s are over, not after 500 ms. | The behaviour was changed on purpose, and the story pins the new time from both sides. What fits still passes at the same moment. **Not yet checked by a second reader.** |
 | `DeployTest.aProgramCanBeHadWhileAnyTwoShardsAreDown` | The program is loaded on the control group's first replica, not on `n1`. | A charter now places shards first, so `n1` was one of the nodes that the test kills. As before, the loading node holds no shard, and the same shards die. **Not yet checked by a second reader.** |
 | `bench hot-item`, whose bystanders had missed their target | The stubs write released answers 32 at a time, so that an approval that falls due meanwhile leaves at once. | **Not yet checked by a second reader.** |
+| `ArchitectureTest`, for the prelude | It knows the modules `memory` and `prelude`. | **Not yet checked by a second reader.** |

@@ -72,6 +72,7 @@ waits by when they fell due, and saw three separate things. Each cell is mean / 
 - **The first hump was in the stubs**, so our first guess had been right, only too early. They need 23 to 76 ms to write 5,000 posts, and an
   approval that fell due meanwhile stayed in their process until then. They now write 32 at a time, with others between. The crowd still comes
   as fast as they can write, and on the same connections. **This changes the measurement, not Fermata**; a service that does queue so will see its own delay.
+- With 12 shards each home's share was so small that it went at the least pace, and the crowd came in 0.9 s. That pace is now only for the last 64.
 
 The last row shows how much a busy machine adds. [docs/scenarios.md](../docs/scenarios.md) has the runs on a quiet one.
 

@@ -25,6 +25,9 @@ final class Crowds implements Duty {
   /** A home that has had no other answers for this long has nobody to protect. */
   private static final long ALONE_AFTER_MILLIS = 2_000;
 
+  /** More than these take all their time, since every other home probably has as many. */
+  private static final int FEW = 64;
+
   private record Waiter(long dueAt, Runnable admit) {}
 
   private final Loop loop;
@@ -106,7 +109,8 @@ final class Crowds implements Duty {
   private void pace() {
     long now = loop.millis();
     double left = Math.max(1, line.element().dueAt - pacedAt);
-    allowance += (now - pacedAt) * Math.max(Heat.CALM_RATE, line.size() / left);
+    allowance +=
+        (now - pacedAt) * Math.max(line.size() <= FEW ? Heat.CALM_RATE : 0, line.size() / left);
     pacedAt = now;
     for (; allowance >= 1 && !line.isEmpty(); allowance--) {
       line.remove().admit.run();

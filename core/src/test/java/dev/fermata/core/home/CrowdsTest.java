@@ -60,6 +60,13 @@ class CrowdsTest {
   }
 
   @Test
+  void oneHomesShareOfALargeCrowdIsNotHurried() {
+    rush(300);
+    loop.runFor(600);
+    assertThat(admitted.size()).isBetween(140, 160);
+  }
+
+  @Test
   void othersPassACrowd() {
     rush(1_000);
     answer("of another channel", List.of(COLD));
