@@ -78,6 +78,10 @@ final class Link extends ByteToMessageDecoder {
     this.directory = directory;
     this.loop = loop;
     this.owner = owner;
+    if (bulk) {
+      // One buffer would be made anew and copied several times while a long frame arrives.
+      setCumulator(COMPOSITE_CUMULATOR);
+    }
   }
 
   /** Takes over a connection that the other end made. */
