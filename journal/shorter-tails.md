@@ -3,9 +3,29 @@
 **Problem.** The sustained rate is decided by a p99 of 50 ms, and the cores were not yet full where that was passed. So we asked what
 the slowest purchases wait for.
 
-Figures are for three nodes on 12 cores of a 32-vCPU Xeon virtual machine that was **busy on its other cores**, with 12 shards and
+**Together the steps below took the p99 at 4,500 a second from 92 ms or more to 47 or less.** That is little slack, and the CPU fell by
+only 7%. Commits `c18f0e2` and `5f24f6b` ran in turn on a 32-vCPU AMD EPYC virtual machine that ran nothing else. These are all the runs, in
+their order. Nothing was refused in a measured window, and every promise held.
+
+```sh
+./fermata bench --rate 4500 --shards 12 --warm-up 40 --duration 12 --server-cores 0-11 --driver-cores 12-31
+```
+
+| In milliseconds | Answer-to-ack p50 / p99 / p99.9 | Submit-to-first-call p50 / p99 | CPU a purchase |
+| --- | --- | --- | --- |
+| Before, as the machine's first run | 37.2 / 725 / 805 | 32.5 / 852 | 2.15 |
+| After | 21.4 / 46.1 / 63.5 | 20.9 / 46.9 | 1.80 |
+| Before | 24.8 / 155 / 227 | 24.9 / 160 | 1.84 |
+| After | 20.4 / 41.8 / 52.9 | 20.0 / 41.8 | 1.74 |
+| Before | 24.6 / 91.7 / 153 | 24.4 / 104 | 1.92 |
+| After | 24.0 / 47.0 / 77.9 | 24.3 / 46.4 | 1.78 |
+
+Only the old code met [fresh memory](jvm.md#fresh-memory) there, and the new code touches more of it. An earlier attempt at this comparison
+gave no figures, since we had allowed each run too little time.
+
+The other figures are for three nodes on 12 cores of a 32-vCPU Xeon virtual machine that was **busy on its other cores**, with 12 shards and
 3,300 purchases a second. Two runs of the same code differ there by more than most steps gain. So where we could, one cluster switched
-between settings every second or two, several times over. These runs did not go through the checker.
+between settings every second or two, several times over. Those runs did not go through the checker, unless we say so.
 
 ## Who gets a core
 
@@ -74,3 +94,47 @@ The three nodes dirtied 354 MB a second, for some 120 MB of entries and saves (j
 under a second, and the log was compacted while most of it was still needed. Now the lanes share one flush in 5 s, the state's memtable has
 64 MB, so that more records die in it, and the log gathers 40 files. That gave 238 MB a second, and RocksDB's threads fell from 7.4% of the
 CPU to 4.6%. The price is up to 144 MB more of memtables, and about 400 MB more of log on the disk.
+
+## Large answers
+
+Quotes of 4 KB are 40 KB a purchase. On the busy machine, after all of the above:
+
+| Rate | p50 / p99 ms | CPU ms a purchase | MB dirtied a second | Checked |
+| --- | --- | --- | --- | --- |
+| 1,300 | 26 / 131 | 6.35 | 530 | no |
+| 1,300, with long frames gathered in pieces | 27 / 75 | 6.50 | 525 | yes |
+| 900, the same | 15 / 153 | 8.21 | 421 | yes |
+
+Nothing was refused, but **no run kept the p99 within 50 ms**, so we still cannot name a sustained rate. The one at 900 was within it in
+17 of its 20 seconds, and had one delay of 250 ms. Gathering long frames in pieces halved their share of the profile, from 6.3% to 3.1%, which
+did not show in the total.
+
+Write amplification is only a part of it. A node dirties about 135 KB for those 40: the log, the log's tables, and a record that
+holds its answers and is written both while it waits and when it ends. Storage's threads take a quarter of the CPU, where they take a fifth
+with small answers. Much of the rest is copying, spread over sockets, frames, seals and diffs. Keeping large answers under keys of their own would
+save one of the copies on disk, but needs a new format. Not built.
+
+## What is left
+
+At 4,200 a second on the busy machine (2.2 ms a purchase, p50 31 and p99 83 ms), by why the work is done:
+
+| Share | Why |
+| --- | --- |
+| 21% | Storage's threads: RocksDB's own 10, the log 6, writing the state 3.5, diffs 1.5 |
+| 16% | Sockets, frames and the event loop |
+| 15% | Applying commands and saving, with the reads that this takes |
+| 14% | The program, its interpreter, and JSON |
+| 13% | Routing, and the leaders' and workers' bookkeeping |
+| 7% | Encoding and decoding messages |
+| 7% | HTTP and the gateway |
+| 4% | The collector's own threads |
+| 4% | Raft |
+
+We found no design that removes a whole row, so **1 ms is as far off as it was**. Weighed and not built:
+
+- **Two entries in flight.** It would spare a commit the rest of two rounds, but double the entries, and cores are what is scarce there.
+- **Saving every two seconds**, so that a waiting purchase is never written. That helps only workflows that wait for less, and lengthens every failover.
+- **A log of our own.** It would save the log's tables, which we guess at 3% of the CPU, for a recovery of our own.
+
+Two runs had a single delay of about 250 ms, which is enough to fail a trial. One fell within a collection on all three nodes. In the other we
+watched every lane and log, and none stood still for 40 ms. We do not know the cause, or whether it is ours.

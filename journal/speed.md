@@ -102,6 +102,7 @@ nobody asks.
 | [Guessed takes, and an early position](fewer-hops.md) | 14 turns for 24. At 3,400 a second, a third off the median and 6% off the CPU | Four runs each |
 | [Resting between turns](waking-less.md) | 15 to 30% of the CPU at high load, for a longer median | One cluster, switching every two seconds |
 | [Deleting files gently](waking-less.md#the-tail-was-deleting-files) | No more stalls of 30 to 90 ms every 13 s | Timing every sync |
+| [Shorter tails](shorter-tails.md) | At 4,500 a second, a p99 of 42 to 47 ms for 92 or more, and 7% of the CPU | Three runs each, for all its steps together |
 | [Less garbage in the interpreter](http.md) | 114 KB to 83 KB, and **no time** | |
 | [Other collectors, huge pages, an AOT cache](jvm.md) | **Nothing** | |
 

@@ -64,4 +64,5 @@ Compactions also move only the oldest quarter of the blob files, not the oldest 
 - Pinging one follower for a confirmation, not both. All of Raft's own work is about 3%, and the slower follower would be in
   the tail.
 - The overlay's tree, and asking RocksDB for keys that are new. With only leaders applying they are about 2% together.
-- A save still holds its lane, for about 3 ms on average at 2,000 a second, and at times for 10 to 14 ms at 3,600.
+- A save still holds its lane, for about 3 ms on average at 2,000 a second, and at times for 10 to 14 ms at 3,600. Most of that has
+  since [moved ahead of the save](shorter-tails.md#saves).
