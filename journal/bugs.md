@@ -58,7 +58,7 @@
 | A node whose link to the control leader was broken for good, and whose other peers had all been replaced, never heard of the newcomers through which it could have gone round. | Simulation, seed 503042 | The nodes take turns to call on those that are missing. |
 | A node behind a hole had too old a view to list the only possible relay. | Simulation, seed 2438 | Any node that it hears from may be one. |
 | After a zone's return, its calls reached their service up to 65 s late, and 109 purchases whose approvals missed the stubs' release never ended. | Healing a cut on 24 machines | A connection that acknowledges nothing for 10 s is closed (`OddServicesTest`). |
-| After a zone's return, 832 purchases waited 5 to 21 s. | Healing a cut on 120 machines, after the last fix | **Cause unknown** (`docs/scale.md`). |
+| After a zone's return, 832 purchases waited 5 to 21 s. | Healing a cut on 120 machines, after the last fix | One connection to a service carried 10,000 calls out and nothing back. [Silent ones are now pinged](scaling-out.md#the-832-purchases). |
 | The benchmarks' driver gave up a connection in a flood, and then spun for over ten minutes, as Vert.x told each open stream of each failed write. The cluster had nothing left to do. | `bench overload` at `6220afe`, which gave no result | `FailedWrites`, which the nodes once needed, is now in the driver. |
 | Behind a hold that was 2 s old, every waiter was set aside for 500 ms and then asked again. With 3,000 of them that was 6,000 requests a second, which on a starved node may be what kept the holds old. | The independent check's backlog that did not drain; then reading, and `StuckHoldTest` | The longer the line, the longer they stand aside: about 500 requests a second, and 8 s at most. |
 | A new node never joined if its link to its seed was broken, although other members called on it. | Simulation, seeds 716247 and 748435 | [A member that knows that seed to be up hands over its view](simulation.md#what-it-found) (`FoundingTest`). |

@@ -110,7 +110,7 @@ and that second's p99 was 0.4 to 2.9 s.
 
 A zone that came back after two minutes showed something else. Its nodes sent calls into connections that TCP had not yet given up, and
 those arrived up to 65 s late, or so we read it. Such a connection is now closed after 10 s. On 120 machines, 832 purchases still waited
-5 to 21 s after a zone's return, nearly all of two homes. **That cause was not found.** The planner now waits 3 s after each arrival, and
+5 to 21 s after a zone's return, nearly all of two homes. [That cause was found later](scaling-out.md#the-832-purchases). The planner now waits 3 s after each arrival, and
 the zone's 40 nodes ended with one or two replicas each.
 
 ## The control leader
