@@ -1,5 +1,8 @@
 package dev.fermata.proving.checker;
 
+import dev.fermata.proving.checker.Dealings.AnyOf;
+import dev.fermata.proving.checker.Dealings.Count;
+import dev.fermata.proving.checker.Dealings.Observation;
 import dev.fermata.proving.history.Event.LostMajority;
 import dev.fermata.proving.history.Event.Placement;
 import dev.fermata.proving.history.History;
@@ -33,7 +36,19 @@ final class Majorities {
   private boolean needs(int shard, String workflow, Dealings dealings) {
     return shard == LostMajority.CONTROL_GROUP
         || placements.contains(new Placement(true, workflow, shard))
-        || dealings.deltas().stream()
-            .anyMatch(delta -> placements.contains(new Placement(false, delta.key(), shard)));
+        || dealings.deltas().stream().anyMatch(delta -> liesOn(shard, delta.key()))
+        || dealings.observations().stream().anyMatch(observation -> needs(shard, observation));
+  }
+
+  /** However long ago a program looked, its commit must hear from the shard that it is still so. */
+  private boolean needs(int shard, Observation observation) {
+    return switch (observation) {
+      case Count(var query, _, _) -> query.key() == null || liesOn(shard, query.key());
+      case AnyOf(var alternatives) -> alternatives.stream().allMatch(it -> needs(shard, it));
+    };
+  }
+
+  private boolean liesOn(int shard, String key) {
+    return placements.contains(new Placement(false, key, shard));
   }
 }

@@ -20,7 +20,9 @@ import dev.fermata.proving.history.HistoryFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,7 @@ class CheckerTest {
   private static final String LINES = "[{\"item\":\"i\",\"price\":50,\"quantity\":2}]";
 
   private final List<Event> events = new ArrayList<>();
+  private final Map<String, Model> models = new HashMap<>();
 
   @BeforeEach
   void recordAGoodHistory() {
@@ -211,6 +214,15 @@ class CheckerTest {
   }
 
   @Test
+  void anAckWithoutTheMajorityOfAShardThatWasOnlyObserved() {
+    Model looks = _ -> Dealings.observing(new Dealings.Count(Query.all("stock", "i"), 1, 1));
+    models.put("look", looks);
+    add(new Submission("l", "look", "{}", 400), new Outcome("l", "6", "{}", null, 500));
+    assertSound(new Placement(false, "i", 4), new LostMajority(5, 350, 550));
+    assertBroken(Rule.MAJORITY, new LostMajority(4, 350, 550));
+  }
+
+  @Test
   void aCommitMayBeAcknowledgedAfterItsMajorityWentOrWithoutAnotherShards() {
     assertSound(
         new Placement(false, "b", 4), new LostMajority(4, 250, 350), new LostMajority(5, 0, 999));
@@ -298,6 +310,7 @@ class CheckerTest {
   private List<Rule> broken() {
     var history = new History();
     events.forEach(history::add);
-    return Checker.check(history, LIMITS).violations().stream().map(Violation::rule).toList();
+    var verdict = Checker.check(history, LIMITS, models);
+    return verdict.violations().stream().map(Violation::rule).toList();
   }
 }
