@@ -65,6 +65,9 @@ class ChaosIT {
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Fermata.class.getName()));
     command.addAll(List.of("chaos", "--shards=4", "--dir", scratch.toString()));
     command.addAll(List.of(options));
-    chaos = new ProcessBuilder(command).redirectErrorStream(true).start();
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    // Other tests do without it, but faults must meet the nodes as they run by default.
+    builder.environment().remove("FERMATA_PRELUDE");
+    chaos = builder.start();
   }
 }
