@@ -63,5 +63,18 @@ ARCHITECTURE.md had the ack answer the `PUT`. That is answered with 202, and the
 - A search for repeated lines found, outside the experiments, only look-alike signatures, options and translations, and a
   dozen lines in the two disks. A search for members that nothing names found none.
 
-**One gap in the checker.** `MAJORITY` looks at a commit's home, the control group and the shards that it changes, but not
-at those that it only observed. A wrong answer there would still break `SERIAL_ORDER`; an ack without that majority would not be seen.
+**One gap in the checker**, since closed. `MAJORITY` looked at a commit's home, the control group and the shards that it changes,
+but not at those that it only observed. The models already tell the observations, so it now counts their shards too.
+
+## A second reading
+
+Another reader took `http`, the stubs, and all changes since `304630d`, and found no wrong answer. These were the suspects:
+
+| Suspect | Why it is sound |
+| --- | --- |
+| The prelude shares a JVM with a real node | Its disks, network, clock and programs are its own. What is static in the code that both run is constant, kept by class, or kept by thread. |
+| Replication reads its messages in place | Each frame has an array of its own, which is never used again. |
+| Workflows are written ahead of the save, so replicas write at different times | A key's last write before a save is always the workflow as it then is, and a save is all that is compared or sent. |
+| A declined call is offered again | Only if the operator says that the service may be believed, and never once its answer has begun. |
+
+What it found in the tests is in [changed-tests.md](changed-tests.md).
