@@ -56,3 +56,4 @@ version was never committed, the one that stands was judged against the design a
 | `--direct`, for `load` and `stubs` | Requests go to the node that leads a workflow's home. | **Fair.** It is off unless asked for, and `bench`, the comparison with the peers and `chaos` cannot ask. A figure that was measured with it must say so. |
 | `bench death-at-peak` and `bench soak` | One also reports each death's waits; the other keeps the flags that it is given. | **The same.** The targets are judged over the same purchases, with the same limits and retentions. |
 | The checker's `MAJORITY` | No test had failed. It also counts the shards that a commit only observed. | **Stricter**, and only gained a condition. The same 300 seeds pass. |
+| `PreludeTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Not yet checked by a second reader.** |

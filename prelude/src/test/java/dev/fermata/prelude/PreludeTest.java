@@ -59,7 +59,12 @@ class PreludeTest {
 
   @Test
   void itsNodesAndItsProgramAreCollected() throws JMException {
-    assertThat(liveObjects())
+    var live = liveObjects();
+    // A loader outlives a collection while one of its methods is being compiled, or has just run.
+    for (int more = 0; more < 50 && live.contains(".ProgramClassLoader\n"); more++) {
+      live = liveObjects();
+    }
+    assertThat(live)
         .contains(".PreludeTest\n")
         .doesNotContain(".Lane\n", ".MemoryDisk\n", ".ProgramClassLoader\n");
   }
