@@ -48,7 +48,7 @@ version was never committed, the one that stands was judged against the design a
 | `DeployTest.aProgramCanBeHadWhileAnyTwoShardsAreDown` | The program is loaded on the control group's first replica, not on `n1`. | **As strict.** A charter now places shards first, so `n1` was one of the nodes that the test kills. As before, the loading node holds no shard and starts with an empty cache, and each pair of shards dies in turn. |
 | `bench hot-item`, whose bystanders had missed their target | The stubs write released answers 32 at a time, so that an approval that falls due meanwhile leaves at once. | **Fair, but easier, and not a gain of Fermata's.** The crowd is still timed from before its release, and a bystander from when it fell due, so no wait is left out. But a bystander used to queue behind all 5,000 posts, in the stubs and then in the gateway, and now goes between them. So figures from before and after do not compare, and an outside driver that posts all at once will see the first hump. Four other scenarios release through the same code, and have no such target. |
 | `ArchitectureTest`, for the prelude | It knows the modules `memory` and `prelude`. | **Right.** `memory` is the old `testkit.memory`. One edge is really new: `node` uses `prelude`, but may still not use `memory` itself. `testkit` has lost `replication`, `proving` has lost `testkit`, and the prelude must be deterministic like the core. |
-| The integration tests, when the prelude came | None had failed. All their nodes start without it, but for one test that has no faults. | **Was weaker; mended.** No fault test met a node as it runs by default, where it starts and recovers beside the prelude. `ChaosIT` now leaves the default alone. The others keep it off, as it is anyway with under three cores a node. |
+| The integration tests, when the prelude came | None had failed. All their nodes start without it, but for one test that has no faults. | **Was weaker; mended.** No fault test met a node as it runs by default, where it starts and recovers beside the prelude. `ChaosIT` now leaves the default alone, and one run of `chaos` with the prelude on (three nodes, seed 152506397056864) kept every promise. The others keep it off, as it is anyway with under three cores a node. |
 | `Settings.TINY`, when the log came to be kept for a member that is away | No test had failed. It is kept for 600 ms. | **As strict.** That is how long a silent follower's log was kept before. Seeds 910000 to 910299 met 903 copies of state at `304630d`, and 872 afterwards. `RulesTest` still demands each story's harm without its rule. |
 | `PaceTest`, a burst | It lasts for 13 looks, not one. | **Stricter.** The old code would fail it. |
 | `BindingTest`, `Source`, `Fleet`, `Peer`, `FoundBugsTest`, the planted patches and the checker's `Dealings` | They follow new names and signatures, or only gained. | **The same.** `BindingTest` demands no problem where it demanded no exception, and each patch makes the same mistake. |
@@ -56,4 +56,4 @@ version was never committed, the one that stands was judged against the design a
 | `--direct`, for `load` and `stubs` | Requests go to the node that leads a workflow's home. | **Fair.** It is off unless asked for, and `bench`, the comparison with the peers and `chaos` cannot ask. A figure that was measured with it must say so. |
 | `bench death-at-peak` and `bench soak` | One also reports each death's waits; the other keeps the flags that it is given. | **The same.** The targets are judged over the same purchases, with the same limits and retentions. |
 | The checker's `MAJORITY` | No test had failed. It also counts the shards that a commit only observed. | **Stricter**, and only gained a condition. The same 300 seeds pass. |
-| `PreludeTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Not yet checked by a second reader.** |
+| `PreludeTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Right, and as strict.** What is really kept survives any number of collections, so a leak still fails, and the same three classes must be gone. The first version also demanded that no compiler be at work. |
