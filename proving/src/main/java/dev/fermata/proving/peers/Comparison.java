@@ -58,6 +58,7 @@ public final class Comparison {
       out.println("Installing the peers, unless they are there...");
       Kit.install("node");
     }
+    FreshMemory.breakIn();
     var standings = new ArrayList<Standing>();
     Optional<Floor> floor = Optional.empty();
     for (var entrant : terms.entrants()) {
