@@ -32,7 +32,7 @@ directly. Only the packets can be told apart: each p99 rests on 10 to 15 s, on m
 | All three | 23.3 | 16.6 / 61 | At 8,000 a second, 18.3 packets in place of 24.1. |
 | And starts and parks wait in the log too | 22.4 | 17.5 / 73 | Not kept. |
 
-- **Clients that go to the home** (`--direct`) save 6.6 packets of 26.6 at 5,900 a second. They hash the id as the cluster does, and read the leaders
+- **Clients that go to the home** (`--direct`) saved 5.4 packets of 26.9 at 5,900 a second. They hash the id as the cluster does, and read the leaders
   from `/v1/cluster`. A header that names the home would have shown our addresses to every outside service. Only the load tools do this so far.
 - **Shards share sets of three nodes,** since the charter now places them before the control group. Later moves do not keep to the sets. It was not measured apart.
 - **The control leader** is no longer a worker, and leads no shard where some nodes must lead fewer anyway. Our first rule for that left it idle on three
@@ -49,6 +49,8 @@ sent 29.5 and 29.4 packets a purchase, and their curves lay within each other's 
 What did move the ratios was the **set-up**: four cores for one lane, and one shard a node. With that the *old* build gave 2.7 and 1.7, and the new one 2.4
 and 2.0. Over both triplings that is 4.5 and 4.9, where it had been 3.2. On two cores a lane waited for a core for a quarter of the time, behind
 the network's tunnels, and no step was within 100 ms on 3 or 9 nodes. On four it waited for 5%.
+
+The control leader's lane was 33% busy at the peak before it was spared, on 120 nodes, and 33% after, on 48. There it still followed four shards and was a gateway.
 
 ## The tail is the worst machine
 
@@ -72,3 +74,4 @@ After a zone's return, 832 purchases had waited 5 to 21 s. The record of that ru
 So one connection carried calls out and nothing back. During a cut TCP waits ever longer before it sends again. We had made *our* end give up after 10 s, but
 it had nothing unacknowledged, and the *service's* end was the one that waited. We have no trace of that last step. A connection that owes answers is now pinged after half a second of silence,
 gets no more calls after 1.5 s, and is closed after 10 s. `OddServicesTest` has such a connection. The price is that a service which stands still for 10 s loses its once calls.
+In two later returns, on 27 and 48 nodes, nothing waited over 1.6 s. We do not know whether a connection went deaf in those.
