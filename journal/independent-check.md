@@ -3,7 +3,7 @@
 The project's own checker was written by people who knew the code, and may share its blind spots. So someone who had not
 written or read any of it listed the promises from the documents, and built [`audit/`](../audit) to test them through
 `./fermata` and HTTP alone. `audit/run` repeats the check in two rounds of at most four minutes.
-[The latest check](#after-the-rewrite-for-speed) is at the end.
+[The latest check](#the-final-code) is at the end.
 
 ## What is promised, and how it is judged
 
@@ -177,3 +177,75 @@ The load average was about 35 to 40, where it had been 65 to 80, so **this does 
 machines were not repeated after it. Both runs had longer than the default of 4 minutes; the rushed one had as long as its last failure.
 
 Later the loop was [reproduced in virtual time](hot-tuples.md#a-backlog-that-fed-itself). That fix had helped but not cured it, and four more followed.
+
+## The final code
+
+A third checker, who also read no code, repeated the check at 9f16197 with the audit unchanged. The five promises read as before.
+New in the documents were the prelude, the closing of a silent HTTP/2 connection after 10 s, `#believe-refusals`, the deploy's
+proofreading, and tighter assumptions about old disks. **One record failed, on promise 4.** No run lost a commit or gave a wrong read or result.
+
+### Seven records from real machines
+
+Each node had a virtual machine of 4 cores and its default flags (but `--insecure`), so it played the prelude at every start. Each cluster
+had 12 shards and a machine for its clients, which sent 150 purchases, 75 transactions and about 170 reads a second. No run was repeated.
+
+| Plan | Cluster | Seed | Commits | Reads | Calls | Slowest workflow | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A, 570 s | 3 of 5 | 25568 | 100,361 | 92,191 | 337,520 | 52 s | Kept |
+| A | 5 of 5 | 25569 | 88,090 | 72,813 | 337,013 | 159 s | Kept |
+| A | 3 of 3 | 25570 | 94,743 | 79,663 | 341,416 | 62 s | Kept |
+| B, 360 s | 3 of 5 | 1921 | 63,575 | 60,904 | 215,190 | 30 s | Kept |
+| B | 5 of 5 | 1922 | 59,993 | 57,546 | 213,501 | 37 s | Kept |
+| B | 3 of 3 | 1923 | 61,406 | 56,065 | 212,219 | 37 s | **Promise 4 broken: three late keyed repeats.** The rest kept |
+| C, 370 s | 5 of 5 | 25569 | 64,658 | 65,696 | 219,724 | 50 s | Kept |
+
+Every loss below is a power loss, which drops unsynced writes; most deleted the marks too, as a reboot would. A minority is two nodes
+with five replicas, and one with three.
+
+- **A.** A minority lost for 10 s, and another node 8 s after its return. A cut-off, a one-way cut and a pause. A majority lost. All lost.
+  A minority lost, silently at first, for 135 s, and another node 8 s after its return. The empty-disk trap, the old-disk trap, and all lost again.
+- **B.** Broken links, a one-way cut, a majority paused, and the old-disk trap with the marks kept. A minority lost, and another node
+  22 s later, when rebuilding is due. One node deaf to clients and services for 15 s. An empty disk, lost again 7 s after its start.
+  All lost while one disk was held to 100 operations a second, and again 10 s after they were started.
+- **C.** The empty-disk trap alone, to look into the second finding.
+
+In every record all workflows ended, and the judge caught its 15 forgeries. No node stopped by itself, and the only warnings were the
+right ones, about old disks.
+
+### The parts of `audit/run`
+
+One after another, on an idle virtual machine of 8 cores. The four with faults **first broke off** at their first cut, since the machine
+had no `nft`, and gave no verdict. They were run again with it, and with the same seeds.
+
+| Part | Seed | Faults | Commits | Reads | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| contract | | | | | All 47 checks |
+| 3-replicas | 29143 | 11 | 2,384 | 1,536 | Kept |
+| 5-replicas | 17494 | 11 | 2,558 | 1,510 | Kept |
+| 3-rushed | 256 | 11 | 9,527 | 8,310 | Kept |
+| 5-rushed | 11228 | 11 | 9,487 | 8,226 | Kept |
+
+### Two findings
+
+1. **A keyed repeat can arrive long after its answer was confirmed, though no worker was frozen.** While one node was deaf to the services,
+   three calls were answered through other nodes, 12 to 13 s into the cut. Their repeats arrived just after the repair, 2.7 to 3.1 s after
+   those 200s, where the judge allows 2. Key, token and bytes were the same, and the first answers stood.
+
+   It was reproduced three times on a quiet cluster, with a firewall that dropped all that the services sent for 15 or 28 s, 24 purchases
+   whose replies were spread over that time, and an eye on the sockets. A node gives up a connection after 10 to 11 s of silence (in HTTP/1.1,
+   only if the request was not acknowledged), and opens another at once. No call whose reply was confirmed before that came again. Many of those confirmed
+   afterwards did, once the cut was repaired: **up to 20 s after their 200**.
+
+   So from outside it looks as if the send is decided in time, waits for its connection, and is not withdrawn. That keeps the letter of "no send is
+   decided once its answer is recorded". But at 9f16197 [the limits of promise 4](../docs/promises.md#4-resumed-not-repeated) named only a frozen worker as a cause of late
+   repeats. The judge was not eased, and the run stands as failed.
+2. **Five replicas once sank under their backlog.** In plan A, after the empty-disk trap, all five nodes were running, yet the workflows that
+   ended fell from 240 a second to 40 within 25 s, with 429s and 503s, while 225 a second kept coming. An emptied node logged that it was
+   still copying three shards 30 s after the majority's return, and 45 s after it, at the next fault, the nodes had not yet all been ready at once. Two more
+   faults followed. All nodes were ready only as the load ended, and the backlog was gone 45 s later. With three replicas, all were ready 7 and 21 s after the same trap.
+
+   In plan C, with half as much data and no further fault, the cluster had caught up under full load after 30 s. So it did not recur, **and its
+   cause is not known**, nor whether it would have ended under load.
+
+Not tested: TLS, clocks, full or torn disks, real reboots, draining, backups, `#believe-refusals`, the deploy's proofreading, changes between three and five
+voters beyond those that rebuilding makes, and rates near the peak.
