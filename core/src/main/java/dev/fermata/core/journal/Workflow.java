@@ -262,7 +262,12 @@ public final class Workflow {
   /** Returns the calls that the heir is to send. */
   public List<Intent> reclaim(Reclaim reclaim) {
     if (!reclaim.getCall().isEmpty()) {
-      return calls.broke(reclaim.getCall(), reclaim.getHeir());
+      var again = calls.broke(reclaim.getCall(), reclaim.getHeir());
+      if (!again.isEmpty()) {
+        // The sender is alive, so whoever gave it up before this must not take the call from it.
+        record.setHandovers(handovers() + 1);
+      }
+      return again;
     }
     if (reclaim.getHandovers() == handovers()) {
       record.setHandovers(handovers() + 1);

@@ -72,6 +72,14 @@ class ReclaimTest {
   }
 
   @Test
+  void anOldSuspicionLeavesACallThatTheSuspectHasSinceSentAgain() {
+    var suspicion = lost(ANN, BOB);
+    assertThat(sends(broke(ANN, QUOTE))).containsExactly(QUOTE);
+    assertThat(sends(suspicion)).isEmpty();
+    assertThat(sends(lost(ANN, BOB))).containsExactly(QUOTE);
+  }
+
+  @Test
   void aBrokenConnectionGivesNothingToAFormerOwner() {
     sends(lost(ANN, BOB));
     assertThat(sends(broke(ANN, QUOTE))).isEmpty();
