@@ -1,5 +1,7 @@
 package dev.fermata.core.space;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;
@@ -15,7 +17,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -34,6 +38,9 @@ public final class RecentDeltas {
 
   private static final long SEGMENT_MILLIS = 125;
   private static final int MOST_SEGMENT_BYTES = 1 << 20;
+
+  /** Seconds of a busy shard. Readers that are late would otherwise make each other later. */
+  private static final int MOST_REREAD_BYTES = 4 << 20;
 
   /**
    * A commit, and the highest position that had been applied with it. Commits arrive out of order,
@@ -55,7 +62,12 @@ public final class RecentDeltas {
     }
   }
 
+  /** A stored segment that has been read back. */
+  private record Reread(List<AppliedCommit> commits, int bytes) {}
+
   private final Store store;
+  private final SequencedMap<Segment, Reread> reread = new LinkedHashMap<>();
+  private int rereadBytes;
   private final Deque<Segment> segments = new ArrayDeque<>();
 
   /** Empty if the last segment was stored before this was built. */
@@ -123,6 +135,7 @@ public final class RecentDeltas {
     }
     while (!segments.isEmpty() && segments.getFirst().summary.getTime() + KEEP_MILLIS < time) {
       var segment = segments.removeFirst();
+      forget(segment);
       horizon = segment.summary.getHighest();
       store.delete(Tables.RECENT.and(segment.number).bytes());
       store.delete(Tables.SUMMARIES.and(segment.number).bytes());
@@ -147,6 +160,7 @@ public final class RecentDeltas {
         });
     keys.forEach(store::delete);
     segments.forEach(segment -> store.delete(Tables.SUMMARIES.and(segment.number).bytes()));
+    segments.forEach(this::forget);
     segments.clear();
     horizon = highest;
     store.put(Tables.HORIZON.bytes(), horizon.toByteArray());
@@ -182,8 +196,17 @@ public final class RecentDeltas {
   }
 
   private List<AppliedCommit> read(Segment segment) {
-    var record = store.get(Tables.RECENT.and(segment.number).bytes());
+    var known = reread.get(segment);
+    if (known != null) {
+      return known.commits;
+    }
+    var record = requireNonNull(store.get(Tables.RECENT.and(segment.number).bytes()));
     var commits = Stored.parse(DeltaSegment.parser(), record).getCommitsList();
+    reread.put(segment, new Reread(commits, record.length));
+    rereadBytes += record.length;
+    while (rereadBytes > MOST_REREAD_BYTES) {
+      forget(reread.firstEntry().getKey());
+    }
     if (segment.hashes == null) {
       segment.hashes =
           commits.stream()
@@ -197,6 +220,11 @@ public final class RecentDeltas {
               .toArray();
     }
     return commits;
+  }
+
+  private void forget(Segment segment) {
+    var known = reread.remove(segment);
+    rereadBytes -= known == null ? 0 : known.bytes;
   }
 
   private static void walkBack(List<Entry> entries, Position to, Consumer<AppliedCommit> visitor) {

@@ -11,11 +11,9 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.TupleName;
 import dev.fermata.core.tuple.Patterns;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -46,7 +44,7 @@ final class Pager {
   private final Query query;
   private final Predicate<ByteString> matches;
   private final int limit;
-  private final Map<String, List<Delta>> laterByKey = new LinkedHashMap<>();
+  private final Map<String, Map<ByteString, Long>> laterByKey = new LinkedHashMap<>();
   private final Page.Builder page = Page.newBuilder();
   private int bytes;
   private int examined;
@@ -76,7 +74,9 @@ final class Pager {
     var wanted = query.getPattern().getChannel();
     var channel = delta.getChannel();
     if (query.getEveryKey() ? channel.getName().equals(wanted.getName()) : channel.equals(wanted)) {
-      laterByKey.computeIfAbsent(channel.getKey(), _ -> new ArrayList<>()).add(delta);
+      laterByKey
+          .computeIfAbsent(channel.getKey(), _ -> new LinkedHashMap<>())
+          .merge(delta.getTuple(), delta.getChange(), Long::sum);
     }
   }
 
@@ -129,10 +129,10 @@ final class Pager {
   private NavigableMap<TupleName, Copies> undoing(String key) {
     var undoing = new TreeMap<TupleName, Copies>();
 
-    for (var delta : laterByKey.getOrDefault(key, List.of())) {
-      if (matches.test(delta.getTuple())) {
-        var copies = new Copies(delta.getTuple(), -delta.getChange());
-        undoing.merge(TupleName.ofTuple(delta.getTuple()), copies, Copies::plus);
+    for (var later : laterByKey.getOrDefault(key, Map.of()).entrySet()) {
+      var tuple = later.getKey();
+      if (matches.test(tuple)) {
+        undoing.put(TupleName.ofTuple(tuple), new Copies(tuple, -later.getValue()));
       }
     }
     return undoing;
