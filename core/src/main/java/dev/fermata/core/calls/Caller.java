@@ -79,7 +79,7 @@ public final class Caller {
   private void send(String workflow, String trace, Intent intent) {
     if (router.view().containsServices(intent.getService())) {
       lastFirstSendAt = loop.millis();
-      post(workflow, trace, intent, 0);
+      post(workflow, trace, intent, 0, false);
       return;
     }
     var service = intent.getService();
@@ -113,7 +113,7 @@ public final class Caller {
         && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
   }
 
-  private void post(String workflow, String trace, Intent intent, int failures) {
+  private void post(String workflow, String trace, Intent intent, int failures, boolean again) {
     var baseUrl = router.view().getServicesMap().get(intent.getService());
     if (baseUrl == null) {
       onBroken(workflow, intent, failures, "no address is known for the service");
@@ -133,15 +133,19 @@ public final class Caller {
             intent.getRequest(),
             timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_PATIENCE_MILLIS));
     inFlight++;
-    outside.send(
-        post,
+    Consumer<Outside.Result> then =
         result -> {
           inFlight--;
           switch (result) {
             case Outside.Responded response -> deliver(workflow, answerOf(intent, response));
             case Outside.Broken(var why) -> onBroken(workflow, intent, failures, why);
           }
-        });
+        };
+    if (again) {
+      outside.repeat(post, then);
+    } else {
+      outside.send(post, then);
+    }
   }
 
   private void onBroken(String workflow, Intent intent, int failures, String why) {
@@ -160,7 +164,9 @@ public final class Caller {
         HomeRequest.newBuilder().setReclaim(reclaim),
         response -> {
           var sends = response.getSends();
-          sends.getIntentsList().forEach(call -> post(workflow, sends.getTrace(), call, failures));
+          for (var call : sends.getIntentsList()) {
+            post(workflow, sends.getTrace(), call, failures, call.getKind() != Intent.Kind.ONCE);
+          }
         });
   }
 

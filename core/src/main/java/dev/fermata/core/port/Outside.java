@@ -33,4 +33,12 @@ public interface Outside {
 
   /** Sends the request at most once, and calls back exactly once. */
   void send(Post post, Consumer<Result> then);
+
+  /**
+   * Sends a request that may have arrived before, and so may be answered at any moment. If it has
+   * to wait long for a connection, it breaks unsent: the decision to repeat it is then out of date.
+   */
+  default void repeat(Post post, Consumer<Result> then) {
+    send(post, then);
+  }
 }

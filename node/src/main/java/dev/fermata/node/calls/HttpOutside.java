@@ -42,6 +42,15 @@ public final class HttpOutside implements Outside {
 
   @Override
   public void send(Post post, Consumer<Result> then) {
+    enqueue(post, false, then);
+  }
+
+  @Override
+  public void repeat(Post post, Consumer<Result> then) {
+    enqueue(post, true, then);
+  }
+
+  private void enqueue(Post post, boolean repeat, Consumer<Result> then) {
     Way way;
     try {
       way = ways.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
@@ -49,7 +58,7 @@ public final class HttpOutside implements Outside {
       loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()))));
       return;
     }
-    way.pool().send(new Posting(post, way.heads(), loop, then));
+    way.pool().send(new Posting(post, repeat, way.heads(), loop, then));
   }
 
   private Way wayTo(Service service) {

@@ -27,6 +27,10 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   private final IntSupplier spareSockets;
   private final Quota quota = new Quota();
   private final Deque<Posting> waiting = new ArrayDeque<>();
+
+  /** These go first, since behind a long queue they would turn stale every time. */
+  private final Deque<Posting> repeats = new ArrayDeque<>();
+
   private final Set<Line> lines = new HashSet<>();
   private final SequencedSet<Line> withRoom = new LinkedHashSet<>();
 
@@ -47,28 +51,32 @@ final class Pool implements Dialler.Listener, Line.Keeper {
     return lines.size() + dialling;
   }
 
+  private int backlog() {
+    return waiting.size() + repeats.size();
+  }
+
   void send(Posting posting) {
-    if (waiting.size() >= MOST_WAITING) {
+    if (backlog() >= MOST_WAITING) {
       posting.fail("too many calls wait for a connection to " + target.host());
       return;
     }
-    waiting.add(posting);
+    (posting.repeat ? repeats : waiting).add(posting);
     dispatch();
   }
 
   private void dispatch() {
-    while (!waiting.isEmpty() && !withRoom.isEmpty()) {
+    while (backlog() > 0 && !withRoom.isEmpty()) {
       var line = withRoom.getLast();
       if (line.isDone(loop.millis())) {
         hangUp(line);
       } else if (line.hasRoom()) {
-        line.send(waiting.remove());
+        sendNext(line);
       } else {
         withRoom.remove(line);
       }
     }
     int connecting = dialling + greeting.size();
-    int wanted = Math.min(waiting.size(), target.multiplexed() ? 1 : MOST_CONNECTING) - connecting;
+    int wanted = Math.min(backlog(), target.multiplexed() ? 1 : MOST_CONNECTING) - connecting;
     // Taking no more than it leaves, a service that hangs cannot starve the others of sockets.
     for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
       dialling++;
@@ -76,9 +84,22 @@ final class Pool implements Dialler.Listener, Line.Keeper {
     }
   }
 
+  /**
+   * A stale repeat is dropped only now that a line has room. Until then it keeps the dialling going
+   * and costs no log entries, and if it is decided again it finds a line open.
+   */
+  private void sendNext(Line line) {
+    var posting = (repeats.isEmpty() ? waiting : repeats).remove();
+    if (posting.isStale()) {
+      posting.fail("the repeat waited too long for a connection");
+    } else {
+      line.send(posting);
+    }
+  }
+
   /** Not at once: the rest of what a line is reading may show that it is closed. */
   private void dispatchSoon() {
-    if (!waiting.isEmpty() && !dispatchIsDue) {
+    if (backlog() > 0 && !dispatchIsDue) {
       dispatchIsDue = true;
       loop.soon(
           () -> {
@@ -108,7 +129,7 @@ final class Pool implements Dialler.Listener, Line.Keeper {
 
   /** Each failure costs one call, so a service that is down empties the queue at its own pace. */
   private void failOne(String why) {
-    var posting = waiting.poll();
+    var posting = (waiting.isEmpty() ? repeats : waiting).poll();
     if (posting != null) {
       posting.fail("could not connect: " + why);
     }
@@ -151,6 +172,7 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   boolean sweep() {
     long now = loop.millis();
     waiting.removeIf(posting -> posting.expire(now));
+    repeats.removeIf(posting -> posting.expire(now));
     for (var line : List.copyOf(lines)) {
       line.expire(now);
       if (line.isDone(now)) {
@@ -158,6 +180,6 @@ final class Pool implements Dialler.Listener, Line.Keeper {
       }
     }
     dispatch();
-    return sockets() == 0 && waiting.isEmpty();
+    return sockets() == 0 && backlog() == 0;
   }
 }

@@ -18,25 +18,36 @@ final class Posting {
 
   private static final int MOST_OFFERS = 8;
 
+  /** How long the decision to repeat a call holds. Its answer may be recorded meanwhile. */
+  private static final long FRESH_MILLIS = 1_000;
+
   private static final Responded TOO_LARGE =
       new Responded(502, ByteString.copyFromUtf8("the answer was larger than 1 MiB"));
 
   final Post post;
+  final boolean repeat;
   final Heads heads;
   private final LaneLoop loop;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
+  private final long staleAtMillis;
   private ByteString answer = ByteString.EMPTY;
   private int refusals;
   private boolean over;
 
-  Posting(Post post, Heads heads, LaneLoop loop, Consumer<Result> then) {
+  Posting(Post post, boolean repeat, Heads heads, LaneLoop loop, Consumer<Result> then) {
     this.post = post;
+    this.repeat = repeat;
     this.heads = heads;
     this.loop = loop;
     this.then = then;
     this.giveUpAtMillis =
         post.patienceMillis() == 0 ? Long.MAX_VALUE : loop.millis() + post.patienceMillis();
+    this.staleAtMillis = repeat ? loop.millis() + FRESH_MILLIS : Long.MAX_VALUE;
+  }
+
+  boolean isStale() {
+    return loop.millis() > staleAtMillis;
   }
 
   /** Takes more of the answer, unless that makes it too large, and says whether it did. */

@@ -215,6 +215,51 @@ class OddServicesTest {
     assertThat(call(url, "echo", BODY, 10_000).join()).isEqualTo(ECHO);
   }
 
+  @Test
+  void aRepeatThatWaitsLongIsDroppedUnsentButAFirstSendIsNot() {
+    var taken = new CopyOnWriteArrayList<String>();
+    var url =
+        slowToOpen(
+            serve(
+                new Http2Settings(),
+                request -> {
+                  taken.add(request.path());
+                  echo(request);
+                }));
+    var stale = repeat(url, "stale");
+    var first = call(url, "first", BODY);
+
+    assertThat(stale.join()).isInstanceOf(Broken.class);
+    assertThat(List.of(first.join(), repeat(url, "fresh").join())).containsOnly(ECHO);
+    assertThat(taken).containsExactly("/first", "/fresh");
+  }
+
+  /** A proxy whose connections pass nothing for their first two seconds. */
+  private String slowToOpen(String url) {
+    var client = service.createNetClient();
+    var proxy = service.createNetServer();
+    proxy.connectHandler(
+        near -> {
+          near.exceptionHandler(_ -> {}).pause();
+          service
+              .timer(2_000)
+              .compose(_ -> client.connect(URI.create(url).getPort(), "127.0.0.1"))
+              .onSuccess(
+                  far -> {
+                    far.exceptionHandler(_ -> {}).handler(near::write);
+                    near.handler(far::write).resume();
+                  });
+        });
+    return "h2c://127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
+  }
+
+  private CompletableFuture<Result> repeat(String url, String operation) {
+    var post = new Post("odd", url, operation, "po-1", "key", "token", "", BODY, 0);
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.repeat(post, result::complete));
+    return result;
+  }
+
   /** Loopback loses no packet, but the kernel counts a window that stays shut in the same way. */
   @Test
   void aConnectionThatTakesNoMoreBytesIsClosed() throws IOException {
