@@ -239,6 +239,9 @@ had no `nft`, and gave no verdict. They were run again with it, and with the sam
    So from outside it looks as if the send is decided in time, waits for its connection, and is not withdrawn. That keeps the letter of "no send is
    decided once its answer is recorded". But at 9f16197 [the limits of promise 4](../docs/promises.md#4-resumed-not-repeated) named only a frozen worker as a cause of late
    repeats. The judge was not eased, and the run stands as failed.
+
+   Since 4af2665, a repeat that has waited over a second for a connection [is dropped unsent](bugs.md). The developers ran the same reproduction
+   with that fix, with cuts of 28 and 30 s: none of the 48 calls in either came again. The runs on real machines were not repeated.
 2. **Five replicas once sank under their backlog.** In plan A, after the empty-disk trap, all five nodes were running, yet the workflows that
    ended fell from 240 a second to 40 within 25 s, with 429s and 503s, while 225 a second kept coming. An emptied node logged that it was
    still copying three shards 30 s after the majority's return, and 45 s after it, at the next fault, the nodes had not yet all been ready at once. Two more
