@@ -71,3 +71,5 @@
 | On slow lanes, a backlog of 3,000 hot transfers still spent all the time on asking again and being reminded: 162 had ended after five minutes. | The independent check; then `BacklogTest`, in which tasks take time | [Waiting costs less the longer it lasts](hot-tuples.md#a-backlog-that-fed-itself). |
 | A restart of eight seconds under load cost a copy of every shard, and a second death meanwhile stalled commits for up to 19 s. | `bench death-at-peak`; then `ReplicasTest` | [The log is kept for a member that is away](failover.md#the-ninth-death). |
 | On a node cut off from a service, a keyed repeat waited for a new connection, and arrived up to 20 s after its reply was confirmed. | The independent check, on real machines; then `OddServicesTest` | A repeat that has waited over a second is dropped unsent when a connection has room, and decided afresh through the log. Repeats go ahead of first sends, or a long queue would starve them. |
+| A worker was given up while its home had no majority. Twelve seconds later that reclaim was applied, although the worker had since sent the calls again, so they were sent a third time. No recorded answer was fetched again. | Seed 2096122; then `ReclaimTest` | Sending again voids every older suspicion of the sender. |
+| A read that was late parsed and hashed all later deltas again, and so made the next one later. | A benchmark that collapsed once; then reading | [They are kept parsed](overload.md#late-reads). It is not shown to be the cure. |

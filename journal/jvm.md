@@ -76,12 +76,12 @@ Answer-to-ack p99 in a new cluster's first ten seconds. The driver is cold too.
 Why had the comparison with the peers sustained 1,518 a second, when a sweep had done 2,200? Fermata goes first, on a new machine, and
 such a machine's first touch of memory is slow: **12 GiB took 31 s, and then 1.2 s.** Heaps and the page cache both pay that. The
 first table's first and third rows are the same flags, ten minutes apart. [Deleting files](waking-less.md#the-tail-was-deleting-files)
-was another cause, and has been fixed. We did not tell their shares apart, and the harness does not touch memory beforehand.
+was another cause, and has been fixed. We did not tell their shares apart.
 
-**Still open.** Of the [two final runs](../docs/performance.md#results), one had a p99 of 12 ms at 1,500 a second, and the other 72 and
-74. Such a tail had been seen before, in the trial after the one at 25 a second, so we looked for something that decays while a node is
-idle. One node's logs, on another machine, showed two deoptimisations and 28 MB of heap given back in that time, which is not it.
-The slow run's machine waited 9.5 s for its host's processors, and the other 2.4 s. Its disk was not timed.
+For long the harness did not touch memory beforehand, and its results swung: 3,354 a second and 1,186 at one commit. We looked for something that decays while a node
+is idle, and found nothing. Then we saw that the driver's own heap had grown to 18 GB, all of it fresh, and gave it a soft limit of 3 GB. With that, and a node that had held 4,500 a second in other runs,
+[the comparison](../docs/performance.md#results) still ended at 2,837. So the harness now touches the machine's memory first, which the peers had always had done for them. The
+next two machines gave 5,335 and 4,473. **That is not proof**: the slow one had also waited 48 s for its host's processors, and these 2 and 4.
 
 ## The prelude
 

@@ -60,10 +60,20 @@ refused starts. We did not settle it.
 We guessed that refusing had become the work, and let a gateway refuse for 20 ms, unparsed, whatever was for a home that had just
 refused (`experiments/scale/hush.patch`). Switched on and off every 10 s, **it made no difference that we could see**, so it is out.
 
+## Late reads
+
+One run with two reads for each purchase [collapsed](../docs/performance.md#other-shapes-of-traffic), with reads that took 8 s at the median. A read undoes the deltas above its
+position. Past 250 ms those are in the store, and each read parsed them again, and hashed each delta's tuple. So a late read cost more, and made the next one later. A shard now keeps
+up to 4 MB of them parsed, and adds deltas up before it hashes. With 1,000 reads a second of a hot item, other purchases' p99 was 75 to 193 ms in three runs before, and 32 and 16 after.
+
+**We could not bring the collapse back**, on the old code either: not in four plain runs, nor by freezing a node for 2 s at 1,500 a second. The cause is therefore a guess. Reads are still never refused.
+
 ## Still open
 
-- One flood of the [final runs](../docs/scenarios.md#what-the-table-hides) all but stopped for its whole length, on a busy machine. We do not
-  know whether the driver or the nodes began it.
+- One flood of an earlier build all but stopped for its whole length, on a busy machine. We do not know whether the driver or the nodes began it. The driver's
+  [heap](jvm.md#fresh-memory) is a suspect. Two later floods, of 8,200 and 8,700 a second, committed 4,800 and 4,400.
+- Five replicas once [fell behind](independent-check.md) after a disk was emptied, and caught up only when the load ended. The cause is unknown.
+- On lanes that need 1.5 ms for each task, a backlog of 3,000 hot transfers [does not drain](hot-tuples.md#a-backlog-that-fed-itself).
 - The first seconds of a flood are slow, with waits of 1 to 2.5 s. A lane first uses up the
   [leeway](lost-coordinator.md#a-cold-node-is-not-an-overloaded-one) that keeps a cold node from refusing.
 - A rationed cluster takes less than the most that it could. A load in between, once it has met a refusal, goes on meeting some.

@@ -65,6 +65,7 @@ The bugs are in [bugs.md](bugs.md). Each batch ran on the fixes of the one befor
 | 20,000 (from 500,001, at 6e50f9f, after the work for speed) | 1 | A node that knew only dead peers, and a leader behind a hole |
 | 45,000 (from 600,001, at 6220afe) | 0 | |
 | 100,000 (50,000 each from 700,001 and 800,001, at a4bbabd) | **2** | A new node never joined; see below |
+| 100,000 (from 2,000,001, at 9f16197) | 1 | Seed 2096122: a reclaim that had waited 12 s took calls from a worker that had just sent them again |
 
 So seeds 200,001 to 300,000 have all passed, with 6.8 million commits: the first 20,000 before the last mend, and the
 rest after it.
