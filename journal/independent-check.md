@@ -241,7 +241,7 @@ had no `nft`, and gave no verdict. They were run again with it, and with the sam
    repeats. The judge was not eased, and the run stands as failed.
 
    Since 4af2665, a repeat that has waited over a second for a connection [is dropped unsent](bugs.md). The developers ran the same reproduction
-   with that fix, with cuts of 28 and 30 s: none of the 48 calls in either came again. The runs on real machines were not repeated.
+   with that fix, with cuts of 28 and 30 s: none of the 48 calls in either came again. The failed run [was then repeated](#the-failed-run-after-the-fix).
 2. **Five replicas once sank under their backlog.** In plan A, after the empty-disk trap, all five nodes were running, yet the workflows that
    ended fell from 240 a second to 40 within 25 s, with 429s and 503s, while 225 a second kept coming. An emptied node logged that it was
    still copying three shards 30 s after the majority's return, and 45 s after it, at the next fault, the nodes had not yet all been ready at once. Two more
@@ -252,3 +252,13 @@ had no `nft`, and gave no verdict. They were run again with it, and with the sam
 
 Not tested: TLS, clocks, full or torn disks, real reboots, draining, backups, `#believe-refusals`, the deploy's proofreading, changes between three and five
 voters beyond those that rebuilding makes, and rates near the peak.
+
+### The failed run, after the fix
+
+A fourth checker, who also read no code, repeated the failed run once at ed4320c: plan B, 3 of 3, seed 1923, with the same load and judge, on virtual machines of 4 cores.
+**It passed.** All five promises were kept over 8 faults, 59,324 commits, 53,074 reads and 214,600 calls, of which 3,276 were keyed repeats.
+All 80,491 workflows ended, the slowest in 47 s, and the judge caught its 15 forgeries. No node stopped by itself. The only warnings were about the old disk and the pause.
+
+The plan was rebuilt from the first run's list of faults and its logs, with the same times to about a second. The deaf node was again n2, for 15 s. Those notes did not say which link was broken,
+which way the one-way cut between nodes went, or which disk was slowed and until when, so these may differ. The first run had only three late repeats in 212,219 calls,
+so one pass is weak evidence of a cure by itself. The other six records were not repeated.
