@@ -73,3 +73,4 @@
 | On a node cut off from a service, a keyed repeat waited for a new connection, and arrived up to 20 s after its reply was confirmed. | The independent check, on real machines; then `OddServicesTest` | A repeat that has waited over a second is dropped unsent when a connection has room, and decided afresh through the log. Repeats go ahead of first sends, or a long queue would starve them. |
 | A worker was given up while its home had no majority. Twelve seconds later that reclaim was applied, although the worker had since sent the calls again, so they were sent a third time. No recorded answer was fetched again. | Seed 2096122; then `ReclaimTest` | Sending again voids every older suspicion of the sender. |
 | A read that was late parsed and hashed all later deltas again, and so made the next one later. | A benchmark that collapsed once; then reading | [They are kept parsed](overload.md#late-reads). It is not shown to be the cure. |
+| A worker whose view was older than a deploy knew no address for its service, and failed the call. The workflow aborted without a reason. | Seed 2153688 | The worker fetches the view before it says so. |

@@ -1,6 +1,7 @@
 package dev.fermata.core.calls;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Refresher;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.route.Router;
@@ -76,7 +77,23 @@ public final class Caller {
             }));
   }
 
+  /** This node's view may be older than the deploy that named the service. */
   private void send(String workflow, String trace, Intent intent) {
+    if (router.view().containsServices(intent.getService())) {
+      sendOrFail(workflow, trace, intent);
+      return;
+    }
+    debts++;
+    // One of its own, since a shared one drops those who wait when they are too many.
+    var refresher = new Refresher(router);
+    refresher.refresh(
+        () -> {
+          debts--;
+          sendOrFail(workflow, trace, intent);
+        });
+  }
+
+  private void sendOrFail(String workflow, String trace, Intent intent) {
     if (router.view().containsServices(intent.getService())) {
       lastFirstSendAt = loop.millis();
       post(workflow, trace, intent, 0, false);
