@@ -66,7 +66,7 @@ The bugs are in [bugs.md](bugs.md). Each batch ran on the fixes of the one befor
 | 45,000 (from 600,001, at 6220afe) | 0 | |
 | 100,000 (50,000 each from 700,001 and 800,001, at a4bbabd) | **2** | A new node never joined; see below |
 | 100,000 (from 2,000,001, at 9f16197) | 1 | Seed 2096122: a reclaim that had waited 12 s took calls from a worker that had just sent them again |
-| 90,000 (from 2,100,001, at 35821a4) | 1 | Seed 2153688: a worker with an old view knew no address for a service |
+| 95,000 (from 2,100,001, at 35821a4) | 1 | Seed 2153688: a worker with an old view knew no address for a service |
 
 So seeds 200,001 to 300,000 have all passed, with 6.8 million commits: the first 20,000 before the last mend, and the
 rest after it.
