@@ -193,7 +193,7 @@ public final class Caller {
       loop.soon(this::deliverArrived);
     }
     var input = arrived.computeIfAbsent(workflow, _ -> Input.newBuilder().setWorkflow(workflow));
-    input.addAnswers(answer);
+    input.addAnswers(answer).setArrivedWallMillis(loop.arrivalWallMillis());
     if (answer.getBody().size() > SHARED_BYTES || input.getAnswersCount() == MOST_TOGETHER) {
       arrived.remove(workflow);
       deliver(input);

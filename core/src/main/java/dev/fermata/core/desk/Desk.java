@@ -132,6 +132,7 @@ public final class Desk {
     var input =
         Input.newBuilder()
             .setWorkflow(id)
+            .setArrivedWallMillis(loop.arrivalWallMillis())
             .addAnswers(Caller.answer(parsed.get().call(), status, body));
     begin(
         id,

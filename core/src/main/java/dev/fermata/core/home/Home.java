@@ -6,6 +6,7 @@ import dev.fermata.core.journal.Retention;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.journal.Workflows;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Attempt;
@@ -177,7 +178,12 @@ public final class Home {
 
   private static HomeResponse record(Workflow workflow, Input input) {
     var response = HomeResponse.newBuilder();
-    input.getAnswersList().forEach(answer -> response.setReceipt(workflow.record(answer)));
+    for (var answer : input.getAnswersList()) {
+      response.setReceipt(workflow.record(answer));
+      if (response.getReceipt() == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
+        workflow.answeredAt(input.getArrivedWallMillis());
+      }
+    }
     return response.build();
   }
 

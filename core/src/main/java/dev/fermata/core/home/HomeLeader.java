@@ -65,7 +65,7 @@ public final class HomeLeader implements Home.Listener {
     audience = new Audience(home.workflows, office, loop);
     vitals = new Vitals(loop, monitor);
     crowds = new Crowds(loop);
-    inputs = new Inputs(home.workflows, office, scheduler, vitals, loop);
+    inputs = new Inputs(home.workflows, office, scheduler);
     duties =
         List.of(
             audience,

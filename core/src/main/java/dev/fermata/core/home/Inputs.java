@@ -2,13 +2,11 @@ package dev.fermata.core.home;
 
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.journal.Workflows;
-import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
-import dev.fermata.core.schema.Receipt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,18 +18,14 @@ final class Inputs {
   private final Workflows workflows;
   private final Office office;
   private final Scheduler scheduler;
-  private final Vitals vitals;
-  private final Loop loop;
 
   /** Workflows with a cancel of calls on its way through the log, which an answer may lose to. */
   private final Set<String> cancelling = new HashSet<>();
 
-  Inputs(Workflows workflows, Office office, Scheduler scheduler, Vitals vitals, Loop loop) {
+  Inputs(Workflows workflows, Office office, Scheduler scheduler) {
     this.workflows = workflows;
     this.office = office;
     this.scheduler = scheduler;
-    this.vitals = vitals;
-    this.loop = loop;
   }
 
   /** An append is about to be proposed. Returns what to run once it has been applied. */
@@ -72,16 +66,12 @@ final class Inputs {
       office.proposeAtLeisure(command, reply);
       return;
     }
-    long arrivedAt = loop.millis();
     var applied = scheduler.foretell(workflow, likely);
     // If the program has anything to do about the answers, its append takes them along.
     office.proposeAtLeisure(
         command,
         response -> {
           applied.run();
-          if (response.getReceipt() == Receipt.RECORDED && !workflow.hasEnded()) {
-            vitals.answered(input.getWorkflow(), arrivedAt);
-          }
           reply.accept(response);
         });
   }

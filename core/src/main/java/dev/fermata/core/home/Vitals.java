@@ -37,9 +37,6 @@ final class Vitals implements Duty {
   private final Loop loop;
   private final Monitor monitor;
 
-  /** When the last answer came, for each workflow that has not parked since. */
-  private final Map<String, Long> answeredAt = new HashMap<>();
-
   private Window earlier;
   private Window current;
   private long running;
@@ -61,10 +58,6 @@ final class Vitals implements Duty {
     monitor.started(workflow.start().getType());
   }
 
-  void answered(String id, long arrivedAt) {
-    answeredAt.put(id, arrivedAt);
-  }
-
   void attempted(Append append) {
     for (var part : append.getPartsList()) {
       part.getDeltasList().stream().map(Delta::getChannel).distinct().forEach(this::warm);
@@ -80,25 +73,21 @@ final class Vitals implements Duty {
     running--;
     boolean committed = workflow.hasCommitted();
     monitor.ended(workflow.start().getType(), committed);
-    var since = answeredAt.remove(workflow.id());
     if (!committed) {
       current.aborts++;
       return;
     }
     current.commits++;
-    if (since != null) {
-      long millis = loop.millis() - since;
+    if (workflow.answeredWallMillis() != 0) {
+      // Only wall clocks span nodes and terms. Their skew is this figure's error.
+      long millis = Math.max(0, loop.wallMillis() - workflow.answeredWallMillis());
       current.answerToAck.merge(rounded(millis), 1L, Long::sum);
       monitor.acknowledged(millis);
     }
   }
 
   @Override
-  public void attend(Workflow workflow) {
-    if (workflow.isOpen() && !workflow.isRunnable()) {
-      answeredAt.remove(workflow.id());
-    }
-  }
+  public void attend(Workflow workflow) {}
 
   @Override
   public void tick() {

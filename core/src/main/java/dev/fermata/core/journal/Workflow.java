@@ -206,6 +206,9 @@ public final class Workflow {
     progress.getCancelsList().forEach(calls::cancel);
     record.setRevision(revision() + 1).setLastNonce(append.getNonce());
     record.setParked(append.getParked()).clearBlocked().clearConflict();
+    if (append.getParked() && !calls.hasUnseen()) {
+      record.clearAnsweredWallMillis();
+    }
     record.clearInterests().addAllInterests(append.getInterestsList());
     if (append.hasBlocked()) {
       record.setBlocked(append.getBlocked());
@@ -249,6 +252,18 @@ public final class Workflow {
     // The sender of the answer that stood may ask again for ever; any other is late after the end.
     boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.stands(answer);
     return late ? Receipt.TOO_LATE : receipt;
+  }
+
+  /** Notes when a recorded answer reached the cluster, so that any leader can time the ack. */
+  public void answeredAt(long wallMillis) {
+    if (!hasEnded()) {
+      record.setAnsweredWallMillis(Math.max(answeredWallMillis(), wallMillis));
+    }
+  }
+
+  /** When its last answer reached the cluster, or 0 if it has parked since. */
+  public long answeredWallMillis() {
+    return record.getAnsweredWallMillis();
   }
 
   public void expire(long time) {

@@ -40,6 +40,11 @@ public interface Loop {
   /** How long tasks have lately had to wait for their turn: the sign of overload. */
   long lagMillis();
 
+  /** Estimates when the input of the running task reached the node, before it waited for a turn. */
+  default long arrivalWallMillis() {
+    return wallMillis() - lagMillis();
+  }
+
   /** Runs a task again and again, until the timer is cancelled. */
   default Timer every(long millis, Runnable task) {
     return new Repeating(this, millis, task);

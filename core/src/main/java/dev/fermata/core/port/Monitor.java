@@ -10,7 +10,7 @@ public interface Monitor {
 
   default void ended(String type, boolean committed) {}
 
-  /** A commit was acknowledged this long after its home's leader had the last answer. */
+  /** A commit was acknowledged this long after its last answer had reached the first node. */
   default void acknowledged(long millis) {}
 
   /** An attempt to commit has met a conflict. */

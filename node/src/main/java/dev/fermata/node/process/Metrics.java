@@ -45,7 +45,7 @@ final class Metrics implements Monitor {
     this.registry = registry;
     answerToAck =
         Timer.builder("fermata.answer.to.ack")
-            .description("From a workflow's last answer to its commit, at its home's leader")
+            .description("From the arrival of a workflow's last answer at any node to its commit")
             .serviceLevelObjectives(BUCKETS)
             .register(registry);
     conflicts =

@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InspectorTest {
   private static final long LONG_ENOUGH_TO_PARK = 3_000;
@@ -135,6 +137,28 @@ class InspectorTest {
     assertThat(replay("w").difference()).isEmpty();
     assertThat(activity().answerToAckMillis()).isNotNull();
     assertThat(activity().hottest()).extracting(Activity.Heat::channel).contains("tickets", "sold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answerToAckCountsAllWaitsSinceTheAnswerArrived(boolean leaderChanges) {
+    transact("put", "tuple", "a", 7);
+    start("w", "sell", 1);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    var loop = cluster.node().loops().getFirst();
+
+    calls
+        .getFirst()
+        .accept(new Outside.Responded(200, ByteString.copyFromUtf8("{\"number\":950}")));
+    loop.pause();
+    cluster.scheduler().runFor(1_200);
+    if (leaderChanges) {
+      cluster.failOver();
+    }
+    loop.resume();
+    cluster.scheduler().runFor(1_000);
+
+    assertThat(activity().answerToAckMillis().p99()).isBetween(1_200L, 2_200L);
   }
 
   @Test
