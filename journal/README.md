@@ -39,6 +39,7 @@ that was busy with other work; the pages say which.
 | [The JVM](jvm.md) | Collectors and huge pages, which gained nothing; cold starts, and the prelude |
 | [Peers](peers.md) | Restate and DBOS under our own driver |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
+| [Flow control](flow-control.md) | A burst that closed its own connection for ever |
 | [Scaling out](scaling-out.md) | Packets that share no write, the worst machine, and a connection that was deaf |
 
 | Proof | |

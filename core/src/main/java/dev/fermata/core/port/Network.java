@@ -15,8 +15,19 @@ public interface Network {
     void linkLost(String node);
   }
 
+  /** A larger packet always goes the way of {@link #sendBulk}, so it delays no heartbeat. */
+  int MAX_PROMPT_BYTES = 256 << 10;
+
   void send(String node, Packet packet);
 
   /** Sends part of a long transfer, by a way that does not delay other packets. */
   void sendBulk(String node, Packet packet);
+
+  /**
+   * Whether little is waiting to leave for the node, by the ordinary or the bulk connection. A
+   * sender that goes on without room will in the end have its packets dropped.
+   */
+  default boolean hasRoom(String node, boolean bulk) {
+    return true;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.core.route;
 
+import dev.fermata.core.port.Network;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import java.util.function.Consumer;
@@ -45,6 +46,10 @@ public final class Asking {
    */
   public void ifCutOff(Runnable giveUp) {
     cutOff = giveUp;
+  }
+
+  boolean isBulk() {
+    return request.getSerializedSize() > Network.MAX_PROMPT_BYTES;
   }
 
   /** Stops asking. The request may take effect all the same. */

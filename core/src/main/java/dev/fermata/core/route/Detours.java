@@ -74,6 +74,12 @@ public final class Detours implements Network, Network.Receiver {
     transmit(node, relayFor(node, packet), packet, true);
   }
 
+  @Override
+  public boolean hasRoom(String node, boolean bulk) {
+    var way = ways.get(node);
+    return network.hasRoom(way == null || way.relay == null ? node : way.relay, bulk);
+  }
+
   /** Tries the way to a node that may soon be needed, so that it is open or a detour is known. */
   public void keepOpen(String node) {
     if (!node.equals(self)) {

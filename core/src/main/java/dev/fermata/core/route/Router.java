@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,6 +31,10 @@ import java.util.stream.Stream;
 public final class Router {
   private static final long FIRST_TIMEOUT_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 3;
+
+  /** The slowest link allowed for, before a large request is sent again. */
+  private static final int BYTES_PER_MILLI = 4 << 10;
+
   private static final int TICKS_BETWEEN_TIMEOUT_SWEEPS = 10;
   private static final int TICKS_UNTIL_CUT_OFF = 20;
   private static final int PROMPT_REDIRECTS = 2;
@@ -42,6 +47,7 @@ public final class Router {
   private final Liveness liveness;
   private final Leaders leaders;
   private final Polls polls;
+  private final FlowControl flow;
   private final Map<Integer, Hosted> hosted = new HashMap<>();
   private final Map<Long, Asking> asking = new LinkedHashMap<>();
 
@@ -63,6 +69,7 @@ public final class Router {
     this.liveness = new Liveness(self, lane, loop, network);
     this.leaders = new Leaders(self.getNode(), liveness);
     this.polls = new Polls(lane, loop, leaders, this::send);
+    this.flow = new FlowControl(loop, network);
     // A response to an earlier start of this node must match no request of this one.
     this.nextId = loop.random().nextLong();
     loop.every(Liveness.TICK_MILLIS, this::tick);
@@ -188,7 +195,7 @@ public final class Router {
   public boolean receive(String node, Packet packet) {
     liveness.heardFrom(node);
     switch (packet.getBodyCase()) {
-      case REQUEST -> onRequest(node, packet);
+      case REQUEST -> admit(node, packet);
       case RESPONSE -> onResponse(node, packet);
       case REDIRECT -> onRedirect(node, packet);
       case SEEK -> onSeek(node, packet);
@@ -236,8 +243,24 @@ public final class Router {
   private void transmit(Asking ask, String node) {
     ask.node = node;
     outAt.computeIfAbsent(node, _ -> new Debts()).count(ask, 1);
+    ask.resendAt = Long.MAX_VALUE;
+    if (node.equals(self.getNode())) {
+      sendRequest(ask, node);
+    } else if (!flow.submit(node, ask.isBulk(), ask, () -> sendRequest(ask, node))) {
+      startTimeout(ask);
+    }
+  }
+
+  private void startTimeout(Asking ask) {
     long timeout = FIRST_TIMEOUT_MILLIS << Math.min(ask.timeouts, MOST_DOUBLINGS);
-    ask.resendAt = loop.millis() + ask.holdMillis + timeout;
+    long transfer = ask.request.getSerializedSize() / BYTES_PER_MILLI;
+    ask.resendAt = loop.millis() + ask.holdMillis + transfer + timeout;
+  }
+
+  private void sendRequest(Asking ask, String node) {
+    if (!node.equals(self.getNode())) {
+      startTimeout(ask);
+    }
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
     // A commit has been acknowledged by the time that it is settled.
     packet.setUnhurried(ask.request.getSpace().hasSettle());
@@ -246,8 +269,11 @@ public final class Router {
 
   private void recall(Asking ask) {
     var out = outAt.get(ask.node);
-    if (out != null) {
+    if (out != null && ask.node != null) {
       out.count(ask, -1);
+      if (!ask.node.equals(self.getNode())) {
+        flow.withdraw(ask.node, ask.isBulk(), ask);
+      }
     }
     ask.node = null;
   }
@@ -269,6 +295,25 @@ public final class Router {
         strand(ask);
       }
     }
+  }
+
+  /** A request that may have a large response waits until that could leave. Repeats are merged. */
+  private void admit(String node, Packet packet) {
+    if (mayHaveLargeResponse(packet.getRequest()) && !node.equals(self.getNode())) {
+      var key = List.of(packet.getReplyLane(), packet.getId());
+      var _ = flow.submit(node, true, key, () -> onRequest(node, packet));
+    } else {
+      onRequest(node, packet);
+    }
+  }
+
+  private static boolean mayHaveLargeResponse(Request request) {
+    return switch (request.getKindCase()) {
+      case HOME -> request.getHome().hasLoad();
+      case SPACE -> request.getSpace().hasRead();
+      case PROGRAM, BACKUP, INSPECT -> true;
+      default -> false;
+    };
   }
 
   private void onRequest(String node, Packet packet) {

@@ -7,7 +7,9 @@ import dev.fermata.core.lane.Commons;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Census;
 import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.transport.Transport;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -67,6 +69,12 @@ final class Metrics implements Monitor {
         "fermata.cluster.nodes.down",
         "Nodes that the control group takes for down",
         () -> commons.view().getNodesList().stream().filter(node -> !node.getUp()).count());
+  }
+
+  void watch(Transport transport) {
+    FunctionCounter.builder("fermata.packets.dropped", transport, Transport::droppedPackets)
+        .description("Packets for other nodes that were dropped, as their connection was full")
+        .register(registry);
   }
 
   @Override

@@ -102,6 +102,7 @@ final class Node {
       lanes.add(startLane(lane, commons, storage, transport));
     }
     serve(own, outcomeOf(metering));
+    metrics.watch(transport);
     metrics.watch(commons, lanes.getFirst().admin(), threads.loops().getFirst());
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }

@@ -33,7 +33,6 @@ final class Link extends ByteToMessageDecoder {
 
   private static final int TICKS_UNTIL_IDLE = 240;
   private static final int TICKS_WHILE_YOUNG = 4;
-  private static final long MOST_UNSENT_BYTES = 64 << 20;
 
   /** What a link tells its lane. */
   interface Owner {
@@ -120,11 +119,12 @@ final class Link extends ByteToMessageDecoder {
       Frame.write(buffer, Kind.HELLO, ours);
     }
     Frame.write(buffer, Kind.PACKET, packet);
-    // The connection's high-water mark is 1, so this is what the socket has not taken.
-    long inChannel = channel == null ? 0 : channel.bytesBeforeWritable();
-    if (buffer.readableBytes() + inChannel > MOST_UNSENT_BYTES) {
-      close(new IOException("it does not read what it is sent"));
-    }
+  }
+
+  /** What the socket has not taken yet. The connection's high-water mark is 1, so all counts. */
+  long unsentBytes() {
+    long inChannel = channel == null || !channel.isActive() ? 0 : channel.bytesBeforeWritable();
+    return inChannel + (unsent == null ? 0 : unsent.readableBytes());
   }
 
   /**

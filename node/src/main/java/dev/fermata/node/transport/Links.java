@@ -1,5 +1,6 @@
 package dev.fermata.node.transport;
 
+import dev.fermata.core.port.Network;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
@@ -22,12 +24,21 @@ final class Links implements Link.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long MILLIS_BETWEEN_DIALS = 100;
 
+  /** Senders that can wait do so above this, which leaves the rest to those that cannot. */
+  private static final long CONGESTED_BYTES = 4 << 20;
+
+  /** Further packets are dropped. Those before them still go, so every burst makes progress. */
+  private static final long MAX_UNSENT_BYTES = 64 << 20;
+
+  private static final long MILLIS_BETWEEN_WARNINGS = 10_000;
+
   private final int lane;
   private final LaneLoop loop;
   private final Directory directory;
   private final Sockets sockets;
   private final BiConsumer<String, Packet> deliver;
   private final Consumer<String> lost;
+  private final LongAdder dropped;
   private final Map<String, Link> ordinary = new HashMap<>();
   private final Map<String, Link> bulky = new HashMap<>();
   private final Map<String, Long> nextDialAt = new HashMap<>();
@@ -35,32 +46,57 @@ final class Links implements Link.Owner {
   /** Also those that no longer send, and are only listened to until they fall idle. */
   private final Set<Link> open = new HashSet<>();
 
+  private long nextWarningAt;
+
   Links(
       int lane,
       LaneLoop loop,
       Directory directory,
       Sockets sockets,
       BiConsumer<String, Packet> deliver,
-      Consumer<String> lost) {
+      Consumer<String> lost,
+      LongAdder dropped) {
     this.lane = lane;
     this.loop = loop;
     this.directory = directory;
     this.sockets = sockets;
     this.deliver = deliver;
     this.lost = lost;
+    this.dropped = dropped;
   }
 
   void start() {
     loop.every(Link.TICK_MILLIS, () -> List.copyOf(open).forEach(Link::tick));
   }
 
-  void send(String node, Packet packet, boolean bulk) {
-    if (packet.getSerializedSize() > Frame.MOST_PACKET_BYTES) {
-      LOG.error("Dropped a {} of {} bytes", packet.getBodyCase(), packet.getSerializedSize());
-      return;
-    }
+  void send(String node, Packet packet, boolean askedForBulk) {
+    int size = packet.getSerializedSize();
+    boolean bulk = askedForBulk || size > Network.MAX_PROMPT_BYTES;
     var link = current(bulk).get(node);
-    (link == null ? dialSoon(node, bulk) : link).send(packet);
+    if (size > Frame.MOST_PACKET_BYTES) {
+      dropped.increment();
+      LOG.error("Dropped a {} of {} bytes", packet.getBodyCase(), size);
+    } else if (link != null && link.unsentBytes() + size > MAX_UNSENT_BYTES) {
+      dropped.increment();
+      warnOfCongestion(link);
+    } else {
+      (link == null ? dialSoon(node, bulk) : link).send(packet);
+    }
+  }
+
+  boolean hasRoom(String node, boolean bulk) {
+    var link = current(bulk).get(node);
+    return link == null || link.unsentBytes() < CONGESTED_BYTES;
+  }
+
+  private void warnOfCongestion(Link link) {
+    if (loop.millis() >= nextWarningAt) {
+      nextWarningAt = loop.millis() + MILLIS_BETWEEN_WARNINGS;
+      LOG.warn(
+          "Dropping packets for {}, since {} bytes are waiting to leave. They will be sent again.",
+          link.node,
+          link.unsentBytes());
+    }
   }
 
   private Map<String, Link> current(boolean bulk) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** A node's network: an {@link Endpoint} for each lane, and the port at which peers call. */
@@ -29,6 +30,7 @@ public final class Transport {
   private final Directory directory;
   private final Sockets sockets;
   private final List<Endpoint> endpoints = new ArrayList<>();
+  private final LongAdder dropped = new LongAdder();
 
   /**
    * Makes the endpoints.
@@ -52,6 +54,11 @@ public final class Transport {
 
   public Endpoint endpoint(int lane) {
     return endpoints.get(lane);
+  }
+
+  /** How many packets were not sent, because they were too large or their connection was full. */
+  public long droppedPackets() {
+    return dropped.sum();
   }
 
   public void listen(int port) throws IOException {
@@ -90,7 +97,8 @@ public final class Transport {
       this.lane = lane;
       this.loop = loops.get(lane);
       this.links =
-          new Links(lane, loop, directory, sockets, this::arrive, Transport.this::tellAllOfLoss);
+          new Links(
+              lane, loop, directory, sockets, this::arrive, Transport.this::tellAllOfLoss, dropped);
       for (var other : loops) {
         int index = couriers.size();
         couriers.add(new Courier(other, () -> endpoint(index).receiver));
@@ -111,6 +119,11 @@ public final class Transport {
     @Override
     public void sendBulk(String node, Packet packet) {
       route(node, packet, true);
+    }
+
+    @Override
+    public boolean hasRoom(String node, boolean bulk) {
+      return links.hasRoom(node, bulk);
     }
 
     private void route(String node, Packet packet, boolean bulk) {

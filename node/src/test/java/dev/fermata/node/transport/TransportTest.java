@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,28 @@ class TransportTest {
     var large = Packet.newBuilder().setReplication(ByteString.copyFrom(bytes)).build();
     a.on(0, network -> network.sendBulk("b", large));
     assertThat(b.arrivals.take().packet().equals(large)).isTrue();
+  }
+
+  @Test
+  void aBurstThatOverfillsAConnectionLosesOnlyItsEndAndNoSmallPacket() throws Exception {
+    var large = packet(0, 0).toBuilder().setReplication(ByteString.copyFrom(new byte[7 << 20]));
+    var hadRoom = new CompletableFuture<List<Boolean>>();
+    a.on(
+        0,
+        network -> {
+          for (int id = 1; id <= 12; id++) {
+            network.send("b", large.setId(id).build());
+          }
+          network.send("b", packet(0, 13));
+          hadRoom.complete(List.of(network.hasRoom("b", true), network.hasRoom("b", false)));
+        });
+
+    var ids = new HashSet<Long>();
+    while (ids.size() < 10) {
+      ids.add(b.arrivals.take().packet().getId());
+    }
+    assertThat(ids).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 13L);
+    assertThat(hadRoom.get()).containsExactly(false, true);
   }
 
   @Test
