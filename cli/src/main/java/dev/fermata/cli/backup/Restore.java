@@ -42,15 +42,23 @@ public record Restore(Path file, Manifest manifest) {
   public void load(Client client, LongConsumer progress) throws IOException {
     var steps = new Steps(client);
     var loading = new HashMap<Integer, CompletableFuture<?>>();
+    var splitter = new PieceSplitter();
     var read =
         Archive.read(
             file,
-            piece -> {
-              int shard = piece.getShard();
-              Steps.await(loading.getOrDefault(shard, CompletableFuture.completedFuture(shard)));
-              loading.put(shard, Steps.begin(() -> steps.take(Steps.on(shard).setLoad(piece))));
-              progress.accept(piece.getSerializedSize());
-            });
+            whole ->
+                splitter
+                    .split(whole)
+                    .forEach(
+                        piece -> {
+                          int shard = piece.getShard();
+                          Steps.await(
+                              loading.getOrDefault(
+                                  shard, CompletableFuture.completedFuture(shard)));
+                          loading.put(
+                              shard, Steps.begin(() -> steps.take(Steps.on(shard).setLoad(piece))));
+                          progress.accept(piece.getSerializedSize());
+                        }));
     loading.values().forEach(Steps::await);
     if (!read.equals(manifest)) {
       throw new IOException(file + " was replaced meanwhile. Begin again, with blank nodes.");

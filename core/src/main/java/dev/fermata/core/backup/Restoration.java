@@ -1,7 +1,11 @@
 package dev.fermata.core.backup;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import dev.fermata.core.journal.Workflows;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.StoreEntry;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -21,11 +25,27 @@ public final class Restoration {
   public void load(Piece piece, Consumer<Piece> shard) {
     if (piece.getNumber() == loaded()) {
       for (var entry : piece.getEntriesList()) {
-        store.put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
+        put(entry);
       }
       shard.accept(piece);
       long loaded = piece.getLast() ? Long.MAX_VALUE : piece.getNumber() + 1;
       store.put(LOADED, ByteBuffer.allocate(Long.BYTES).putLong(loaded).array());
+    }
+  }
+
+  private void put(StoreEntry entry) {
+    var key = entry.getKey().toByteArray();
+    if (entry.getOffset() == 0) {
+      store.put(key, entry.getValue().toByteArray());
+      return;
+    }
+    var earlier = store.get(key);
+    if (earlier == null || earlier.length != entry.getOffset()) {
+      return; // Not from a backup. A command must never stop the replicas that apply it.
+    }
+    store.put(key, unsafeWrap(earlier).concat(entry.getValue()).toByteArray());
+    if (!entry.getPartial()) {
+      Workflows.split(store, key);
     }
   }
 

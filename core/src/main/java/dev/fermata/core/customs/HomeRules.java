@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.HistoryCursor;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Part;
@@ -25,15 +26,21 @@ final class HomeRules {
       case APPEND -> check(request.getAppend(), shards);
       case INPUT -> checkAnswers(request.getInput().getAnswersList());
       case AWAIT -> checkWait(request.getAwait().getWaitMillis());
-      case LOAD -> require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
+      case LOAD -> {
+        require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
+        check(request.getLoad().getCursor());
+      }
       case START, CHILD, RECLAIM, CANCEL, KIND_NOT_SET -> {}
     }
   }
 
   static void check(Extract extract) {
-    require(
-        extract.getFromEvent() >= 0 && extract.getMostEvents() >= 0,
-        "it extracts less than nothing");
+    require(extract.getMostEvents() >= 0, "it extracts less than nothing");
+    check(extract.getCursor());
+  }
+
+  private static void check(HistoryCursor cursor) {
+    require(cursor.getEvent() >= 0 && cursor.getAnswer() >= 0, "a page begins before its history");
   }
 
   static void check(Wake wake) {

@@ -1,7 +1,7 @@
 package dev.fermata.core.home;
 
 import dev.fermata.core.commit.Coordinator;
-import dev.fermata.core.journal.Extracts;
+import dev.fermata.core.journal.HistoryPages;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
@@ -219,7 +219,7 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private Extracted extract(Extract extract) {
-    return Extracts.piece(home.workflows.find(extract.getWorkflow()), extract);
+    return HistoryPages.extract(home.workflows.find(extract.getWorkflow()), extract);
   }
 
   private void lookAgain(String id) {

@@ -80,7 +80,9 @@ final class Inputs {
     var likely = new ArrayList<Answer>();
     if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
       for (var answer : input.getAnswersList()) {
-        if (answer.getKind() != Answer.Kind.ACCEPTED && workflow.calls().isOpen(answer.getCall())) {
+        if (answer.getKind() != Answer.Kind.ACCEPTED
+            && workflow.calls().isOpen(answer.getCall())
+            && workflow.calls().hasRoomFor(answer)) {
           likely.add(answer);
         }
       }

@@ -2,6 +2,7 @@ package dev.fermata.core.home;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.journal.Answers;
+import dev.fermata.core.journal.HistoryPages;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.journal.Workflows;
 import dev.fermata.core.port.Loop;
@@ -120,13 +121,13 @@ final class Scheduler implements Duty {
         || !assignment.worker.equals(load.getWorker())) {
       return Loaded.getDefaultInstance();
     }
-    long until = load.hasUntil() ? load.getUntil() : Long.MAX_VALUE;
-    long limit = load.hasCheckpointBefore() ? load.getCheckpointBefore() - 1 : Long.MAX_VALUE;
-    var loaded =
-        Loaded.newBuilder()
-            .setHistory(workflow.history(until, limit))
-            .setRevision(workflow.revision())
-            .setContender(workflow.contender());
+    var loaded = Loaded.newBuilder().setRevision(workflow.revision());
+    var next = HistoryPages.load(workflow, load, loaded.getHistoryBuilder());
+    if (next != null) {
+      assignment.activeAt = loop.millis();
+      return loaded.setNext(next).build();
+    }
+    loaded.setContender(workflow.contender());
     var unseen = workflow.calls().unseen();
     unseen.forEach(answer -> loaded.addUnseen(Answers.seen(answer)));
     // Whatever was foretold may have gone with the execution that this load replaces.

@@ -10,7 +10,9 @@ import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ public final class CallTable {
   public static final Owner NOBODY = Owner.getDefaultInstance();
 
   private static final class Entry {
+    final int number;
     final ByteString call;
     final Intent.Kind kind;
     final long deadline;
@@ -36,9 +39,18 @@ public final class CallTable {
     @Nullable Owner owner;
     long nonce;
     @Nullable Answer answer;
+
+    /**
+     * If not 0, the answer's body has this size, and is in the store. Only unseen ones are here
+     * too.
+     */
+    int storedBytes;
+
+    int answeredAs;
     boolean seen;
 
-    Entry(ByteString call, Intent.Kind kind, long deadline) {
+    Entry(int number, ByteString call, Intent.Kind kind, long deadline) {
+      this.number = number;
       this.call = call;
       this.kind = kind;
       this.deadline = deadline;
@@ -53,27 +65,66 @@ public final class CallTable {
     Answer answer() {
       return Objects.requireNonNull(answer);
     }
+
+    static Entry fromStored(int number, Call call) {
+      var entry = new Entry(number, call.getCall(), call.getKind(), call.getDeadline());
+      if (call.hasAnswer()) {
+        entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
+        entry.storedBytes = call.getSeparateAnswerBytes();
+        // Before there were pages, the calls were stored in the order of their answers.
+        entry.answeredAs = call.getAnsweredAs() == 0 ? number + 1 : call.getAnsweredAs();
+        entry.seen = call.getSeen();
+      } else if (call.hasIntent()) {
+        entry.intent = call.getIntent().toBuilder().setCall(entry.call).build();
+        entry.owner = call.getOwner();
+        entry.nonce = call.getNonce();
+      }
+      return entry;
+    }
+
+    Call.Builder toStored() {
+      var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
+      if (answer != null) {
+        var keyless = answer.toBuilder().clearCall();
+        stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
+        stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs).setSeen(seen);
+      } else if (intent != null && owner != null) {
+        stored.setIntent(intent.toBuilder().clearCall()).setOwner(owner).setNonce(nonce);
+      }
+      return stored;
+    }
   }
 
+  private final CallPages pages;
+  private final List<Entry> numbered = new ArrayList<>();
   private final Map<ByteString, Entry> entries = new HashMap<>();
   private final List<Entry> open = new ArrayList<>();
   private final List<Entry> answered = new ArrayList<>();
   private final List<Entry> unseen = new ArrayList<>();
+  private long answerBytes;
 
-  CallTable(List<Call> stored) {
-    for (var call : stored) {
-      var entry = new Entry(call.getCall(), call.getKind(), call.getDeadline());
+  CallTable(CallPages pages, WorkflowRecord record) {
+    this.pages = pages;
+    for (var call : pages.read(record)) {
+      var entry = Entry.fromStored(numbered.size(), call);
+      numbered.add(entry);
       entries.put(entry.call, entry);
-      if (call.hasAnswer()) {
-        entry.seen = call.getSeen();
-        file(entry, call.getAnswer().toBuilder().setCall(entry.call).build());
-      } else {
-        open.add(entry);
-        entry.intent = call.hasIntent() ? call.getIntent() : null;
-        entry.owner = call.hasIntent() ? call.getOwner() : null;
-        entry.nonce = call.getNonce();
+      (entry.answer == null ? open : answered).add(entry);
+    }
+    answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
+    for (var entry : answered) {
+      answerBytes += entry.storedBytes + entry.answer().getBody().size();
+      if (!entry.seen) {
+        entry.answer = answerOf(entry);
+        unseen.add(entry);
       }
     }
+  }
+
+  /** Whether the workflow's limit on answers allows this one too. */
+  public boolean hasRoomFor(Answer answer) {
+    return answer.getBody().isEmpty()
+        || answerBytes + answer.getBody().size() <= Limits.MAX_ANSWER_BYTES;
   }
 
   public boolean isOpen(ByteString call) {
@@ -139,7 +190,14 @@ public final class CallTable {
     }
     long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
     boolean timed = timeout > 0 || intent.getKind() == Intent.Kind.TIMER;
-    entry = new Entry(intent.getCall(), intent.getKind(), timed ? Math.max(1, time + timeout) : 0);
+    entry =
+        new Entry(
+            numbered.size(),
+            intent.getCall(),
+            intent.getKind(),
+            timed ? Math.max(1, time + timeout) : 0);
+    numbered.add(entry);
+    changed(entry);
     entries.put(entry.call, entry);
     if (entry.kind == Intent.Kind.MEMO) {
       entry.seen = true;
@@ -164,27 +222,33 @@ public final class CallTable {
     }
     if (answer.getKind() == Answer.Kind.ACCEPTED) {
       entry.release();
-    } else {
+      changed(entry);
+    } else if (hasRoomFor(answer)) {
       close(entry, answer);
+    } else {
+      close(entry, Answers.of(entry.call, Answer.Kind.OVER_LIMIT));
+      return Receipt.TOO_LATE;
     }
     return Receipt.RECORDED;
   }
 
   boolean stands(Answer answer) {
     var entry = entries.get(answer.getCall());
-    return entry != null && answer.equals(entry.answer);
+    return entry != null && entry.answer != null && answer.equals(answerOf(entry));
   }
 
   boolean stands(Seen seen) {
     var entry = entries.get(seen.getCall());
     return entry != null
         && entry.answer != null
-        && Answers.checksum(entry.answer) == seen.getChecksum();
+        && Answers.checksum(answerOf(entry)) == seen.getChecksum();
   }
 
   void markSeen(List<Seen> answers) {
     for (var seen : answers) {
-      Objects.requireNonNull(entries.get(seen.getCall())).seen = true;
+      var entry = Objects.requireNonNull(entries.get(seen.getCall()));
+      entry.seen = true;
+      changed(entry);
     }
     unseen.removeIf(entry -> entry.seen);
   }
@@ -213,6 +277,7 @@ public final class CallTable {
       if (reclaim.getLost().equals(entry.owner) && survivesLoss(entry)) {
         entry.owner = reclaim.getHeir();
         entry.nonce = reclaim.getNonce();
+        changed(entry);
       }
     }
   }
@@ -234,27 +299,52 @@ public final class CallTable {
     return survives;
   }
 
-  void read(History.Builder history) {
-    answered.forEach(entry -> history.addAnswers(entry.answer()));
+  int answerCount() {
+    return answered.size();
+  }
+
+  /** Counts from 0, in the order in which they were recorded. */
+  Answer answerAt(int index) {
+    return answerOf(answered.get(index));
+  }
+
+  void addOpenCalls(History.Builder history) {
     open.forEach(entry -> history.addOpenCalls(entry.call));
   }
 
   void write(WorkflowRecord.Builder record) {
-    for (var entry : answered) {
-      record.addCalls(
-          stored(entry).setAnswer(entry.answer().toBuilder().clearCall()).setSeen(entry.seen));
-    }
-    for (var entry : open) {
-      var call = stored(entry);
-      if (entry.intent != null && entry.owner != null) {
-        call.setIntent(entry.intent).setOwner(entry.owner).setNonce(entry.nonce);
-      }
-      record.addCalls(call);
-    }
+    pages.write(numbered.size(), number -> handToStore(numbered.get(number)), record);
   }
 
-  private static Call.Builder stored(Entry entry) {
-    return Call.newBuilder().setCall(entry.call).setKind(entry.kind).setDeadline(entry.deadline);
+  void purge() {
+    pages.delete();
+    entries.clear();
+    List.of(numbered, open, answered, unseen).forEach(List::clear);
+    answerBytes = 0;
+  }
+
+  /** Must follow every change of an entry, or the change may not be stored. */
+  private void changed(Entry entry) {
+    pages.changed(entry.number);
+  }
+
+  /** From here on the store has a large answer's body, so memory keeps it only until it is seen. */
+  private Call.Builder handToStore(Entry entry) {
+    var stored = entry.toStored();
+    if (entry.answer != null && CallPages.isLarge(entry.answer.getBody())) {
+      entry.storedBytes = entry.answer.getBody().size();
+      if (entry.seen) {
+        entry.answer = entry.answer.toBuilder().clearBody().build();
+      }
+    }
+    return stored;
+  }
+
+  private Answer answerOf(Entry entry) {
+    var answer = entry.answer();
+    return entry.storedBytes > 0 && answer.getBody().isEmpty()
+        ? answer.toBuilder().setBody(pages.answerBody(entry.number)).build()
+        : answer;
   }
 
   /** After a rewind a program may wait for a timer that it once cancelled. The deadline is kept. */
@@ -266,7 +356,10 @@ public final class CallTable {
       unseen.remove(entry);
       entry.answer = null;
       entry.seen = false;
+      changed(entry);
       open.add(entry);
+      // As a load would have them, since calls that end together are answered in this order.
+      open.sort(Comparator.comparingInt(other -> other.number));
     }
   }
 
@@ -278,6 +371,10 @@ public final class CallTable {
 
   private void file(Entry entry, Answer answer) {
     entry.answer = answer;
+    entry.storedBytes = 0;
+    entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;
+    answerBytes += answer.getBody().size();
+    changed(entry);
     answered.add(entry);
     if (!entry.seen) {
       unseen.add(entry);

@@ -2,6 +2,7 @@ package dev.fermata.core.journal;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Checkpoint;
@@ -16,10 +17,13 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * One workflow's events and checkpoints. They lie in the store; only their outline is in memory.
+ * One workflow's events and checkpoints. They lie in the store, each written once; only their
+ * outline is in memory. The newest events gather in a tail that is part of the workflow's record,
+ * so that small appends cost neither a key each nor a line of the outline.
  */
 final class Journal {
   private static final int MOST_CHECKPOINTS = 32;
+  private static final int MAX_TAIL_BYTES = 2 << 10;
 
   private final Store store;
   private final String workflow;
@@ -28,6 +32,8 @@ final class Journal {
   private final List<Long> segments;
 
   private final List<Landmark> landmarks;
+  private ByteString tail;
+  private int tailEvents;
   private long length;
 
   Journal(Store store, String workflow, WorkflowRecord record) {
@@ -35,6 +41,8 @@ final class Journal {
     this.workflow = workflow;
     this.segments = new ArrayList<>(record.getSegmentsList());
     this.landmarks = new ArrayList<>(record.getLandmarksList());
+    this.tail = record.getTail();
+    this.tailEvents = record.getTailEvents();
     this.length = record.getStatus().getEvents();
   }
 
@@ -47,9 +55,12 @@ final class Journal {
     invariant(segment.getFrom() <= length, "%s: a gap in the journal at %d", workflow, length);
     cut(segment.getFrom());
     if (segment.getCount() > 0) {
-      store.put(Table.SEGMENTS.key(workflow, length), segment.getEvents().toByteArray());
-      segments.add(length);
+      tail = tail.concat(segment.getEvents());
+      tailEvents += segment.getCount();
       length += segment.getCount();
+    }
+    if (tail.size() > MAX_TAIL_BYTES) {
+      storeTail();
     }
     if (progress.getObserved() && !landmarks.isEmpty()) {
       landmarks.add(landmarks.removeLast().toBuilder().setObserved(true).build());
@@ -57,16 +68,6 @@ final class Journal {
     if (progress.hasCheckpoint()) {
       keep(progress.getCheckpoint());
     }
-  }
-
-  /** Adds the newest checkpoint that is not after {@code checkpointLimit}, and the events since. */
-  void read(long until, long checkpointLimit, History.Builder history) {
-    for (long event = readCheckpoint(Math.min(until, checkpointLimit), history); event < until; ) {
-      var segment = segmentWith(event);
-      history.addSegments(segment);
-      event = segment.getFrom() + segment.getCount();
-    }
-    history.setUntil(until);
   }
 
   /** Adds the newest checkpoint that is not after the limit, and says where it is; 0 if none is. */
@@ -85,10 +86,14 @@ final class Journal {
   }
 
   Segment segmentWith(long event) {
+    long tailFrom = length - tailEvents;
+    if (event >= tailFrom) {
+      return Segment.newBuilder().setFrom(tailFrom).setCount(tailEvents).setEvents(tail).build();
+    }
     int found = Collections.binarySearch(segments, event);
     int index = found >= 0 ? found : -found - 2;
     long start = segments.get(index);
-    long end = index + 1 < segments.size() ? segments.get(index + 1) : length;
+    long end = index + 1 < segments.size() ? segments.get(index + 1) : tailFrom;
     var events = store.get(Table.SEGMENTS.key(workflow, start));
     return Segment.newBuilder()
         .setFrom(start)
@@ -113,9 +118,27 @@ final class Journal {
 
   void outline(WorkflowRecord.Builder record) {
     record.addAllSegments(segments).addAllLandmarks(landmarks);
+    record.setTail(tail).setTailEvents(tailEvents);
+  }
+
+  private void storeTail() {
+    segments.add(length - tailEvents);
+    store.put(Table.SEGMENTS.key(workflow, segments.getLast()), tail.toByteArray());
+    dropTail();
+  }
+
+  private void dropTail() {
+    tail = ByteString.EMPTY;
+    tailEvents = 0;
   }
 
   private void cut(long at) {
+    if (at <= length - tailEvents) {
+      dropTail();
+    } else if (at < length) {
+      // The cut events stay in its bytes, so no more can follow them there.
+      storeTail();
+    }
     while (!segments.isEmpty() && segments.getLast() >= at) {
       store.delete(Table.SEGMENTS.key(workflow, segments.removeLast()));
     }

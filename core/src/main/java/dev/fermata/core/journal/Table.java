@@ -11,7 +11,11 @@ enum Table {
   SEGMENTS(0x52),
   CHECKPOINTS(0x53),
   FINISHED(0x54),
-  PURGED(0x55);
+  PURGED(0x55),
+  CALL_PAGES(0x56),
+  REQUESTS(0x57),
+  ANSWERS(0x58),
+  FIELDS(0x59);
 
   private final byte prefix;
 
@@ -43,6 +47,10 @@ enum Table {
         .put(id)
         .putLong(event)
         .array();
+  }
+
+  boolean has(byte[] key) {
+    return key.length > 0 && key[0] == prefix;
   }
 
   static String workflowOf(byte[] key) {

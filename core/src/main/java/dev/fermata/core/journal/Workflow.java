@@ -11,7 +11,6 @@ import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
-import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Position;
@@ -38,7 +37,8 @@ public final class Workflow {
 
   private final Status.Builder status;
   private final Journal journal;
-  private CallTable calls;
+  private final LargeFields largeFields;
+  private final CallTable calls;
 
   /** What the store holds as its agenda. */
   @Nullable Agenda storedAgenda;
@@ -49,12 +49,15 @@ public final class Workflow {
   /** The number of the save after which it was last written. */
   long writtenAt = -1;
 
-  Workflow(Store store, WorkflowRecord stored) {
-    id = stored.getStatus().getWorkflow();
-    record = stored.toBuilder().clearCalls().clearSegments().clearLandmarks().clearAgenda();
+  Workflow(Store store, WorkflowRecord head) {
+    id = head.getStatus().getWorkflow();
+    largeFields = new LargeFields(store, id);
+    var stored = largeFields.read(head);
+    record =
+        stored.toBuilder().clearCalls().clearSegments().clearLandmarks().clearTail().clearAgenda();
     status = stored.getStatus().toBuilder();
     journal = new Journal(store, id, stored);
-    calls = new CallTable(stored.getCallsList());
+    calls = new CallTable(new CallPages(store, id), stored);
     storedAgenda = stored.hasAgenda() ? stored.getAgenda() : null;
   }
 
@@ -151,14 +154,6 @@ public final class Workflow {
 
   public boolean isPurged() {
     return !record.getDigest().isEmpty();
-  }
-
-  /** Its history up to an event, from the newest checkpoint that is not after the limit. */
-  public History history(long until, long checkpointLimit) {
-    var history = History.newBuilder().setStart(start());
-    journal.read(Math.min(until, journal.length()), checkpointLimit, history);
-    calls.read(history);
-    return history.build();
   }
 
   public boolean isRepeat(Append append) {
@@ -306,7 +301,7 @@ public final class Workflow {
   /** Keeps only what a repeated start or a question about its outcome needs. */
   void purge() {
     journal.purge();
-    calls = new CallTable(List.of());
+    calls.purge();
     record.setDigest(Digests.sha256(start().getInput())).clearStart().clearIncidents();
   }
 
@@ -320,14 +315,21 @@ public final class Workflow {
     return agenda.addAllInterests(interests()).build();
   }
 
-  WorkflowRecord toRecord() {
+  /** Writes what has changed under keys of its own, and returns the record that refers to it. */
+  WorkflowRecord write() {
     var stored = record.clone().setStatus(status());
     journal.outline(stored);
     calls.write(stored);
     if (storedAgenda != null) {
       stored.setAgenda(storedAgenda);
     }
+    largeFields.write(stored);
     return stored.build();
+  }
+
+  /** Deletes what a purged workflow still has under keys of its own. */
+  void delete() {
+    largeFields.delete();
   }
 
   private void count(Append append) {

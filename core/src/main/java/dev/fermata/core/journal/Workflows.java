@@ -120,12 +120,22 @@ public final class Workflows {
     }
   }
 
+  /** If a very large entry of a backup is a workflow's record, stores that in pages instead. */
+  public static void split(Store store, byte[] key) {
+    if (Table.RECORDS.has(key)) {
+      var record = Stored.parse(WorkflowRecord.parser(), store.get(key));
+      // Only a record from before there were pages can be large, and it can be read alone.
+      store.put(key, new Workflow(store, record).write().toByteArray());
+    }
+  }
+
   /** Only for a workflow that is finished. */
   void delete(String id) {
     var workflow = Objects.requireNonNull(find(id));
     inMemory.remove(id);
     changed.remove(workflow);
     stirring.remove(workflow);
+    workflow.delete();
     store.delete(Table.RECORDS.key(id));
     if (workflow.storedAgenda != null) {
       store.delete(Table.AGENDAS.key(id));
@@ -157,7 +167,7 @@ public final class Workflows {
     }
     workflow.storedAgenda = agenda;
     workflow.writtenAt = saves;
-    store.put(Table.RECORDS.key(workflow.id()), workflow.toRecord().toByteArray());
+    store.put(Table.RECORDS.key(workflow.id()), workflow.write().toByteArray());
     if (agenda == null) {
       inMemory.remove(workflow.id());
     }

@@ -15,6 +15,10 @@ public final class Limits {
   public static final long MOST_COPIES = 1L << 53;
 
   public static final int MOST_TUPLE_BYTES = 1 << 20;
+
+  /** Of all the answers that one workflow keeps. Its home enforces this as each one arrives. */
+  public static final int MAX_ANSWER_BYTES = 8 << 20;
+
   public static final int MOST_NAME_BYTES = 256;
   public static final int MOST_KEY_BYTES = 1_024;
   public static final int MOST_DEPTH = 100;

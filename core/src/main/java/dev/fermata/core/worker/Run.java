@@ -282,10 +282,31 @@ final class Run {
     inbox.takeWoken();
     long heardOf = inbox.newest().getRevision();
     load.setWorkflow(id).setWorker(worker.router.self().getNode());
+    loadPage(load, heardOf, Loaded.newBuilder());
+  }
+
+  private void loadPage(Load.Builder load, long heardOf, Loaded.Builder soFar) {
+    var asked = soFar.hasNext() ? load.clone().setCursor(soFar.getNext()) : load;
     worker.router.askHome(
         id,
-        HomeRequest.newBuilder().setLoad(load),
-        then(response -> onLoaded(load, heardOf, response.getLoaded())));
+        HomeRequest.newBuilder().setLoad(asked),
+        then(response -> onPage(load, heardOf, soFar, response.getLoaded())));
+  }
+
+  private void onPage(Load.Builder load, long heardOf, Loaded.Builder soFar, Loaded page) {
+    if (!page.hasHistory() || (!soFar.hasNext() && !page.hasNext())) {
+      onLoaded(load, heardOf, page);
+    } else if (soFar.hasNext() && page.getRevision() != soFar.getRevision()) {
+      loadPage(load, heardOf, Loaded.newBuilder());
+    } else {
+      soFar.getHistoryBuilder().mergeFrom(page.getHistory());
+      soFar.clearNext().mergeFrom(page.toBuilder().clearHistory().build());
+      if (page.hasNext()) {
+        loadPage(load, heardOf, soFar);
+      } else {
+        onLoaded(load, heardOf, soFar.build());
+      }
+    }
   }
 
   private void onLoaded(Load.Builder load, long heardOf, Loaded loaded) {

@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.tuple.Limits;
 import java.util.function.Supplier;
 
 /** What one workflow may use up, so that a runaway stops alone. It is counted, never timed. */
@@ -12,7 +13,10 @@ enum Budget {
   SEQUEL(1_000, "calls and starts that wait for its commit", "Let those workflows start the rest."),
   SEQUEL_BYTES(4 << 20, "bytes of calls and starts that wait for its commit", "Send less."),
   UNSENT_BYTES(8 << 20, "bytes of requests that are open at once", "Call in batches."),
-  ANSWER_BYTES(8 << 20, "bytes of outside answers", "Have services answer with a reference."),
+  ANSWER_BYTES(
+      Limits.MAX_ANSWER_BYTES,
+      "bytes of outside answers",
+      "Have services answer with a reference."),
   OBSERVED_BYTES(128 << 20, "bytes of matched tuples in its journal", "Read less, or less often."),
   TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),
   MESSAGE_BYTES(1 << 20, "bytes in one request, input or result", "Send a reference instead.");
@@ -34,9 +38,13 @@ enum Budget {
 
   void check(long used, Supplier<Location> where) {
     if (used > most) {
-      throw new Stop(
-          Stop.HALTED,
-          "%s: a workflow may have %d %s at most. %s".formatted(where.get(), most, what, advice));
+      throw exceeded(where.get());
     }
+  }
+
+  Stop exceeded(Location where) {
+    return new Stop(
+        Stop.HALTED,
+        "%s: a workflow may have %d %s at most. %s".formatted(where, most, what, advice));
   }
 }

@@ -83,7 +83,8 @@ final class Captions {
     return switch (answer.getKind()) {
       case VALUE -> clip(answer.getBody());
       case FAILED -> "failed with " + answer.getStatus() + ": " + clip(answer.getBody());
-      case LOST, TIMED_OUT, CANCELLED, ACCEPTED, UNRECOGNIZED -> words(answer.getKind());
+      case LOST, TIMED_OUT, CANCELLED, ACCEPTED, OVER_LIMIT, UNRECOGNIZED ->
+          words(answer.getKind());
     };
   }
 

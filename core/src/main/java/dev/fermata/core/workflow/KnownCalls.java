@@ -59,7 +59,6 @@ final class KnownCalls {
   private int answers;
   private int waiters;
   private long awaitedBytes;
-  private long answerBytes;
 
   /** The same calls and answers, with no branch attached. */
   KnownCalls detachedCopy() {
@@ -72,7 +71,6 @@ final class KnownCalls {
     }
     copy.memos.addAll(memos);
     copy.answers = answers;
-    copy.answerBytes = answerBytes;
     return copy;
   }
 
@@ -95,7 +93,6 @@ final class KnownCalls {
       entry.recorded = true;
       entry.answer = answer;
       entry.answeredAs = ++answers;
-      answerBytes += answer.getBody().size();
       enqueue(entry);
     }
   }
@@ -152,7 +149,6 @@ final class KnownCalls {
 
   void checkBudget(Branch latest) {
     Budget.CALLS.check(entries.size(), latest::location);
-    Budget.ANSWER_BYTES.check(answerBytes, latest::location);
     Budget.UNSENT_BYTES.check(awaitedBytes, latest::location);
   }
 

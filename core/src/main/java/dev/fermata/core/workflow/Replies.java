@@ -49,6 +49,7 @@ final class Replies {
         kind = CallFailed.Kind.TIMED_OUT;
         problem = "timed out";
       }
+      case OVER_LIMIT -> throw Budget.ANSWER_BYTES.exceeded(where);
       case LOST, CANCELLED, ACCEPTED, UNRECOGNIZED -> {}
     }
     var intent = calling.intent();

@@ -1,0 +1,233 @@
+package dev.fermata.core.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.journal.Answers;
+import dev.fermata.core.journal.HistoryPages;
+import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Load;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Purge;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.Start;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a home writes for a workflow: each large thing once, and no value that keeps growing. */
+class StoredFormTest {
+  private static final String ID = "w";
+  private static final List<Owner> OWNERS =
+      List.of(Owner.newBuilder().setNode("ann").build(), Owner.newBuilder().setNode("bob").build());
+
+  /** A home on a store that counts. */
+  private static final class Replica implements Store {
+    final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    Home home = new Home(this);
+    long written;
+    int largest;
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return entries.get(key);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      written += key.length + value.length;
+      largest = Math.max(largest, value.length);
+      entries.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      entries.remove(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, Visitor visitor) {
+      var _ =
+          entries.subMap(from, to).entrySet().stream()
+              .allMatch(entry -> visitor.visit(entry.getKey(), entry.getValue()));
+    }
+
+    Workflow workflow() {
+      return Objects.requireNonNull(home.workflows.find(ID));
+    }
+
+    void restart() {
+      home.save();
+      home = new Home(this);
+    }
+
+    List<String> contents() {
+      home.save();
+      var hex = HexFormat.of();
+      return entries.entrySet().stream()
+          .map(it -> hex.formatHex(it.getKey()) + "=" + Arrays.hashCode(it.getValue()))
+          .toList();
+    }
+
+    History history() {
+      var whole = History.newBuilder();
+      for (var load = Load.newBuilder(); ; ) {
+        var page = History.newBuilder();
+        var next = HistoryPages.load(workflow(), load.build(), page);
+        assertThat(page.build().getSerializedSize()).isLessThan(2 << 20);
+        whole.mergeFrom(page.build());
+        if (next == null) {
+          return whole.build();
+        }
+        load.setCursor(next);
+      }
+    }
+  }
+
+  private final Replica replica = new Replica();
+  private long nonce;
+
+  @Test
+  void answersThatTrickleInAreWrittenOnce() {
+    apply(start(100_000));
+    apply(HomeCommand.newBuilder().setAppend(asking(IntStream.range(0, 500), 100)));
+    IntStream.range(0, 500).forEach(call -> apply(answer(call, Answer.Kind.ACCEPTED, 0)));
+    replica.restart();
+    long before = replica.written;
+    for (int call = 0; call < 500; call++) {
+      apply(answer(call, Answer.Kind.VALUE, 4_000));
+      replica.restart();
+    }
+    assertThat(replica.written - before).isLessThan(500 * 4_000 * 3 / 2);
+    assertThat(replica.history().getAnswersList()).hasSize(500);
+  }
+
+  @Test
+  void theLimitOnAnswersHoldsAsTheyArrive() {
+    apply(start(10));
+    apply(HomeCommand.newBuilder().setAppend(asking(IntStream.range(0, 40), 10)));
+    for (int call = 0; call < 40; call++) {
+      var receipt = replica.home.apply(answer(call, Answer.Kind.VALUE, 1_000_000).build(), 1);
+      assertThat(receipt.getReceipt()).isEqualTo(call < 8 ? Receipt.RECORDED : Receipt.TOO_LATE);
+      replica.restart();
+    }
+    assertThat(replica.largest).isEqualTo(1_000_000);
+    assertThat(replica.history().getAnswers(8).getKind()).isEqualTo(Answer.Kind.OVER_LIMIT);
+  }
+
+  /** Followers take their leader's saves, so it must not matter when a replica saved or loaded. */
+  @Test
+  void theStoreDependsOnTheCommandsAloneAndIsEmptyAfterThePurge() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new Random(seed);
+      var calm = new Replica();
+      var restless = new Replica();
+      for (int step = 0; step < 120; step++) {
+        var command = step == 0 ? start(size(random)) : any(random, calm.workflow());
+        var response = calm.home.apply(command.build(), step);
+        assertThat(restless.home.apply(command.build(), step)).isEqualTo(response);
+        switch (random.nextInt(3)) {
+          case 0 -> restless.restart();
+          case 1 -> restless.home.save();
+          default -> {}
+        }
+      }
+      assertThat(restless.history()).as("seed %d", seed).isEqualTo(calm.history());
+      assertThat(restless.contents()).as("seed %d", seed).isEqualTo(calm.contents());
+
+      var purge = Purge.newBuilder().setJournalsBefore(9_000).setOutcomesBefore(9_000);
+      restless.home.apply(HomeCommand.newBuilder().setCancel(ID).build(), 200);
+      restless.restart();
+      restless.home.apply(HomeCommand.newBuilder().setPurge(purge).build(), 9_000);
+      assertThat(restless.contents()).as("only the purge's cursors are left").hasSize(1);
+    }
+  }
+
+  private HomeCommand.Builder any(Random random, Workflow workflow) {
+    int call = random.nextInt(50);
+    return switch (random.nextInt(8)) {
+      case 0 -> answer(call, Answer.Kind.ACCEPTED, 0);
+      case 1, 2, 3 -> answer(call, Answer.Kind.VALUE, size(random));
+      case 4 ->
+          HomeCommand.newBuilder()
+              .setReclaim(
+                  Reclaim.newBuilder()
+                      .setWorkflow(ID)
+                      .setLost(OWNERS.get(call % 2))
+                      .setHeir(OWNERS.get(1 - call % 2))
+                      .setHandovers(workflow.handovers())
+                      .setNonce(++nonce));
+      case 5 -> HomeCommand.newBuilder().setExpire(ID);
+      default -> HomeCommand.newBuilder().setAppend(anyAppend(random, workflow));
+    };
+  }
+
+  private Append.Builder anyAppend(Random random, Workflow workflow) {
+    var append = Append.newBuilder().setWorkflow(ID).setWorker(OWNERS.getFirst()).setNonce(++nonce);
+    workflow.calls().unseen().forEach(answer -> append.addSeen(Answers.seen(answer)));
+    var progress = append.setRevision(workflow.revision()).getProgressBuilder();
+    for (int call : random.ints(4, 0, 50).toArray()) {
+      var kind = Intent.Kind.forNumber(call % 4);
+      progress.addIntents(intent(call, call * 20).setKind(kind).setTimeoutMillis(40));
+    }
+    progress.addCancels(key(random.nextInt(50)));
+    long from = Math.max(0, workflow.status().getEvents() - random.nextInt(3));
+    progress.getSegmentBuilder().setFrom(from).setCount(3).setEvents(bytes(size(random)));
+    if (random.nextInt(40) == 0) {
+      append.setEnding(Ending.newBuilder().setCommitted(true).setResult(bytes(size(random))));
+    }
+    return append;
+  }
+
+  private static int size(Random random) {
+    return random.nextInt(2_000);
+  }
+
+  private void apply(HomeCommand.Builder command) {
+    replica.home.apply(command.build(), 1);
+  }
+
+  private static HomeCommand.Builder start(int inputBytes) {
+    return HomeCommand.newBuilder()
+        .setStart(Start.newBuilder().setWorkflow(ID).setInput(bytes(inputBytes)));
+  }
+
+  private Append.Builder asking(IntStream calls, int requestBytes) {
+    var append = Append.newBuilder().setWorkflow(ID).setWorker(OWNERS.getFirst()).setNonce(++nonce);
+    calls.forEach(call -> append.getProgressBuilder().addIntents(intent(call, requestBytes)));
+    return append.setRevision(replica.workflow().revision());
+  }
+
+  private static Intent.Builder intent(int call, int requestBytes) {
+    return Intent.newBuilder().setCall(key(call)).setRequest(bytes(requestBytes));
+  }
+
+  private static HomeCommand.Builder answer(int call, Answer.Kind kind, int bodyBytes) {
+    var answer = Answer.newBuilder().setCall(key(call)).setKind(kind).setBody(bytes(bodyBytes));
+    return HomeCommand.newBuilder().setInput(Input.newBuilder().setWorkflow(ID).addAnswers(answer));
+  }
+
+  private static ByteString key(int call) {
+    return ByteString.copyFromUtf8("call " + call);
+  }
+
+  private static ByteString bytes(int size) {
+    return ByteString.copyFrom(new byte[size]);
+  }
+}
