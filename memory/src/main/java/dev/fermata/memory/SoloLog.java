@@ -7,6 +7,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,7 @@ final class SoloLog<C, R> implements Log<C, R> {
 
   @Override
   public Report report() {
-    return new Report(term, leader(), List.of(node), List.of(), true, appliedIndex, "");
+    return new Report(term, leader(), List.of(node), List.of(), true, appliedIndex, "", Map.of());
   }
 
   @Override

@@ -35,7 +35,7 @@ final class Elections {
   private final Engine engine;
   private final Map<String, Envelope> granted = new LinkedHashMap<>();
   private final Set<String> unanswered = new LinkedHashSet<>();
-  private final Set<String> grantingLearners = new LinkedHashSet<>();
+  private final Set<String> grantingNonVoters = new LinkedHashSet<>();
   private @Nullable RaftMessage campaign;
   private long askedAt;
 
@@ -73,7 +73,7 @@ final class Elections {
   void ask(String voter, RaftMessage request) {
     if (request != campaign) {
       begin(request);
-      learnersToHear().forEach(learner -> ask(learner, request));
+      nonVotersToHear().forEach(other -> ask(other, request));
     }
     if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
       return;
@@ -84,7 +84,7 @@ final class Elections {
     }
     unanswered.add(voter);
     askedAt = host.now();
-    var envelope = guard.post.envelope(request.getTerm());
+    var envelope = guard.post.envelope(request.getTerm()).setFences(log.fences());
     if (request instanceof VoteRequest vote) {
       envelope.setVoteRequest(candidacy.setSticky(vote.isSticky()));
     } else {
@@ -102,18 +102,47 @@ final class Elections {
     campaignRound = again ? Math.min(campaignRound, guard.post.round()) : guard.post.round();
     campaign = request;
     granted.clear();
-    grantingLearners.clear();
+    grantingNonVoters.clear();
     unanswered.clear();
     refused = false;
+    if (request instanceof VoteRequest
+        && !log.isProven()
+        && host.enforces(Rule.CANDIDATE_TAKES_AN_INCARNATION)) {
+      guard.incarnations.renew(request.getTerm());
+    }
+  }
+
+  /** All whose votes make an election unanimous, this replica included. */
+  Stream<String> electorate() {
+    return Stream.concat(engine.voters().stream(), nonVotersToHear());
+  }
+
+  private Stream<String> nonVotersToHear() {
+    return Stream.concat(learnersToHear().stream(), leavers().stream());
   }
 
   /** A learner that was promoted unknown to this replica refuses, and stands itself. */
   private List<String> learnersToHear() {
-    boolean needed =
-        engine.voters().size() % 2 == 0
-            && !isVouchedFor()
-            && host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEARNERS);
-    return needed ? engine.members().getLearnersList() : List.of();
+    return mayMissAQuorum() && host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEARNERS)
+        ? engine.members().getLearnersList()
+        : List.of();
+  }
+
+  /** Voters that must still be heard, since their removal is not known to be committed. */
+  List<String> leavers() {
+    if (engine.members().getIndex() <= engine.commit()
+        || !mayMissAQuorum()
+        || !host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEAVERS)) {
+      return List.of();
+    }
+    return guard.owner.applied().getMembers().getVotersList().stream()
+        .filter(voter -> !engine.isMember(voter))
+        .toList();
+  }
+
+  /** With one voter more, an even group has quorums that share only damaged disks with it. */
+  private boolean mayMissAQuorum() {
+    return engine.voters().size() % 2 == 0 && !isVouchedFor();
   }
 
   void tick() {
@@ -183,7 +212,7 @@ final class Elections {
 
   /** Sends the library's answer to a request. */
   void answer(String candidate, Envelope request, RaftMessage answer) {
-    var envelope = guard.post.answer(request, answer.getTerm());
+    var envelope = guard.post.answer(request, answer.getTerm()).setFences(log.fences());
     if (yielding && log.isProven()) {
       envelope.setStanding(Standing.UNPROVEN);
     }
@@ -217,13 +246,13 @@ final class Elections {
     if (vote.getAnswersStart() != guard.post.start
         || vote.getAnswersRound() <= campaignRound
         || engine.leader() != null
-        || !engine.isMember(voter)) {
+        || !(engine.isMember(voter) || leavers().contains(voter))) {
       return;
     }
     if (engine.voters().contains(voter)) {
       granted.put(voter, vote);
     } else {
-      grantingLearners.add(voter);
+      grantingNonVoters.add(voter);
     }
     if (isProvenMajority() || (isUnanimous() && !isMostlyLost())) {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
@@ -265,9 +294,9 @@ final class Elections {
 
   /** Those that a unanimous vote needs, and that have not granted the latest request. */
   List<String> missingVoters() {
-    return Stream.concat(engine.voters().stream(), learnersToHear().stream())
+    return electorate()
         .filter(voter -> !voter.equals(host.self) && !granted.containsKey(voter))
-        .filter(learner -> !grantingLearners.contains(learner))
+        .filter(other -> !grantingNonVoters.contains(other))
         .toList();
   }
 

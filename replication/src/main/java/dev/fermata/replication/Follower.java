@@ -6,15 +6,6 @@ import org.jspecify.annotations.Nullable;
 /** What a leader knows of another node in one term. Rounds are the leader's own. */
 final class Follower {
   /**
-   * What an unproven start must meet.
-   *
-   * @param index it must hold the log up to here
-   * @param round the other members must answer something later than this
-   * @param unanimous they need not, because all of them elected this leader
-   */
-  record Admission(long index, long round, boolean unanimous) {}
-
-  /**
    * A large append on its way.
    *
    * @param last the index of its last entry, whose term is {@code lastTerm}
@@ -33,11 +24,11 @@ final class Follower {
   boolean proven;
   @Nullable Admission admission;
 
-  /** The start that has met its admission, to be told so with every message. */
-  long admits;
-
   long answeredRound;
   long answeredAt;
+
+  /** The latest round that this start has answered with all of its fences durable. */
+  long storedRound;
 
   /** When it last gave an answer that keeps the leader in office. */
   long countedAt;

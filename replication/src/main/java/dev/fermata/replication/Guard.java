@@ -37,6 +37,9 @@ final class Guard implements Engine.Listener {
     /** An entry that the log should have could not be read. */
     void onUnreadable(long index);
 
+    /** Another incarnation of this node has taken its place, so its guard must start afresh. */
+    void onSuperseded();
+
     /** So much is waiting for the disk that no more entries should be made or taken. */
     boolean isCongested();
 
@@ -51,6 +54,7 @@ final class Guard implements Engine.Listener {
   final Post post;
   final Engine engine;
   final Elections elections;
+  final Incarnations incarnations;
 
   /** The index above which some member still needs the log, as its latest leader saw it. */
   long wantedAbove = Long.MAX_VALUE;
@@ -64,6 +68,7 @@ final class Guard implements Engine.Listener {
     this.log = log;
     this.owner = owner;
     post = new Post(host, group, log);
+    incarnations = new Incarnations(host, group, log, post);
     engine = new Engine(host, group, log, owner.applied(), this);
     elections = new Elections(this);
   }
@@ -78,8 +83,16 @@ final class Guard implements Engine.Listener {
   }
 
   void receive(String from, Envelope envelope) {
-    if (envelope.getAdmits() == post.start && !log.isProven()) {
-      log.prove();
+    incarnations.mergeFences(envelope);
+    if (incarnations.retireIfSuperseded()) {
+      owner.onSuperseded();
+      return;
+    }
+    if (envelope.hasSuperseded() || incarnations.refuses(from, envelope)) {
+      return;
+    }
+    if (envelope.hasAdmit()) {
+      incarnations.onAdmit(envelope.getAdmit());
     }
     handling = envelope;
     int term = envelope.getTerm();
@@ -99,7 +112,7 @@ final class Guard implements Engine.Listener {
         elections.holdBack(0);
         engine.deliver(Translation.takeOver(from, term, envelope.getTakeOver()));
       }
-      case FETCH, CHUNK, DIFF, BODY_NOT_SET -> {}
+      case FETCH, CHUNK, DIFF, SUPERSEDED, BODY_NOT_SET -> {}
     }
     handling = Envelope.getDefaultInstance();
   }
@@ -144,7 +157,7 @@ final class Guard implements Engine.Listener {
     Envelope.Builder answer = post.answer(handling, success.getTerm());
     if (handling.hasPing()) {
       answer.setStanding(log.durableStanding()).setPong(Signal.getDefaultInstance());
-      post.sendNow(leader, answer, false);
+      post.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);
       return;
     }
     answer.setAccepted(

@@ -12,6 +12,7 @@ import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.StateHead;
 import dev.fermata.replication.store.Recovery;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +118,8 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
         List.copyOf(applied.getMembers().getLearnersList()),
         false,
         applied.getIndex(),
-        retired ? "it has retired" : "reading its log");
+        retired ? "it has retired" : "reading its log",
+        Map.of());
   }
 
   @Override

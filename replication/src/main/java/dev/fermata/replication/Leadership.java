@@ -1,6 +1,5 @@
 package dev.fermata.replication;
 
-import dev.fermata.replication.Follower.Admission;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Envelope;
@@ -18,7 +17,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** One term as leader: decides how much each answer counts, and which replicas to admit. */
+/** One term as leader: decides how much each answer counts. */
 final class Leadership {
   /** A follower is pinged after this much silence, as its disk may be holding its answers back. */
   private static final long QUIET_MILLIS = 150;
@@ -47,6 +46,7 @@ final class Leadership {
   private final DurableLog log;
   private final Engine engine;
   private final Feeder feeder;
+  private final Admissions admissions;
   private final Map<String, Follower> followers = new LinkedHashMap<>();
 
   Leadership(Guard guard) {
@@ -57,6 +57,7 @@ final class Leadership {
     term = log.term();
     firstIndex = log.last() + 1;
     feeder = new Feeder(guard, this);
+    admissions = new Admissions(guard, this);
     confirmations = new Confirmations(guard, this);
     reshaper = new Reshaper(guard, this);
     others(engine.members()).forEach(this::follower);
@@ -94,7 +95,7 @@ final class Leadership {
   }
 
   Envelope.Builder envelopeFor(Follower follower) {
-    return guard.post.envelope(term).setAdmits(follower.proven ? 0 : follower.admits);
+    return admissions.attach(follower, guard.post.envelope(term));
   }
 
   /** Does not wait for the leader's entries to be durable, but a lone voter's term may not be. */
@@ -124,6 +125,7 @@ final class Leadership {
         pingIfQuiet(follower);
       }
     }
+    guard.elections.leavers().forEach(leaver -> pingIfQuiet(follower(leaver)));
     guard.wantedAbove = lowestPlaceKept();
     boolean deserted =
         reachedByMajority(Long.MAX_VALUE, f -> f.countedAt) < host.now() - Host.TIMEOUT_MILLIS
@@ -150,7 +152,7 @@ final class Leadership {
       }
       if (reply.hasAccepted()) {
         long index = reply.getAccepted().getIndex();
-        considerAdmitting(follower, index);
+        admissions.onAccepted(follower, reply);
         acknowledge(follower, proven, index, reply.getAccepted().getFlow());
       } else if (reply.hasRejected()) {
         onRejected(follower, proven, reply);
@@ -173,6 +175,10 @@ final class Leadership {
       follower.start = reply.getStart();
       follower.admission = null;
       follower.heldIndex = 0;
+      follower.storedRound = 0;
+    }
+    if (!reply.getFencesUnsynced()) {
+      follower.storedRound = Math.max(follower.storedRound, round);
     }
     boolean proven = reply.getStanding() == Standing.PROVEN;
     if (latest) {
@@ -185,35 +191,11 @@ final class Leadership {
     if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_CONFIRM)) {
       follower.confirmedRound = Math.max(follower.confirmedRound, round);
     }
-    if (proven || (follower.admission != null && follower.admission.unanimous())) {
+    if (proven || (follower.admission != null && follower.admission.unanimous)) {
       follower.countedAt = host.now();
     }
     follower.answeredAt = host.now();
     return true;
-  }
-
-  private void considerAdmitting(Follower follower, long heldIndex) {
-    Admission admission = follower.admission;
-    if (admission != null
-        && follower.admits != follower.start
-        && heldIndex >= admission.index()
-        && (admission.unanimous() || othersAnsweredSince(admission.round(), follower))) {
-      follower.admits = follower.start;
-      ping(follower);
-    }
-  }
-
-  private boolean othersAnsweredSince(long round, Follower newcomer) {
-    // A member whose removal is not yet committed could still win with a forgotten vote.
-    boolean settled = engine.members().getIndex() <= engine.commit();
-    boolean everyone =
-        others(engine.members())
-            .map(this::follower)
-            .allMatch(other -> other == newcomer || other.answeredRound > round);
-    long provenRound =
-        reachedByMajority(Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.answeredRound : 0);
-    return provenRound > round
-        && ((settled && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
   }
 
   private void onRejected(Follower follower, boolean proven, Envelope reply) {

@@ -38,6 +38,7 @@ final class Post {
         .setStart(start)
         .setRound(++round)
         .setStanding(log.standing())
+        .setIncarnation(log.incarnation())
         .setTerm(term);
   }
 

@@ -33,7 +33,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final int group;
   private final Function<StateHead, Applier<C, R>> appliers;
   private final DurableLog log;
-  private final String damage;
+  private String damage;
   private final CopySender sender;
   private Applier<C, R> applier;
   private Arrears arrears;
@@ -204,7 +204,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         List.copyOf(members.getLearnersList()),
         log.durableStanding() == Standing.PROVEN,
         arrears.last(),
-        waitingFor());
+        waitingFor(),
+        log.fences().getLowestMap());
   }
 
   private String waitingFor() {
@@ -220,6 +221,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void vouch() {
     guard.elections.vouch();
+    if (log.incarnation() < log.fenceOf(host.self)) {
+      guard.incarnations.renew(log.term());
+    }
     log.prove();
   }
 
@@ -268,6 +272,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public void onUnreadable(long index) {
     log.trimUpTo(Math.min(index, applier.store.flushedIndex()));
+  }
+
+  @Override
+  public void onSuperseded() {
+    damage = "its node has since run on another machine or disk";
+    restartEngine();
   }
 
   @Override

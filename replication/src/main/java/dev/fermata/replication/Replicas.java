@@ -14,6 +14,7 @@ import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
@@ -51,6 +52,11 @@ public final class Replicas implements Logs {
 
   public Replicas(String self, Loop loop, Disk disk, Settings settings) {
     host = new Host(self, loop, disk, settings);
+  }
+
+  /** Reports each event to this counter, on the loop. */
+  public void countWith(Consumer<ReplicaEvent> counter) {
+    host.countWith(counter);
   }
 
   @Override

@@ -34,6 +34,13 @@ class RulesTest {
   private static Story storyOf(Rule rule) {
     return switch (rule) {
       case DISTRUST_DISKS -> new Story(3, RulesTest::laggardMeetsEmptyDisk, "lost write");
+      case REFUSE_OLD_INCARNATIONS -> new Story(3, RulesTest::laggardMeetsOldMachine, "lost write");
+      case FENCES_REACH_LATER_MEMBERS ->
+          new Story(3, RulesTest::laterMemberMeetsOldMachine, "lost write");
+      case CANDIDATE_TAKES_AN_INCARNATION ->
+          new Story(3, RulesTest::copyIsElectedAndOriginalReturns, "lost write");
+      case EVEN_UNANIMITY_HEARS_LEAVERS ->
+          new Story(3, RulesTest::uncommittedRemovalMeetsEmptyDisk, "lost write");
       case UNPROVEN_VOTES_NEED_UNANIMITY ->
           new Story(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
       case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
@@ -76,6 +83,64 @@ class RulesTest {
     s.writeOn("BC");
     s.connectAll();
     s.writeOn("ABC");
+    s.expectWhole("ABC");
+  }
+
+  private static void laggardMeetsOldMachine(Script s) {
+    MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
+    s.expectWhole("ABC");
+    oldMachineReturns(s, old, "C");
+  }
+
+  /**
+   * C is out of the group while B changes machines. It comes back proven, and needs no admission.
+   */
+  private static void laterMemberMeetsOldMachine(Script s) {
+    s.a.ledger.log.moveTo(Script.names("AB"));
+    s.expectWhole("AB");
+    s.links = (from, _, sent) -> from != s.c || !sent.hasPreVoteRequest();
+    MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
+    s.expectWhole("AB");
+    s.keepMovingTo("ABC");
+    s.expectWhole("ABC");
+    oldMachineReturns(s, old, "C");
+  }
+
+  /** B's disk is copied to a new machine while the others reboot, and that copy wins the vote. */
+  private static void copyIsElectedAndOriginalReturns(Script s) {
+    s.links = (from, _, sent) -> from == s.b || !sent.hasPreVoteRequest();
+    MemoryDisk old = s.b.replaceMachine(s.b.disk.image());
+    s.a.restart(MemoryDisk::cutPower);
+    s.c.restart(MemoryDisk::cutPower);
+    s.expectWhole("ABC");
+    s.connect("AB");
+    s.write(s.b);
+    s.connect("BC");
+    s.b.moveTo(old);
+    s.writeOn("BC");
+  }
+
+  /** A and the new B commit without the laggard, which is then left alone with the old B. */
+  private static void oldMachineReturns(Script s, MemoryDisk old, String laggard) {
+    s.connect("AB");
+    s.writeOn("AB");
+    s.connect("B" + laggard);
+    s.b.moveTo(old);
+    s.writeOn("B" + laggard);
+    s.connectAll();
+    s.expectWhole("AB" + laggard);
+  }
+
+  /** Only A's log has C's removal. B and C commit without A, and then B is wiped. */
+  private static void uncommittedRemovalMeetsEmptyDisk(Script s) {
+    s.connect("BC");
+    s.a.ledger.log.moveTo(Script.names("AB"));
+    s.writeOn("BC");
+    s.connect("AB");
+    s.b.restart(MemoryDisk::wipe);
+    s.writeOn("AB");
+    s.connectAll();
+    s.runFor(8000);
     s.expectWhole("ABC");
   }
 
@@ -142,8 +207,11 @@ class RulesTest {
     boolean[] asleep = {false};
     s.d.open(false);
     s.e.open(false);
-    s.links = (from, to, sent) -> !(asleep[0] |= promotesD(sent)) || (from != s.c && to != s.c);
     s.keepMovingTo("ABCDE");
+    // Neither newcomer is admitted without C, so this has both admitted at the same time.
+    s.connect("ABDE");
+    s.runFor(500);
+    s.links = (from, to, sent) -> !(asleep[0] |= promotesD(sent)) || (from != s.c && to != s.c);
     if (!s.runUntil(() -> s.a.report().voters().size() == 5, 10_000)) {
       s.connectAll();
       s.runUntil(() -> s.a.report().voters().size() == 5, 10_000);
@@ -333,7 +401,7 @@ class RulesTest {
 
   private static void allCrashUnderLoad(Script s) {
     s.keepWriting(1);
-    for (int round = 0; round < 10 && s.failures.isEmpty(); round++) {
+    for (int round = 0; round < 30 && s.failures.isEmpty(); round++) {
       s.runFor(1500);
       s.servers.forEach(server -> server.restart(MemoryDisk::crash));
       s.expectWhole("ABC");

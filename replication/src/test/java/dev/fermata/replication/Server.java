@@ -17,7 +17,7 @@ final class Server {
   private static final int GROUP = 7;
 
   final String name;
-  final MemoryDisk disk;
+  MemoryDisk disk;
   MemoryLoop loop;
 
   /** Null while the process is down, or does not hold the group. */
@@ -92,6 +92,22 @@ final class Server {
   void restart(Consumer<MemoryDisk> fate) {
     stop(fate);
     start(false);
+  }
+
+  /** Stops this machine as it is, marks included, and starts the node on a new one. */
+  MemoryDisk replaceMachine(MemoryDisk.Image folder) {
+    var next = new MemoryDisk(world.scheduler.newRandom());
+    next.restore(folder);
+    return moveTo(next);
+  }
+
+  /** Starts the node on another machine, and returns the one that it leaves. */
+  MemoryDisk moveTo(MemoryDisk machine) {
+    MemoryDisk left = disk;
+    stop(MemoryDisk::crash);
+    disk = machine;
+    start(false);
+    return left;
   }
 
   void receive(Server from, ByteString message) {

@@ -82,7 +82,7 @@ final class ControlLeader implements Server {
 
   private Mandate.Builder mandate() {
     var report = log.report();
-    var mandate = Mandate.newBuilder().setTerm(term);
+    var mandate = Mandate.newBuilder().setTerm(term).putAllIncarnations(report.incarnations());
     for (var voter : report.voters()) {
       if (!voter.equals(report.leader())) {
         mandate.addFollowers(voter);

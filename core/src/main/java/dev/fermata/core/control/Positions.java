@@ -6,6 +6,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Asking;
 import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Polls;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
@@ -87,7 +88,7 @@ public final class Positions implements Sequencer {
   private final class Batch {
     private final List<Consumer<Position>> askers;
     private final List<String> polled = witnesses.choose();
-    private final Map<String, Long> terms = new HashMap<>();
+    private final Map<String, Polls.Answer> terms = new HashMap<>();
     private Runnable endPoll = () -> {};
     private Loop.Timer patience = () -> {};
     private @Nullable Asking confirming;
@@ -107,8 +108,8 @@ public final class Positions implements Sequencer {
       }
     }
 
-    private void onTerm(String witness, long term) {
-      terms.put(witness, term);
+    private void onTerm(String witness, Polls.Answer answer) {
+      terms.put(witness, answer);
       shareIfUpheld();
     }
 

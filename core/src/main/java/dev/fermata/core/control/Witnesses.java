@@ -1,6 +1,7 @@
 package dev.fermata.core.control;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Polls;
 import dev.fermata.core.schema.Mandate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,12 +58,16 @@ final class Witnesses {
     return chosen.size() < needed(mandate) ? List.of() : chosen;
   }
 
-  /** Whether the leader and those who were found in its term are a majority. */
-  static boolean uphold(Mandate mandate, Map<String, Long> terms) {
+  /** Whether the leader and those found in its term are a majority, replaced machines aside. */
+  static boolean uphold(Mandate mandate, Map<String, Polls.Answer> answers) {
     int agreeing = 0;
     for (var follower : mandate.getFollowersList()) {
-      var term = terms.get(follower);
-      agreeing += term != null && term == mandate.getTerm() ? 1 : 0;
+      var answer = answers.get(follower);
+      if (answer != null
+          && answer.term() == mandate.getTerm()
+          && answer.incarnation() >= mandate.getIncarnationsOrDefault(follower, 0)) {
+        agreeing++;
+      }
     }
     return agreeing >= needed(mandate);
   }

@@ -1,6 +1,7 @@
 package dev.fermata.core.port;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ public interface Log<C, R> {
    * @param learners members that are still catching up
    * @param appliedIndex how far it knows the log to be committed; a follower's state may trail that
    * @param waitingFor why this replica cannot serve yet, in words for an operator; empty if it can
+   * @param incarnations the latest known incarnation of each node; 0 for one that is left out. A
+   *     machine with a lower one has been replaced, and must not be believed
    */
   record Report(
       long term,
@@ -29,7 +32,8 @@ public interface Log<C, R> {
       List<String> learners,
       boolean proven,
       long appliedIndex,
-      String waitingFor) {}
+      String waitingFor,
+      Map<String, Long> incarnations) {}
 
   /** Proposes a command. The callback runs straight after it was applied here, before the next. */
   void propose(C command, Consumer<R> applied);

@@ -6,20 +6,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Asks replicas which term they are in. Only one that is proven answers, since any other may have
  * forgotten a later term. Each is asked once, and the asker must be ready for silence.
  */
 public final class Polls {
+  /** A term that a replica was in, and which incarnation of its node said so. */
+  public record Answer(long term, long incarnation) {}
+
+  private final String self;
   private final int lane;
   private final Leaders leaders;
   private final BiConsumer<String, Packet> send;
-  private final Map<Long, ObjLongConsumer<String>> open = new HashMap<>();
+  private final Map<Long, BiConsumer<String, Answer>> open = new HashMap<>();
   private long nextId;
 
-  Polls(int lane, Loop loop, Leaders leaders, BiConsumer<String, Packet> send) {
+  Polls(String self, int lane, Loop loop, Leaders leaders, BiConsumer<String, Packet> send) {
+    this.self = self;
     this.lane = lane;
     this.leaders = leaders;
     this.send = send;
@@ -28,7 +32,7 @@ public final class Polls {
   }
 
   /** Reports each node with a term that it was in after this call. Returns what ends the poll. */
-  public Runnable ask(int group, List<String> nodes, ObjLongConsumer<String> answered) {
+  public Runnable ask(int group, List<String> nodes, BiConsumer<String, Answer> answered) {
     long id = nextId++;
     open.put(id, answered);
     var poll =
@@ -41,6 +45,7 @@ public final class Polls {
     var report = leaders.reportHere(poll.getGroup());
     if (report != null && report.proven()) {
       var answer = Packet.newBuilder().setLane(poll.getReplyLane()).setId(poll.getId());
+      answer.setIncarnation(report.incarnations().getOrDefault(self, 0L));
       send.accept(node, answer.setTerm(report.term()).build());
     }
   }
@@ -48,7 +53,7 @@ public final class Polls {
   void onTerm(String node, Packet answer) {
     var answered = open.get(answer.getId());
     if (answered != null) {
-      answered.accept(node, answer.getTerm());
+      answered.accept(node, new Answer(answer.getTerm(), answer.getIncarnation()));
     }
   }
 }

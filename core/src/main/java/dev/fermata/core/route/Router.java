@@ -68,7 +68,7 @@ public final class Router {
     this.network = network;
     this.liveness = new Liveness(self, lane, loop, network);
     this.leaders = new Leaders(self.getNode(), liveness);
-    this.polls = new Polls(lane, loop, leaders, this::send);
+    this.polls = new Polls(self.getNode(), lane, loop, leaders, this::send);
     this.flow = new FlowControl(loop, network);
     // A response to an earlier start of this node must match no request of this one.
     this.nextId = loop.random().nextLong();

@@ -61,6 +61,7 @@ final class Node {
   private final ServiceHeaders serviceHeaders;
   private final Directory directory;
   private final Threads threads;
+  private final ReplicaMetrics replicaMetrics;
   private final List<Lane> lanes = new ArrayList<>();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
@@ -85,6 +86,7 @@ final class Node {
 
     var storage = outcomeOf(opening);
     var metrics = new Metrics(outcomeOf(metering).registry());
+    replicaMetrics = new ReplicaMetrics(outcomeOf(metering).registry());
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
     var commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
@@ -114,6 +116,7 @@ final class Node {
         () -> {
           var network = transport.endpoint(index);
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), REPLICATION);
+          logs.countWith(replicaMetrics);
           var outside = new HttpOutside(threads.vertx(), loop, serviceHeaders, shareOfSockets());
           var lane = new Lane(commons, index, loop, network, logs, outside);
           network.deliverTo(lane);

@@ -7,6 +7,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.schema.Envelope;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one loop share. */
@@ -24,6 +25,7 @@ public final class Host {
   public final CopyBudget copies;
 
   private Logs.@Nullable Wire wire;
+  private Consumer<ReplicaEvent> counter = _ -> {};
   private long entriesApplied;
 
   /** Starts high, so that a time of 0 means long ago. */
@@ -40,6 +42,14 @@ public final class Host {
 
   public void connect(Logs.Wire wire) {
     this.wire = wire;
+  }
+
+  public void countWith(Consumer<ReplicaEvent> counter) {
+    this.counter = counter;
+  }
+
+  public void count(ReplicaEvent event) {
+    counter.accept(event);
   }
 
   public void send(String node, int group, Envelope envelope, boolean bulk) {

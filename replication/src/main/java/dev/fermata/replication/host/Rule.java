@@ -7,6 +7,16 @@ package dev.fermata.replication.host;
 public enum Rule {
   /** A replica starts unproven unless the outside mark vouches for its disk. */
   DISTRUST_DISKS,
+  /** A mark speaks for one machine only, so messages from a superseded incarnation are refused. */
+  REFUSE_OLD_INCARNATIONS,
+  /**
+   * A leader's fences go to every follower that may lack them, such as a member that joins later.
+   */
+  FENCES_REACH_LATER_MEMBERS,
+  /** An unproven candidate proves itself by winning, so its voters fence its older incarnations. */
+  CANDIDATE_TAKES_AN_INCARNATION,
+  /** Half of an even group may hold the removal of a voter that went on to commit with the rest. */
+  EVEN_UNANIMITY_HEARS_LEAVERS,
   /** Votes count if they are a proven majority for a proven candidate, or else unanimous. */
   UNPROVEN_VOTES_NEED_UNANIMITY,
   /** Not even a unanimous vote counts if most of the voters know that they have lost data. */

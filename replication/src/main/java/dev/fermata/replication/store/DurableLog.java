@@ -7,6 +7,7 @@ import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.Fences;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Mark;
 import dev.fermata.replication.schema.Point;
@@ -34,6 +35,7 @@ public final class DurableLog {
     long last;
     int term;
     Standing standing = Standing.LOST;
+    Fences fences = Fences.getDefaultInstance();
     boolean handedOver;
   }
 
@@ -48,6 +50,7 @@ public final class DurableLog {
   private long durableIndex;
   private int durableTerm;
   private Standing durableStanding;
+  private Fences durableFences;
   private long unsyncedBytes;
   private long appendedAt;
   private boolean closed;
@@ -62,6 +65,7 @@ public final class DurableLog {
     durableIndex = head.getLast();
     durableTerm = head.getTerm();
     durableStanding = head.getStanding();
+    durableFences = fences();
     recent.restartAt(head.getCommit() + 1);
     tail.forEach(recent::add);
   }
@@ -79,13 +83,30 @@ public final class DurableLog {
     return head.getStanding();
   }
 
-  /** The standing that a crash would leave. */
+  /** The same, except that it is proven only once that would survive a crash. */
   public Standing durableStanding() {
-    return durableStanding;
+    return isProven() ? durableStanding : standing();
   }
 
   public boolean isProven() {
     return standing() == Standing.PROVEN;
+  }
+
+  public long incarnation() {
+    return head.getIncarnation();
+  }
+
+  public Fences fences() {
+    return head.getFences();
+  }
+
+  /** The lowest incarnation of a node that still counts. */
+  public long fenceOf(String node) {
+    return fences().getLowestOrDefault(node, 0);
+  }
+
+  public boolean areFencesDurable() {
+    return durableFences.equals(fences());
   }
 
   /** The log holds the entries above this index. */
@@ -144,15 +165,36 @@ public final class DurableLog {
 
   public void prove() {
     head.setStanding(Standing.PROVEN).clearFarewell();
+    raiseFence(host.self, incarnation());
     write();
   }
 
+  /** Records that this disk lacks something that its node has acknowledged. */
+  public void markLost() {
+    head.setStanding(Standing.LOST);
+    write();
+  }
+
+  public void setIncarnation(long incarnation) {
+    head.setIncarnation(incarnation);
+    write();
+  }
+
+  /** Does nothing if the node's fence is that high already. */
+  public void raiseFence(String node, long incarnation) {
+    if (incarnation > fenceOf(node)) {
+      head.setFences(fences().toBuilder().putLowest(node, incarnation).build());
+      write();
+    }
+  }
+
   /**
-   * Only the first is worth a write of its own, since it ends a founder's right to lead replicas
-   * that have nothing. Later ones just let a restart apply more before it hears of a leader.
+   * Advances the commit index. Two commits are worth a write of their own: the first, which ends a
+   * founder's right to lead replicas that have nothing, and a change of members, which ends the
+   * need to hear the former ones. Others just let a restart apply more before it hears of a leader.
    */
   public void setCommit(long index) {
-    if (commit() == StateStore.GENESIS) {
+    if (commit() == StateStore.GENESIS || recent.get(index).hasMembers()) {
       write();
     }
     head.setCommit(index);
@@ -261,6 +303,7 @@ public final class DurableLog {
     write.last = last();
     write.term = term();
     write.standing = standing();
+    write.fences = fences();
     if (!closed) {
       changes.addAll(write.changes);
       changes.add(new Change.Put(Keys.head(group), Seal.seal(head.setMark(mark).build())));
@@ -277,6 +320,7 @@ public final class DurableLog {
     durableIndex = write.last;
     durableTerm = write.term;
     durableStanding = write.standing;
+    durableFences = write.fences;
     unsyncedBytes -= write.bytes;
     write.waiters.forEach(Runnable::run);
     afterSync.run();

@@ -53,7 +53,7 @@ public final class Recovery {
     } else {
       head = LogHead.newBuilder().setFloor(reached).setLast(reached).setLastTerm(reachedTerm);
       if (found != null) {
-        head.setFarewell(found.getFarewell());
+        head.setFarewell(found.getFarewell()).setFences(found.getFences());
       }
       if (!founds) {
         lose(reached == StateStore.GENESIS ? EMPTY : "its log is missing");

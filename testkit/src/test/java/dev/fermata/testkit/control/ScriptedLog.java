@@ -3,6 +3,7 @@ package dev.fermata.testkit.control;
 import dev.fermata.core.port.Log;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A leader's log that does nothing by itself. */
@@ -24,7 +25,7 @@ final class ScriptedLog<C, R> implements Log<C, R> {
 
   @Override
   public Report report() {
-    return new Report(7, leader(), voters, List.of(), proven, 0, "");
+    return new Report(7, leader(), voters, List.of(), proven, 0, "", Map.of());
   }
 
   @Override

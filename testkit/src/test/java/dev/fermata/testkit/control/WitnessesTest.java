@@ -65,6 +65,19 @@ class WitnessesTest {
   }
 
   @Test
+  void aWitnessOnAReplacedMachineDoesNotCount() {
+    testify(0, TERM);
+    testify(1, TERM);
+    var mandate = Mandate.newBuilder().setTerm(TERM).addAllFollowers(FOLLOWERS);
+    stage.answer(
+        stage.asked.size() - 1,
+        ControlResponse.newBuilder()
+            .setFirst(Position.newBuilder().setTerm(TERM).setCounter(2))
+            .setMandate(mandate.putIncarnations(stage.sent.getFirst().node(), 1)));
+    assertThat(got).isEmpty();
+  }
+
+  @Test
   void whatWasSaidForAnEarlierRequestDoesNotCount() {
     ask();
     grant(3, FOLLOWERS);

@@ -1,0 +1,142 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.Admission.Step;
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
+import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.schema.Admit;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Fences;
+import dev.fermata.replication.store.DurableLog;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Admits a leader's unproven followers, each under a new incarnation, and spreads the fences.
+ *
+ * <p>Invariant: a follower is admitted only after the other members, still in this leader's term,
+ * have stored its fence, and it holds the log as far as the leader had it when the fence was
+ * raised. So it has all that an earlier disk of its node acknowledged, no forgotten vote can elect
+ * anybody, and no earlier disk counts again. Compare recovery in Viewstamped Replication Revisited.
+ */
+final class Admissions {
+  private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
+
+  private final Guard guard;
+  private final Leadership leadership;
+  private final Host host;
+  private final DurableLog log;
+  private final Engine engine;
+  private Fences fences;
+
+  /** A follower that has answered a later round than this has the present fences. */
+  private long fencesRound;
+
+  Admissions(Guard guard, Leadership leadership) {
+    this.guard = guard;
+    this.leadership = leadership;
+    host = guard.host;
+    log = guard.log;
+    engine = guard.engine;
+    fences = log.fences();
+  }
+
+  /** Adds the fences and the follower's admission to a message, as far as it needs them. */
+  Envelope.Builder attach(Follower follower, Envelope.Builder envelope) {
+    if (!fences.equals(log.fences())) {
+      fences = log.fences();
+      fencesRound = envelope.getRound() - 1;
+    }
+    boolean entitled =
+        host.enforces(Rule.FENCES_REACH_LATER_MEMBERS) || engine.voters().contains(follower.name);
+    Admission admission = follower.proven ? null : follower.admission;
+    if (admission != null || (follower.storedRound <= fencesRound && entitled)) {
+      envelope.setFences(fences);
+    }
+    if (admission != null && admission.step != Step.CATCHING_UP) {
+      envelope.setAdmit(
+          Admit.newBuilder()
+              .setStart(follower.start)
+              .setIncarnation(admission.incarnation)
+              .setProven(admission.step == Step.ADMITTED));
+    }
+    return envelope;
+  }
+
+  /** Takes the next step of a follower's admission, if its acknowledgement allows that. */
+  void onAccepted(Follower follower, Envelope reply) {
+    Admission admission = follower.admission;
+    if (admission == null
+        || follower.proven
+        || reply.getAccepted().getIndex() < admission.index
+        || !othersHaveAnswered(admission, follower)) {
+      return;
+    }
+    switch (admission.step) {
+      case CATCHING_UP -> number(follower, admission, reply.getIncarnation());
+      case NUMBERED -> {
+        if (reply.getIncarnation() == admission.incarnation) {
+          fence(follower, admission);
+        }
+      }
+      case FENCED -> admit(follower, admission);
+      case ADMITTED -> {}
+    }
+  }
+
+  private void number(Follower follower, Admission admission, long current) {
+    admission.step = Step.NUMBERED;
+    admission.incarnation = guard.incarnations.next(follower.name, current, leadership.term);
+    // The copy may have taken long. A fence stops a working twin, so the others must still be
+    // there.
+    admission.round = guard.post.round();
+    leadership.ping(follower);
+  }
+
+  private void fence(Follower follower, Admission admission) {
+    log.raiseFence(follower.name, admission.incarnation);
+    admission.step = Step.FENCED;
+    admission.index = log.last();
+    admission.round = guard.post.round();
+  }
+
+  private void admit(Follower follower, Admission admission) {
+    if (log.areFencesDurable()) {
+      admission.step = Step.ADMITTED;
+      LOG.info(
+          "Group {}: admitting {} as incarnation {}",
+          guard.group,
+          follower.name,
+          Incarnations.describe(admission.incarnation));
+      host.count(ReplicaEvent.ADMITTED);
+      leadership.ping(follower);
+    }
+  }
+
+  private boolean othersHaveAnswered(Admission admission, Follower newcomer) {
+    long round = admission.round;
+    if (admission.unanimous) {
+      return allHaveAnswered(guard.elections.electorate(), round, newcomer);
+    }
+    // A member whose removal is not yet committed could still win with a forgotten vote.
+    boolean settled = engine.members().getIndex() <= engine.commit();
+    List<String> learners = engine.members().getLearnersList();
+    boolean everyone =
+        allHaveAnswered(
+            Stream.concat(engine.voters().stream(), learners.stream()), round, newcomer);
+    long provenRound =
+        leadership.reachedByMajority(
+            Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.storedRound : 0);
+    return provenRound > round
+        && ((settled && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
+  }
+
+  private boolean allHaveAnswered(Stream<String> names, long round, Follower newcomer) {
+    return names
+        .filter(name -> !name.equals(host.self))
+        .map(leadership::follower)
+        .allMatch(other -> other == newcomer || other.storedRound > round);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
+import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.schema.Admit;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Signal;
+import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.store.DurableLog;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells apart the machines that have run under one node id, with fencing tokens. Each admission
+ * gives a replica a higher incarnation, and each member stores a fence for each node: the lowest
+ * incarnation that still counts. Fences only rise, so any two sets of them can be merged.
+ *
+ * <p>Invariant: before an incarnation counts, every member that could form a quorum with an older
+ * one has stored its fence durably. {@link Admissions} and {@link Elections} see to that. An older
+ * one that learns of the fence becomes a lost disk, and can be refilled like any other.
+ */
+final class Incarnations {
+  private static final Logger LOG = LoggerFactory.getLogger(Incarnations.class);
+
+  private final int group;
+  private final Host host;
+  private final DurableLog log;
+  private final Post post;
+
+  /** The latest start of each fenced node whose refusal was logged. */
+  private final Map<String, Long> refusedStarts = new HashMap<>();
+
+  Incarnations(Host host, int group, DurableLog log, Post post) {
+    this.host = host;
+    this.group = group;
+    this.log = log;
+    this.post = post;
+  }
+
+  /**
+   * A new incarnation for a node that now has {@code current}. It starts with the term, so that it
+   * also exceeds those that earlier leaders gave out without storing their fences.
+   */
+  long next(String node, long current, int term) {
+    return Math.max((long) term << Integer.SIZE, Math.max(current, log.fenceOf(node))) + 1;
+  }
+
+  /** Takes a new incarnation for this replica, and fences its older ones. */
+  void renew(int term) {
+    log.setIncarnation(next(host.self, log.incarnation(), term));
+    log.raiseFence(host.self, log.incarnation());
+  }
+
+  void mergeFences(Envelope envelope) {
+    if (envelope.hasFences()) {
+      envelope.getFences().getLowestMap().forEach(log::raiseFence);
+    }
+  }
+
+  /** Marks this replica as lost if it is below its own fence, and says whether it did. */
+  boolean retireIfSuperseded() {
+    if (!isSuperseded(host.self, log.incarnation(), log.standing())) {
+      return false;
+    }
+    LOG.warn(
+        "Group {}: node {} has since run on another machine or disk (incarnation {}; this one is"
+            + " {}). This replica must be refilled before it counts. If both run, stop one",
+        group,
+        host.self,
+        describe(log.fenceOf(host.self)),
+        describe(log.incarnation()));
+    host.count(ReplicaEvent.SUPERSEDED);
+    log.markLost();
+    return true;
+  }
+
+  /** Says whether a message must be ignored, and if so tells its sender why. */
+  boolean refuses(String from, Envelope envelope) {
+    if (!isSuperseded(from, envelope.getIncarnation(), envelope.getStanding())) {
+      return false;
+    }
+    host.count(ReplicaEvent.OLD_INCARNATION_REFUSED);
+    Long logged = refusedStarts.put(from, envelope.getStart());
+    if (logged == null || logged != envelope.getStart()) {
+      LOG.warn(
+          "Group {}: refusing an old machine or disk of node {} (incarnation {}, superseded by {})",
+          group,
+          from,
+          describe(envelope.getIncarnation()),
+          describe(log.fenceOf(from)));
+    }
+    var notice = post.envelope(log.term()).setSuperseded(Signal.getDefaultInstance());
+    post.sendNow(from, notice.setFences(log.fences()), false);
+    return true;
+  }
+
+  /** A replica that says it is lost claims nothing, so it is heard whatever its incarnation. */
+  private boolean isSuperseded(String node, long incarnation, Standing standing) {
+    return standing != Standing.LOST
+        && incarnation < log.fenceOf(node)
+        && host.enforces(Rule.REFUSE_OLD_INCARNATIONS);
+  }
+
+  /** Follows a leader's step of this replica's admission. */
+  void onAdmit(Admit admit) {
+    if (admit.getStart() != post.start || log.isProven()) {
+      return;
+    }
+    if (admit.getIncarnation() > log.incarnation()) {
+      log.setIncarnation(admit.getIncarnation());
+    } else if (admit.getProven() && admit.getIncarnation() == log.incarnation()) {
+      log.prove();
+    }
+  }
+
+  /** The term in which it was given, and a count within that term. */
+  static String describe(long incarnation) {
+    return (incarnation >>> Integer.SIZE) + "." + (int) incarnation;
+  }
+}

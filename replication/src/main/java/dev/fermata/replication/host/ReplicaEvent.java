@@ -1,0 +1,11 @@
+package dev.fermata.replication.host;
+
+/** What replicas count for operators. Each is also logged where it happens. */
+public enum ReplicaEvent {
+  /** This leader has admitted a replica under a new incarnation. */
+  ADMITTED,
+  /** A message came from an incarnation that has been superseded. */
+  OLD_INCARNATION_REFUSED,
+  /** This replica has learned that a later incarnation of its node exists. */
+  SUPERSEDED
+}
