@@ -3,6 +3,7 @@ package dev.fermata.client;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.TO_WORK;
 import static dev.fermata.client.Requests.encode;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -61,6 +62,12 @@ public final class Admin {
   /** Vouches for the disk of whichever node answers, so give this client only one. */
   public JsonNode vouch() {
     return requests.ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** The metrics of whichever node answers, as Prometheus text, so give this client only one. */
+  public String metrics() {
+    return new String(
+        requests.send("GET", "/metrics", "text/plain", new byte[0], TO_ANSWER), UTF_8);
   }
 
   private String found(Map<String, ?> order) {

@@ -29,6 +29,8 @@ public record Behaviour(
     DIRECT,
     /** A 202 at once, and the answer is posted later. */
     CALLBACK,
+    /** A 202 at once, and the answer is posted at a random moment within the latency. */
+    SCATTERED,
     /** A 202 at once, and the answer is posted when it is released or {@link Due}. */
     HELD
   }
@@ -36,7 +38,7 @@ public record Behaviour(
   public Behaviour {
     if (delivery == null || latencyMillis < 0 || termsBytes < 0) {
       throw new IllegalArgumentException(
-          "A behaviour needs a delivery (DIRECT, CALLBACK or HELD), and no negative sizes.");
+          "A behaviour needs a delivery (DIRECT, CALLBACK, SCATTERED or HELD), and no negative sizes.");
     }
   }
 

@@ -96,7 +96,9 @@ final class Desk {
     if (due.isEmpty() && now.delivery() == Delivery.HELD) {
       callbacks.hold(visit, now.termsBytes());
     } else {
-      long usual = visit.arrivedAt() + now.latencyMillis() * 1000;
+      double share =
+          now.delivery() == Delivery.SCATTERED ? ThreadLocalRandom.current().nextDouble() : 1;
+      long usual = visit.arrivedAt() + Math.round(now.latencyMillis() * 1000 * share);
       callbacks.postAt(due.orElse(usual), visit, now.termsBytes());
     }
   }

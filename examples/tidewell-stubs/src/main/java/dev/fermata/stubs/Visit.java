@@ -1,5 +1,9 @@
 package dev.fermata.stubs;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.SplittableRandom;
+
 /**
  * A request that reached a service, and what the service made of it. Times are on {@link Clock}.
  *
@@ -21,6 +25,9 @@ public record Visit(
     String ref,
     long value) {
 
+  private static final String LETTERS =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789 .";
+
   /** What becomes of a request. */
   public enum Fate {
     ANSWERED,
@@ -33,11 +40,20 @@ public record Visit(
   String answer(int termsBytes) {
     var start = "{\"ref\":\"" + ref + "\",";
     return switch (service) {
-      case SUPPLIER ->
-          start + "\"amount\":" + value + ",\"terms\":\"" + "x".repeat(termsBytes) + "\"}";
+      case SUPPLIER -> start + "\"amount\":" + value + ",\"terms\":\"" + terms(termsBytes) + "\"}";
       case CREDIT -> start + "\"ok\":" + (value == 1) + "}";
       case APPROVER -> start + "\"approved\":" + (value == 1) + "}";
       case AUDITOR -> "{}";
     };
+  }
+
+  /** Random text, since a store would compress anything regular to nothing. It follows the ref. */
+  private String terms(int length) {
+    var noise = new byte[length];
+    new SplittableRandom(ref.hashCode()).nextBytes(noise);
+    for (int i = 0; i < length; i++) {
+      noise[i] = (byte) LETTERS.charAt(noise[i] & 63);
+    }
+    return new String(noise, US_ASCII);
   }
 }

@@ -8,6 +8,7 @@ import dev.fermata.proving.history.Event.Window;
 import dev.fermata.proving.history.History;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 
 /** Runs purchases on a rig at a set rate, or finds the highest rate that it sustains. */
 public final class Bench {
@@ -21,7 +22,7 @@ public final class Bench {
   private final Rig rig;
 
   /** The CPU time used so far by the nodes, and by this process with its driver and stubs. */
-  private record Cpu(Duration nodes, Duration driver) {}
+  private record Usage(Duration nodes, Duration driver, Costs costs) {}
 
   /** One measured window. CPU is that of all nodes, or 0 if they run elsewhere. */
   public record Trial(Figures figures, double cpuMillisPerPurchase) {}
@@ -39,12 +40,13 @@ public final class Bench {
     var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
     System.gc(); // The last chapter's history must not be collected in this one's window.
 
+    long stateBytes = rig.isLocal() ? rig.processes().stateBytes() : 0;
     long start = rig.now();
     var window = load.window(start);
     rig.driver().record(window);
     var trading = market.trade(load.rate(), new Window(start, window.endedAt()));
-    var before = cpuAt(window.beganAt());
-    var after = cpuAt(window.endedAt());
+    var before = usageAt(window.beganAt());
+    var after = usageAt(window.endedAt());
     trading.join();
 
     var history = rig.endChapter(market.books());
@@ -55,6 +57,12 @@ public final class Bench {
     if (rig.isLocal()) {
       card.note("cpuMsPerPurchase", nodesMillis / figures.ended());
       card.note("nodeCores", nodesMillis / 1000 / window.seconds());
+      after.costs().since(before.costs()).addTo(card, figures.ended());
+      // Of all replicas. It includes what is overwritten and not yet compacted away.
+      long purchases = Figures.dueIn(history, new Window(start, Long.MAX_VALUE)).size();
+      card.note(
+          "stateBytesPerPurchase",
+          (rig.processes().stateBytes() - stateBytes) / (double) purchases);
     }
     card.note("driverCores", driverMillis / 1000 / window.seconds());
     noteStarvation(history, figures, new Window(start, rig.now()));
@@ -98,10 +106,11 @@ public final class Bench {
     }
   }
 
-  private Cpu cpuAt(long time) {
+  private Usage usageAt(long time) {
     rig.driver().clock().sleepUntil(time);
-    return new Cpu(
+    return new Usage(
         rig.isLocal() ? rig.processes().cpu() : Duration.ZERO,
-        Processes.cpuOf(ProcessHandle.current()));
+        Processes.cpuOf(ProcessHandle.current()),
+        rig.isLocal() ? Costs.of(rig) : new Costs(Map.of()));
   }
 }

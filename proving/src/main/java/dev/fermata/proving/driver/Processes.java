@@ -83,6 +83,16 @@ public final class Processes {
     return living().mapToLong(node -> residentBytes(node.pid())).sum();
   }
 
+  /** What all living nodes have sent to their disks, as the kernel counts it. */
+  public long writtenBytes() {
+    return living().mapToLong(node -> counter(node.pid(), "io", "write_bytes:")).sum();
+  }
+
+  /** The size of all replicas' state, without their logs. */
+  public long stateBytes() {
+    return cluster.members().stream().mapToLong(node -> size(new File(node.data(), "state"))).sum();
+  }
+
   public long diskBytes() {
     return cluster.members().stream().mapToLong(node -> size(new File(node.data()))).sum();
   }
@@ -101,13 +111,17 @@ public final class Processes {
   }
 
   private static long residentBytes(long pid) {
-    try (var lines = Files.lines(Path.of("/proc", Long.toString(pid), "status"))) {
+    return 1024 * counter(pid, "status", "VmRSS:");
+  }
+
+  private static long counter(long pid, String file, String name) {
+    try (var lines = Files.lines(Path.of("/proc", Long.toString(pid), file))) {
       return lines
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .filter(line -> line.startsWith(name))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
           .sum();
     } catch (IOException e) {
-      throw new UncheckedIOException("Memory is measured through /proc, which needs Linux.", e);
+      throw new UncheckedIOException("Nodes are measured through /proc, which needs Linux.", e);
     }
   }
 

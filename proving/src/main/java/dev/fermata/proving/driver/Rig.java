@@ -96,6 +96,13 @@ public final class Rig implements AutoCloseable {
     return stubs;
   }
 
+  /** One node's metrics, as Prometheus text. */
+  public String metricsOf(URI node) {
+    try (var client = Client.of(List.of(node.toString()), credentials)) {
+      return client.admin().metrics();
+    }
+  }
+
   public long now() {
     return driver.clock().now();
   }

@@ -1,5 +1,7 @@
 package dev.fermata.proving.scenario;
 
+import static java.util.Map.entry;
+
 import java.util.Iterator;
 import java.util.Map;
 import java.util.SortedMap;
@@ -9,16 +11,17 @@ import java.util.TreeMap;
 public final class Scenarios implements Iterable<String> {
   private static final SortedMap<String, Scenario> ALL =
       new TreeMap<>(
-          Map.of(
-              "long-history", new LongHistory(),
-              "hot-item", new HotItem(),
-              "hot-counter", new HotCounter(),
-              "work-queue", new WorkQueue(),
-              "lost-coordinator", new LostCoordinator(),
-              "sleepers", new Sleepers(),
-              "death-at-peak", new DeathAtPeak(),
-              "overload", new Overload(),
-              "soak", new Soak()));
+          Map.ofEntries(
+              entry("trickle", new Trickle()),
+              entry("long-history", new LongHistory()),
+              entry("hot-item", new HotItem()),
+              entry("hot-counter", new HotCounter()),
+              entry("work-queue", new WorkQueue()),
+              entry("lost-coordinator", new LostCoordinator()),
+              entry("sleepers", new Sleepers()),
+              entry("death-at-peak", new DeathAtPeak()),
+              entry("overload", new Overload()),
+              entry("soak", new Soak())));
 
   public static Scenario named(String name) {
     var scenario = ALL.get(name);
