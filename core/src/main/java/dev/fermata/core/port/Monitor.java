@@ -13,6 +13,9 @@ public interface Monitor {
   /** A commit was acknowledged this long after its last answer had reached the first node. */
   default void acknowledged(long millis) {}
 
+  /** A shard's leader has applied a command. */
+  default void applied() {}
+
   /** An attempt to commit has met a conflict. */
   default void conflicted() {}
 

@@ -86,6 +86,9 @@ public final class Shard implements Machine<Command, Object> {
   public Object apply(Command command) {
     var result = execute(command);
     images.applied(command, result);
+    if (stepDown != null) {
+      settings.monitor().applied();
+    }
     return result;
   }
 

@@ -7,6 +7,7 @@ import dev.fermata.core.lane.Commons;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Census;
 import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.storage.Storage;
 import dev.fermata.node.transport.Transport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -14,10 +15,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
@@ -38,6 +41,8 @@ final class Metrics implements Monitor {
   private final MeterRegistry registry;
   private final Timer answerToAck;
   private final Counter conflicts;
+  private final Counter commands;
+  private final List<LongSupplier> counted = new ArrayList<>();
   private final Map<String, Counters> types = new ConcurrentHashMap<>();
   private final Map<Integer, Census> censuses = new ConcurrentHashMap<>();
   private final Map<Integer, List<Gauge>> shards = new ConcurrentHashMap<>();
@@ -49,6 +54,10 @@ final class Metrics implements Monitor {
         Timer.builder("fermata.answer.to.ack")
             .description("From the arrival of a workflow's last answer at any node to its commit")
             .serviceLevelObjectives(BUCKETS)
+            .register(registry);
+    commands =
+        Counter.builder("fermata.commands")
+            .description("Commands applied by leaders of shards")
             .register(registry);
     conflicts =
         Counter.builder("fermata.conflicts")
@@ -72,9 +81,24 @@ final class Metrics implements Monitor {
   }
 
   void watch(Transport transport) {
-    FunctionCounter.builder("fermata.packets.dropped", transport, Transport::droppedPackets)
-        .description("Packets for other nodes that were dropped, as their connection was full")
-        .register(registry);
+    var links = transport.counters();
+    counter("fermata.packets.sent", "Packets for other nodes", links.packets()::sum);
+    counter(
+        "fermata.packets.dropped",
+        "Packets for other nodes that were dropped, as their connection was full",
+        links.dropped()::sum);
+    counter("fermata.peer.writes", "Writes to other nodes' sockets", links.writes()::sum);
+    counter("fermata.peer.sent.bytes", "Bytes sent to other nodes", links.bytes()::sum);
+  }
+
+  void watch(Storage storage) {
+    counter("fermata.log.syncs", "Syncs of the log", storage::logSyncs);
+    counter("fermata.log.written.bytes", "Bytes of the log's records", storage::logBytes);
+  }
+
+  @Override
+  public void applied() {
+    commands.increment();
   }
 
   @Override
@@ -145,6 +169,13 @@ final class Metrics implements Monitor {
             () -> count.applyAsDouble(censuses.getOrDefault(shard, Census.getDefaultInstance())))
         .description(description + ", as the shard's leader counts them")
         .tag("shard", Integer.toString(shard))
+        .register(registry);
+  }
+
+  private void counter(String name, String description, LongSupplier total) {
+    counted.add(total); // The registry holds it only weakly.
+    FunctionCounter.builder(name, total, LongSupplier::getAsLong)
+        .description(description)
         .register(registry);
   }
 

@@ -105,6 +105,7 @@ final class Node {
     }
     serve(own, outcomeOf(metering));
     metrics.watch(transport);
+    metrics.watch(storage);
     metrics.watch(commons, lanes.getFirst().admin(), threads.loops().getFirst());
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class Storage implements Records, AutoCloseable {
   private final DiskThread stateFlushes;
   private final DiskThread sharedFlushes;
 
+  private final LongAdder syncCount = new LongAdder();
+  private final LongAdder syncedBytes = new LongAdder();
+
   private Storage(Path folder, FileChannel lock, LongConsumer rest, Duration leisure)
       throws IOException {
     this.folder = folder;
@@ -51,7 +55,8 @@ public final class Storage implements Records, AutoCloseable {
     // The folders may be new, and a power cut must not take their names away.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
-    logSyncs = new DiskThread("log-sync", folder, Urgency::raiseForThisThread, log::write, rest);
+    logSyncs =
+        new DiskThread("log-sync", folder, Urgency::raiseForThisThread, this::writeLog, rest);
     stateWrites = new DiskThread("state-write", folder, state::write, _ -> {});
     stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush(), _ -> {});
     sharedFlushes =
@@ -115,6 +120,22 @@ public final class Storage implements Records, AutoCloseable {
       marks.claim(identity);
     } catch (IOException e) {
       throw DiskFailure.halt(folder, e);
+    }
+  }
+
+  public long logSyncs() {
+    return syncCount.sum();
+  }
+
+  public long logBytes() {
+    return syncedBytes.sum();
+  }
+
+  private void writeLog(List<Change> changes) {
+    log.write(changes);
+    syncCount.increment();
+    for (var change : changes) {
+      syncedBytes.add(change instanceof Change.Put put ? put.key().length + put.value().length : 0);
     }
   }
 

@@ -38,6 +38,8 @@ final class Link extends ByteToMessageDecoder {
   interface Owner {
     void received(String node, Packet packet);
 
+    default void wrote(int bytes) {}
+
     /** Send no more by this link. Nothing was lost. */
     void retired(Link link);
 
@@ -159,6 +161,7 @@ final class Link extends ByteToMessageDecoder {
       var bytes = unsent;
       unsent = null;
       owesNod = false;
+      owner.wrote(bytes.readableBytes());
       channel.writeAndFlush(bytes, channel.voidPromise());
     }
   }

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
@@ -38,7 +37,7 @@ final class Links implements Link.Owner {
   private final Sockets sockets;
   private final BiConsumer<String, Packet> deliver;
   private final Consumer<String> lost;
-  private final LongAdder dropped;
+  private final LinkCounters counters;
   private final Map<String, Link> ordinary = new HashMap<>();
   private final Map<String, Link> bulky = new HashMap<>();
   private final Map<String, Long> nextDialAt = new HashMap<>();
@@ -55,14 +54,14 @@ final class Links implements Link.Owner {
       Sockets sockets,
       BiConsumer<String, Packet> deliver,
       Consumer<String> lost,
-      LongAdder dropped) {
+      LinkCounters counters) {
     this.lane = lane;
     this.loop = loop;
     this.directory = directory;
     this.sockets = sockets;
     this.deliver = deliver;
     this.lost = lost;
-    this.dropped = dropped;
+    this.counters = counters;
   }
 
   void start() {
@@ -74,12 +73,13 @@ final class Links implements Link.Owner {
     boolean bulk = askedForBulk || size > Network.MAX_PROMPT_BYTES;
     var link = current(bulk).get(node);
     if (size > Frame.MOST_PACKET_BYTES) {
-      dropped.increment();
+      counters.dropped().increment();
       LOG.error("Dropped a {} of {} bytes", packet.getBodyCase(), size);
     } else if (link != null && link.unsentBytes() + size > MAX_UNSENT_BYTES) {
-      dropped.increment();
+      counters.dropped().increment();
       warnOfCongestion(link);
     } else {
+      counters.packets().increment();
       (link == null ? dialSoon(node, bulk) : link).send(packet);
     }
   }
@@ -158,6 +158,12 @@ final class Links implements Link.Owner {
   @Override
   public void received(String node, Packet packet) {
     deliver.accept(node, packet);
+  }
+
+  @Override
+  public void wrote(int bytes) {
+    counters.writes().increment();
+    counters.bytes().add(bytes);
   }
 
   @Override

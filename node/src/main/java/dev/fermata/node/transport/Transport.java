@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** A node's network: an {@link Endpoint} for each lane, and the port at which peers call. */
@@ -30,7 +29,7 @@ public final class Transport {
   private final Directory directory;
   private final Sockets sockets;
   private final List<Endpoint> endpoints = new ArrayList<>();
-  private final LongAdder dropped = new LongAdder();
+  private final LinkCounters counters = new LinkCounters();
 
   /**
    * Makes the endpoints.
@@ -56,9 +55,8 @@ public final class Transport {
     return endpoints.get(lane);
   }
 
-  /** How many packets were not sent, because they were too large or their connection was full. */
-  public long droppedPackets() {
-    return dropped.sum();
+  public LinkCounters counters() {
+    return counters;
   }
 
   public void listen(int port) throws IOException {
@@ -98,7 +96,13 @@ public final class Transport {
       this.loop = loops.get(lane);
       this.links =
           new Links(
-              lane, loop, directory, sockets, this::arrive, Transport.this::tellAllOfLoss, dropped);
+              lane,
+              loop,
+              directory,
+              sockets,
+              this::arrive,
+              Transport.this::tellAllOfLoss,
+              counters);
       for (var other : loops) {
         int index = couriers.size();
         couriers.add(new Courier(other, () -> endpoint(index).receiver));
