@@ -18,6 +18,7 @@ that was busy with other work; the pages say which.
 | [Positions](positions.md) | One sequencer, on every commit's path |
 | [A lost coordinator](lost-coordinator.md) | Noticing a death, coming back from one, and cold nodes |
 | [Failover](failover.md) | Detours round broken links, slow elections, and warming a node that returns |
+| [Takeover](takeover.md) | A new leader with a million sleeping workflows |
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
 | [Crowds](crowds.md) | Letting other purchases pass 5,000 of one item |
 | [Overload](overload.md) | Accepted work before new work |

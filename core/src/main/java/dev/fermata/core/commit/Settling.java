@@ -6,10 +6,12 @@ import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.AttemptIds;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,8 @@ final class Settling {
   private final Router router;
   private final Consumer<AttemptId> settled;
 
-  /** Oldest first, so the first is this pair's low-water mark. */
-  private final SequencedSet<AttemptId> unsettled = new LinkedHashSet<>();
+  /** The attempts whose decision has not been sent yet. The first is the next low-water mark. */
+  private final NavigableSet<AttemptId> unsettled = new TreeSet<>(AttemptIds.ORDER);
 
   private final Queue<Decision> untold = new ArrayDeque<>();
   private @Nullable Asking telling;
@@ -55,17 +57,36 @@ final class Settling {
     }
     var batch = Settle.newBuilder().setLowWater(unsettled.getFirst());
     while (!untold.isEmpty() && batch.getDecisionsCount() < LARGEST_BATCH) {
-      batch.addDecisions(untold.remove());
+      var decision = untold.remove();
+      batch.addDecisions(decision);
+      unsettled.remove(decision.getAttempt());
     }
+    addRanges(batch);
     var settle = batch.build();
     var request = SpaceRequest.newBuilder().setSettle(settle);
     telling = router.askSpace(shard, request, 0, _ -> onTold(settle));
   }
 
+  /**
+   * Tells the shard that nothing is open between each decision and the open attempt before it. An
+   * attempt that stays open pins the low-water mark, and the shard would otherwise have to remember
+   * every later attempt separately.
+   */
+  private void addRanges(Settle.Builder batch) {
+    var lastAfterOpen = new TreeMap<AttemptId, AttemptId>(AttemptIds.ORDER);
+    for (var decision : batch.getDecisionsList()) {
+      var open = unsettled.lower(decision.getAttempt());
+      if (open != null) {
+        lastAfterOpen.merge(open, decision.getAttempt(), AttemptIds::later);
+      }
+    }
+    lastAfterOpen.forEach(
+        (open, last) -> batch.addRangesBuilder().setFirst(AttemptIds.next(open)).setLast(last));
+  }
+
   private void onTold(Settle settle) {
     telling = null;
     for (var decision : settle.getDecisionsList()) {
-      unsettled.remove(decision.getAttempt());
       settled.accept(decision.getAttempt());
     }
     tellNext();

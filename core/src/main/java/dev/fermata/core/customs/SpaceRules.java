@@ -6,10 +6,12 @@ import static dev.fermata.core.customs.Rules.require;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.AttemptRange;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.AttemptIds;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
@@ -25,10 +27,11 @@ final class SpaceRules {
       case FIND -> check(request.getFind().getPattern());
       case CHECK -> checkClaims(request.getCheck().getClaimsList());
       case READ -> check(request.getRead().getQuery().getPattern());
-      case WATCH -> {
-        checkClaims(request.getWatch().getClaimsList());
-        checkWait(request.getWatch().getWaitMillis());
+      case SUBSCRIBE -> {
+        checkShard(request.getSubscribe().getHome(), shards);
+        request.getSubscribe().getWatchesList().forEach(it -> checkClaims(it.getClaimsList()));
       }
+      case AWAIT_FIRED -> checkShard(request.getAwaitFired().getHome(), shards);
       case TURN -> {
         check(request.getTurn().getPart(), shards);
         checkWait(request.getTurn().getWaitMillis());
@@ -42,6 +45,7 @@ final class SpaceRules {
         for (var decision : request.getSettle().getDecisionsList()) {
           check(decision.getAttempt(), shards);
         }
+        request.getSettle().getRangesList().forEach(range -> check(range, shards));
       }
       case KIND_NOT_SET -> {}
     }
@@ -50,6 +54,15 @@ final class SpaceRules {
   private static void check(AttemptId attempt, int shards) {
     checkShard(attempt.getHome(), shards);
     require(attempt.getTerm() >= 0 && attempt.getCounter() >= 0, "an attempt is out of range");
+  }
+
+  private static void check(AttemptRange range, int shards) {
+    check(range.getFirst(), shards);
+    check(range.getLast(), shards);
+    require(
+        range.getFirst().getHome() == range.getLast().getHome()
+            && AttemptIds.ORDER.compare(range.getFirst(), range.getLast()) <= 0,
+        "a range of attempts is out of order");
   }
 
   static void check(Part part, int shards) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.home;
 
+import dev.fermata.core.journal.Sleepers;
+import dev.fermata.core.journal.Sleepers.Due;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.journal.Workflows;
 import dev.fermata.core.port.Loop;
@@ -9,56 +11,74 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times out calls and timers: one alarm for each workflow, and one timer for them all. An alarm is
- * never moved later, since most workflows end before it rings; one that rings early is set again.
+ * Times out calls and timers, and hands a new leader the workflows that were active. Only the next
+ * few seconds of the stored index of due times are in memory, as in Temporal's timer queue.
+ *
+ * <p>Invariant: a workflow with a deadline has an alarm no later than that, or an entry in the
+ * index beyond the cursor, or has yet to be written and has a deadline beyond the horizon.
  */
 final class Alarms implements Duty {
-  private static final int MOST_AT_ONCE = 500;
-  private static final long LONGEST_SLEEP_MILLIS = 60_000;
+  /** How many entries one task reads, and how many timeouts may be in the log at once. */
+  private static final int SLICE = 256;
 
-  private record Alarm(long deadline, String workflow) {}
+  /** With this many alarms set, the index is read only as far as the earliest of them. */
+  private static final int MAX_ALARMS = 16 * SLICE;
+
+  private static final long LOOKAHEAD_MILLIS = 2_000;
 
   private final Workflows workflows;
   private final Office office;
   private final Loop loop;
-  private final Map<String, Alarm> byWorkflow = new HashMap<>();
-  private final NavigableSet<Alarm> byDeadline =
-      new TreeSet<>(Comparator.comparingLong(Alarm::deadline).thenComparing(Alarm::workflow));
+  private final Slices slices;
+  private final Consumer<Workflow> activate;
+  private final Map<String, Due> byWorkflow = new HashMap<>();
+  private final NavigableSet<Due> byDeadline =
+      new TreeSet<>(Comparator.comparingLong(Due::time).thenComparing(Due::workflow));
+
+  /** Deadlines before this time are kept in memory. */
+  private long horizon;
+
+  /** The last entry of the index that has been read. */
+  private Due cursor = new Due(Sleepers.NOW, "");
+
+  private boolean reading;
+  private int expiring;
   private Loop.@Nullable Timer timer;
   private long timerAt = Long.MAX_VALUE;
 
-  Alarms(Workflows workflows, Office office, Loop loop) {
+  Alarms(
+      Workflows workflows, Office office, Loop loop, Slices slices, Consumer<Workflow> activate) {
     this.workflows = workflows;
     this.office = office;
     this.loop = loop;
-  }
-
-  boolean isEmpty() {
-    return byWorkflow.isEmpty();
+    this.slices = slices;
+    this.activate = activate;
   }
 
   @Override
   public void attend(Workflow workflow) {
-    if (workflow.hasEnded()) {
-      clear(workflow.id());
+    long deadline = workflow.hasEnded() ? 0 : workflow.calls().deadline();
+    // The index lists an active workflow as due now, and not under its deadline.
+    if (deadline != 0 && (deadline < horizon || workflow.isActive())) {
+      set(workflow.id(), deadline);
     } else {
-      set(workflow.id(), workflow.calls().deadline());
+      clear(workflow.id());
     }
   }
 
-  void set(String workflow, long deadline) {
-    var current = byWorkflow.get(workflow);
-    if (deadline == 0 || (current != null && current.deadline <= deadline)) {
-      return;
+  /** Moves the horizon on. The first call also finds the workflows that are active. */
+  @Override
+  public void tick() {
+    if (!reading && office.now() + LOOKAHEAD_MILLIS / 2 >= horizon) {
+      horizon = office.now() + LOOKAHEAD_MILLIS;
+      workflows.unwritten().forEach(this::attend);
+      reading = true;
+      readSlice();
     }
-    clear(workflow);
-    var alarm = new Alarm(deadline, workflow);
-    byWorkflow.put(workflow, alarm);
-    byDeadline.add(alarm);
-    ringBy(deadline);
   }
 
   @Override
@@ -66,6 +86,44 @@ final class Alarms implements Duty {
     if (timer != null) {
       timer.cancel();
     }
+  }
+
+  private void readSlice() {
+    if (byWorkflow.size() >= MAX_ALARMS && isDue(cursor.time())) {
+      slices.next(this::readSlice);
+      return;
+    }
+    var page = workflows.sleepers().due(cursor, horizon, SLICE);
+    page.forEach(this::take);
+    reading = page.size() == SLICE;
+    cursor = reading ? page.getLast() : new Due(horizon, "");
+    if (reading) {
+      slices.next(this::readSlice);
+    }
+  }
+
+  private void take(Due entry) {
+    if (entry.time() != Sleepers.NOW) {
+      set(entry.workflow(), entry.time());
+      return;
+    }
+    var workflow = workflows.find(entry.workflow());
+    if (workflow != null && !workflow.isFinished()) {
+      activate.accept(workflow);
+    }
+  }
+
+  /** An alarm is never moved later. One that rings early is set again. */
+  private void set(String workflow, long deadline) {
+    var current = byWorkflow.get(workflow);
+    if (current != null && current.time() <= deadline) {
+      return;
+    }
+    clear(workflow);
+    var alarm = new Due(deadline, workflow);
+    byWorkflow.put(workflow, alarm);
+    byDeadline.add(alarm);
+    ringBy(deadline);
   }
 
   private void clear(String workflow) {
@@ -78,7 +136,7 @@ final class Alarms implements Duty {
   private void ringBy(long deadline) {
     if (deadline < timerAt) {
       close();
-      long sleep = Math.clamp(deadline - office.now(), 1, LONGEST_SLEEP_MILLIS);
+      long sleep = Math.clamp(deadline - office.now(), 1, LOOKAHEAD_MILLIS);
       timerAt = Math.min(deadline, office.now() + sleep);
       timer = loop.after(sleep, this::ring);
     }
@@ -86,24 +144,34 @@ final class Alarms implements Duty {
 
   private void ring() {
     long now = office.now();
-    for (int rung = 0; rung < MOST_AT_ONCE && isDue(now); rung++) {
-      var id = byDeadline.first().workflow;
+    for (int rung = 0; rung < SLICE && expiring < SLICE && isDue(now); rung++) {
+      var id = byDeadline.first().workflow();
       clear(id);
       var workflow = workflows.find(id);
       long deadline = workflow == null ? 0 : workflow.calls().deadline();
-      if (deadline > now) {
-        set(id, deadline);
+      if (workflow != null && deadline > now) {
+        attend(workflow);
       } else if (deadline != 0) {
-        office.propose(HomeCommand.newBuilder().setExpire(id).build());
+        expiring++;
+        office.propose(HomeCommand.newBuilder().setExpire(id).build(), _ -> onExpired());
       }
     }
     timerAt = Long.MAX_VALUE;
-    if (!byDeadline.isEmpty()) {
-      ringBy(byDeadline.first().deadline);
+    ringForNext();
+  }
+
+  private void onExpired() {
+    expiring--;
+    ringForNext();
+  }
+
+  private void ringForNext() {
+    if (!byDeadline.isEmpty() && expiring < SLICE) {
+      ringBy(byDeadline.first().time());
     }
   }
 
-  private boolean isDue(long now) {
-    return !byDeadline.isEmpty() && byDeadline.first().deadline <= now;
+  private boolean isDue(long time) {
+    return !byDeadline.isEmpty() && byDeadline.first().time() <= time;
   }
 }

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Decide;
 import dev.fermata.core.schema.Decision;
@@ -23,6 +24,7 @@ import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.StoreEntry;
 import dev.fermata.core.schema.Verdict;
 import java.util.List;
 import java.util.function.Function;
@@ -37,6 +39,9 @@ public final class Home {
     default void started(Workflow workflow) {}
 
     default void changed(Workflow workflow) {}
+
+    /** It has a new revision, and either waited for the space or does now. */
+    default void waitChanged(Workflow workflow, @Nullable Blocked before) {}
 
     default void ended(Workflow workflow) {}
 
@@ -89,6 +94,11 @@ public final class Home {
     retention.save();
   }
 
+  /** Is shown each entry of a backup straight after it was put in the store. */
+  public void restored(StoreEntry entry) {
+    workflows.restored(entry);
+  }
+
   public List<AttemptId> undecided() {
     return attempts.undecided();
   }
@@ -130,6 +140,7 @@ public final class Home {
       return restart(existing, start);
     }
     var workflow = workflows.create(start, time);
+    workflows.sleepers().countRunning(1);
     listener.started(workflow);
     listener.changed(workflow);
     return statusOf(workflow);
@@ -142,8 +153,12 @@ public final class Home {
     }
     boolean wasFinished = workflow.isFinished();
     boolean hadEnded = workflow.hasEnded();
+    var waitedFor = workflow.blocked();
+    long revision = workflow.revision();
     var response = change.apply(workflow);
+    noteWait(workflow, waitedFor, revision);
     if (!hadEnded && workflow.hasEnded()) {
+      workflows.sleepers().countRunning(-1);
       listener.ended(workflow);
     }
     // Even a finished workflow changes when a call that its commit promised is answered after a
@@ -157,6 +172,16 @@ public final class Home {
       listener.changed(workflow);
     }
     return response;
+  }
+
+  private void noteWait(Workflow workflow, @Nullable Blocked before, long revisionBefore) {
+    var blocked = workflow.blocked();
+    boolean changed =
+        before == null ? blocked != null : blocked == null || workflow.revision() != revisionBefore;
+    if (changed) {
+      workflows.sleepers().setWait(workflow.id(), workflow.revision(), blocked);
+      listener.waitChanged(workflow, before);
+    }
   }
 
   private HomeResponse append(Workflow workflow, Append append) {

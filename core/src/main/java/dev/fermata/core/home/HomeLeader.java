@@ -7,9 +7,9 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Router;
-import dev.fermata.core.schema.Agenda;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Decisions;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
@@ -24,8 +24,8 @@ import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.Start;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a home's leader does, for one term. */
 public final class HomeLeader implements Home.Listener {
@@ -35,7 +35,9 @@ public final class HomeLeader implements Home.Listener {
   private final Loop loop;
   private final Coordinator coordinator;
   private final Scheduler scheduler;
+  private final Slices slices;
   private final Alarms alarms;
+  private final Watches watches;
   private final Audience audience;
   private final Vitals vitals;
   private final Crowds crowds;
@@ -61,7 +63,9 @@ public final class HomeLeader implements Home.Listener {
     var crew = new Crew(shard, router, loop, policy.runElsewhere());
     coordinator = new Coordinator(shard, term, home.attempts, router, positions, office::propose);
     scheduler = new Scheduler(home.workflows, crew, router.liveness(), loop);
-    alarms = new Alarms(home.workflows, office, loop);
+    slices = new Slices(loop);
+    alarms = new Alarms(home.workflows, office, loop, slices, this::changed);
+    watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::lookAgain);
     audience = new Audience(home.workflows, office, loop);
     vitals = new Vitals(loop, monitor);
     crowds = new Crowds(loop);
@@ -74,19 +78,22 @@ public final class HomeLeader implements Home.Listener {
             vitals,
             crowds,
             new Owners(home.workflows, crew, router.liveness(), loop),
-            new Watches(router, this::lookAgain),
+            watches,
             new Children(router, office));
   }
 
-  /** Takes over from earlier leaders. Of a workflow that sleeps it reads only the deadline. */
+  /** Takes over from earlier leaders. It reads nothing of the workflows that sleep until later. */
   public void open() {
     home.listener = this;
     coordinator.inherit();
-    home.workflows.agendas().forEach(this::inherit);
+    home.workflows.unwritten().stream().filter(it -> !it.isFinished()).forEach(this::changed);
+    alarms.tick();
+    watches.inherit();
   }
 
   public void close() {
     home.listener = Home.Listener.NONE;
+    slices.close();
     coordinator.close();
     duties.forEach(Duty::close);
   }
@@ -125,13 +132,13 @@ public final class HomeLeader implements Home.Listener {
       case EXTRACT ->
           office.confirm(
               () -> reply.accept(response.setExtracted(extract(request.getExtract())).build()));
-      case PULSE -> reply.accept(response.setPulse(vitals.pulse()).build());
+      case PULSE -> reply.accept(response.setPulse(vitals.pulse(running())).build());
       case KIND_NOT_SET -> reply.accept(response.build());
     }
   }
 
   public long running() {
-    return vitals.running();
+    return home.workflows.sleepers().running();
   }
 
   public Decisions answer(Inquiry inquiry) {
@@ -149,7 +156,7 @@ public final class HomeLeader implements Home.Listener {
 
   /** Whether it matters that shard time goes on. */
   public boolean hasDeadlines() {
-    return !alarms.isEmpty();
+    return running() > 0;
   }
 
   @Override
@@ -157,6 +164,11 @@ public final class HomeLeader implements Home.Listener {
     for (var duty : duties) {
       duty.attend(workflow);
     }
+  }
+
+  @Override
+  public void waitChanged(Workflow workflow, @Nullable Blocked before) {
+    watches.waitChanged(workflow, before);
   }
 
   @Override
@@ -174,19 +186,6 @@ public final class HomeLeader implements Home.Listener {
     coordinator.decided(attempt);
     if (!attempt.hasPosition()) {
       vitals.conflicted();
-    }
-  }
-
-  private void inherit(String id, Agenda agenda) {
-    var workflow = agenda.getActive() ? Objects.requireNonNull(home.workflows.find(id)) : null;
-    if (workflow == null || !workflow.hasEnded()) {
-      vitals.inherited();
-    }
-    if (workflow == null) {
-      alarms.set(id, agenda.getDeadline());
-      crowds.note(id, agenda.getInterestsList());
-    } else {
-      changed(workflow);
     }
   }
 
@@ -220,13 +219,6 @@ public final class HomeLeader implements Home.Listener {
 
   private Extracted extract(Extract extract) {
     return HistoryPages.extract(home.workflows.find(extract.getWorkflow()), extract);
-  }
-
-  private void lookAgain(String id) {
-    var workflow = home.workflows.find(id);
-    if (workflow != null && workflow.isOpen()) {
-      scheduler.lookAgain(workflow);
-    }
   }
 
   private void purgeIfDue() {

@@ -39,7 +39,6 @@ final class Vitals implements Duty {
 
   private Window earlier;
   private Window current;
-  private long running;
 
   Vitals(Loop loop, Monitor monitor) {
     this.loop = loop;
@@ -48,13 +47,7 @@ final class Vitals implements Duty {
     current = new Window(loop.millis());
   }
 
-  /** An earlier leader has left a workflow running. */
-  void inherited() {
-    running++;
-  }
-
   void started(Workflow workflow) {
-    running++;
     monitor.started(workflow.start().getType());
   }
 
@@ -70,7 +63,6 @@ final class Vitals implements Duty {
   }
 
   void ended(Workflow workflow) {
-    running--;
     boolean committed = workflow.hasCommitted();
     monitor.ended(workflow.start().getType(), committed);
     if (!committed) {
@@ -97,11 +89,7 @@ final class Vitals implements Duty {
     }
   }
 
-  long running() {
-    return running;
-  }
-
-  Pulse pulse() {
+  Pulse pulse(long running) {
     var answerToAck = new TreeMap<>(earlier.answerToAck);
     current.answerToAck.forEach((millis, count) -> answerToAck.merge(millis, count, Long::sum));
     var channels = new LinkedHashMap<>(earlier.channels);

@@ -114,6 +114,11 @@ public final class Workflow {
     return isOpen() && (!record.getParked() || calls.hasUnseen());
   }
 
+  /** Its leader has more to do for it than to wait for a deadline, an answer or a tuple. */
+  public boolean isActive() {
+    return hasEnded() || isRunnable() || !calls.owners().isEmpty();
+  }
+
   public boolean isFinished() {
     return hasEnded() && children().isEmpty() && calls.owners().isEmpty();
   }
@@ -310,8 +315,7 @@ public final class Workflow {
     if (isFinished()) {
       return null;
     }
-    boolean active = hasEnded() || isRunnable() || blocked() != null || !calls.owners().isEmpty();
-    var agenda = Agenda.newBuilder().setDeadline(calls.deadline()).setActive(active);
+    var agenda = Agenda.newBuilder().setDeadline(calls.deadline()).setActive(isActive());
     return agenda.addAllInterests(interests()).build();
   }
 

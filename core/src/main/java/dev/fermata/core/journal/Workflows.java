@@ -2,13 +2,14 @@ package dev.fermata.core.journal;
 
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
-import dev.fermata.core.schema.Agenda;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.StoreEntry;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -28,6 +29,7 @@ public final class Workflows {
   private static final long REST_MILLIS = 50;
 
   private final Store store;
+  private final Sleepers sleepers;
   private final Map<String, Workflow> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Workflow> changed = new LinkedHashSet<>();
 
@@ -38,6 +40,7 @@ public final class Workflows {
 
   public Workflows(Store store) {
     this.store = store;
+    this.sleepers = new Sleepers(store);
   }
 
   public @Nullable Workflow find(String id) {
@@ -93,18 +96,34 @@ public final class Workflows {
     }
   }
 
-  /** The agendas of all workflows that are not finished, by id. */
-  public Map<String, Agenda> agendas() {
-    writeChanged();
-    var agendas = new LinkedHashMap<String, Agenda>();
-    store.scan(
-        Table.AGENDAS.first(),
-        Table.AGENDAS.end(),
-        (key, value) -> {
-          agendas.put(Table.workflowOf(key), Stored.parse(Agenda.parser(), value));
-          return true;
-        });
-    return agendas;
+  public Sleepers sleepers() {
+    return sleepers;
+  }
+
+  /** Those whose entries in the stored indexes may be out of date. */
+  public List<Workflow> unwritten() {
+    return List.copyOf(changed);
+  }
+
+  /**
+   * Indexes a record that has just been restored, since a backup from before these indexes lacks
+   * them. A later backup has the same entries, and its own count follows and replaces this one.
+   */
+  public void restored(StoreEntry entry) {
+    if (entry.getKey().byteAt(0) != Table.RECORDS.first()[0]) {
+      return;
+    }
+    var record = Stored.parse(WorkflowRecord.parser(), entry.getValue().toByteArray());
+    var id = record.getStatus().getWorkflow();
+    if (record.hasAgenda()) {
+      sleepers.moveDue(id, null, record.getAgenda());
+    }
+    if (record.hasBlocked() && record.getAgenda().getActive()) {
+      sleepers.setWait(id, record.getRevision(), record.getBlocked());
+    }
+    if (!record.getStatus().hasEnding()) {
+      sleepers.countRestored();
+    }
   }
 
   public Browsed browse(Browse browse) {
@@ -113,6 +132,7 @@ public final class Workflows {
 
   public void save() {
     writeChanged();
+    sleepers.save();
     saves++;
     var oldestFirst = inMemory.values().iterator();
     while (oldestFirst.hasNext() && saves - oldestFirst.next().usedAt > SAVES_IN_MEMORY) {
@@ -139,6 +159,7 @@ public final class Workflows {
     store.delete(Table.RECORDS.key(id));
     if (workflow.storedAgenda != null) {
       store.delete(Table.AGENDAS.key(id));
+      sleepers.moveDue(id, workflow.storedAgenda, null);
     }
   }
 
@@ -165,6 +186,7 @@ public final class Workflows {
     } else if (agenda != null && !agenda.equals(workflow.storedAgenda)) {
       store.put(Table.AGENDAS.key(workflow.id()), agenda.toByteArray());
     }
+    sleepers.moveDue(workflow.id(), workflow.storedAgenda, agenda);
     workflow.storedAgenda = agenda;
     workflow.writtenAt = saves;
     store.put(Table.RECORDS.key(workflow.id()), workflow.write().toByteArray());

@@ -113,6 +113,7 @@ public final class Shard implements Machine<Command, Object> {
   private void restore(Piece piece) {
     clock.advanceTo(piece.getTime());
     if (piece.getEntriesCount() > 0) {
+      piece.getEntriesList().forEach(home::restored);
       return;
     }
     save();

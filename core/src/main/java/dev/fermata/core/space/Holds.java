@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.Tables;
+import dev.fermata.core.tuple.AttemptIds;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Holds {
   private final Store store;
   private final Channels channels;
-  private final NavigableMap<AttemptId, Hold> byAttempt = new TreeMap<>(Settled.ORDER);
+  private final NavigableMap<AttemptId, Hold> byAttempt = new TreeMap<>(AttemptIds.ORDER);
   private final NavigableMap<Long, Hold> byNumber = new TreeMap<>();
   private final Map<ChannelId, Escrow> escrows = new HashMap<>();
   private long lastNumber;

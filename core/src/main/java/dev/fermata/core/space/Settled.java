@@ -1,29 +1,30 @@
 package dev.fermata.core.space;
 
+import static dev.fermata.core.tuple.AttemptIds.ORDER;
+
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.AttemptRange;
 import dev.fermata.core.schema.SettledAttempts;
 import dev.fermata.core.space.channel.Tables;
-import java.util.Comparator;
+import dev.fermata.core.tuple.AttemptIds;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * The attempts that are over on this shard. A prepare may arrive after its own abort, or again
- * after its commit was applied, and must then neither leak a hold nor apply twice. Each home's
- * low-water mark stands for everything below it, which keeps this small.
+ * after its commit was applied, and must then neither leak a hold nor apply twice.
+ *
+ * <p>For each home it keeps a low-water mark and ranges above that, like TCP's cumulative and
+ * selective acknowledgements. Its size follows the number of open attempts, not that of commits.
  */
 final class Settled {
-  static final Comparator<AttemptId> ORDER =
-      Comparator.comparingInt(AttemptId::getHome)
-          .thenComparingLong(AttemptId::getTerm)
-          .thenComparingLong(AttemptId::getCounter);
-
   private static final class Home {
-    final NavigableSet<AttemptId> above = new TreeSet<>(ORDER);
+    /** Ranges that do not overlap: the last attempt of each, by its first. */
+    final NavigableMap<AttemptId, AttemptId> ranges = new TreeMap<>(ORDER);
+
     AttemptId lowWater;
 
     Home(int home) {
@@ -31,7 +32,25 @@ final class Settled {
     }
 
     boolean covers(AttemptId attempt) {
-      return ORDER.compare(attempt, lowWater) < 0;
+      var range = ranges.floorEntry(attempt);
+      return ORDER.compare(attempt, lowWater) < 0
+          || (range != null && ORDER.compare(attempt, range.getValue()) <= 0);
+    }
+
+    void add(AttemptId first, AttemptId last) {
+      var earlier = ranges.floorEntry(first);
+      boolean overlaps = earlier != null && ORDER.compare(first, earlier.getValue()) <= 0;
+      var start = overlaps ? earlier.getKey() : first;
+      var merged = ranges.subMap(start, true, last, true);
+      var end = merged.isEmpty() ? last : AttemptIds.later(last, merged.lastEntry().getValue());
+      merged.clear();
+      ranges.put(start, end);
+    }
+
+    void dropRangesBelowLowWater() {
+      while (!ranges.isEmpty() && ORDER.compare(ranges.firstEntry().getValue(), lowWater) < 0) {
+        ranges.pollFirstEntry();
+      }
     }
   }
 
@@ -45,7 +64,7 @@ final class Settled {
     if (record != null) {
       for (var home : Stored.parse(SettledAttempts.parser(), record).getHomesList()) {
         raise(home.getLowWater());
-        home.getAboveList().forEach(this::add);
+        home.getRangesList().forEach(this::add);
       }
     }
     changed = false;
@@ -53,12 +72,15 @@ final class Settled {
 
   boolean contains(AttemptId attempt) {
     var home = homes.get(attempt.getHome());
-    return home != null && (home.covers(attempt) || home.above.contains(attempt));
+    return home != null && home.covers(attempt);
   }
 
   void add(AttemptId attempt) {
-    var home = homes.computeIfAbsent(attempt.getHome(), Home::new);
-    changed |= !home.covers(attempt) && home.above.add(attempt);
+    add(attempt, attempt);
+  }
+
+  void add(AttemptRange range) {
+    add(range.getFirst(), range.getLast());
   }
 
   /** Marks may arrive out of order, and the highest stands. */
@@ -66,7 +88,7 @@ final class Settled {
     var home = homes.computeIfAbsent(lowWater.getHome(), Home::new);
     if (ORDER.compare(lowWater, home.lowWater) > 0) {
       home.lowWater = lowWater;
-      home.above.headSet(lowWater).clear();
+      home.dropRangesBelowLowWater();
       changed = true;
     }
   }
@@ -83,8 +105,17 @@ final class Settled {
     changed = false;
     var record = SettledAttempts.newBuilder();
     for (var home : homes.values()) {
-      record.addHomesBuilder().setLowWater(home.lowWater).addAllAbove(home.above);
+      var stored = record.addHomesBuilder().setLowWater(home.lowWater);
+      home.ranges.forEach((first, last) -> stored.addRangesBuilder().setFirst(first).setLast(last));
     }
     store.put(Tables.SETTLED.bytes(), record.build().toByteArray());
+  }
+
+  private void add(AttemptId first, AttemptId last) {
+    var home = homes.computeIfAbsent(first.getHome(), Home::new);
+    if (ORDER.compare(last, home.lowWater) >= 0) {
+      home.add(first, last);
+      changed = true;
+    }
   }
 }

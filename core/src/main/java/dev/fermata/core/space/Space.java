@@ -123,6 +123,7 @@ public final class Space {
         release(hold, decision.hasPosition());
       }
     }
+    settle.getRangesList().forEach(settled::add);
     if (settle.hasLowWater()) {
       settled.raise(settle.getLowWater());
       holds.before(settle.getLowWater()).forEach(abandoned -> release(abandoned, false));

@@ -34,6 +34,7 @@ final class Agenda {
 
   private final Loop loop;
   private final Map<Long, Slot> slots = new LinkedHashMap<>();
+  private boolean closed;
 
   Agenda(Loop loop) {
     this.loop = loop;
@@ -55,7 +56,19 @@ final class Agenda {
     return item;
   }
 
+  /** Continues long work in a later turn of the loop. */
+  void nextSlice(Runnable task) {
+    loop.after(
+        1,
+        () -> {
+          if (!closed) {
+            task.run();
+          }
+        });
+  }
+
   void close() {
+    closed = true;
     slots.values().forEach(slot -> slot.timer().cancel());
     slots.clear();
   }

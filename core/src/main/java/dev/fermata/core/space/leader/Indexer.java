@@ -64,10 +64,14 @@ final class Indexer {
       case FIND -> List.of(request.getFind().getPattern());
       case READ -> query.getEveryKey() ? List.of() : List.of(query.getPattern());
       case CHECK -> patternsOf(request.getCheck().getClaimsList());
-      case WATCH -> patternsOf(request.getWatch().getClaimsList());
+      case SUBSCRIBE ->
+          patternsOf(
+              request.getSubscribe().getWatchesList().stream()
+                  .flatMap(watch -> watch.getClaimsList().stream())
+                  .toList());
       case TURN -> patternsOf(request.getTurn().getPart().getClaimsList());
       case PREPARE -> patternsOf(request.getPrepare().getPart().getClaimsList());
-      case SETTLE, KIND_NOT_SET -> List.of();
+      case SETTLE, AWAIT_FIRED, KIND_NOT_SET -> List.of();
     };
   }
 

@@ -36,6 +36,7 @@ public final class SpaceLeader {
   private final Footprints footprints;
   private final Readers readers;
   private final Watchers watchers;
+  private final Subscribers subscribers;
   private final Inquiries inquiries;
   private final Turns turns;
   private final Deque<Release> releases = new ArrayDeque<>();
@@ -52,6 +53,7 @@ public final class SpaceLeader {
     this.footprints = new Footprints(sequencer);
     this.readers = new Readers(space, agenda, footprints);
     this.watchers = new Watchers(space, agenda);
+    this.subscribers = new Subscribers(watchers, agenda, loop);
     this.inquiries = new Inquiries(space.holds, agenda, router, events);
     this.turns = new Turns(space, agenda, inquiries::isStuck);
     space.observe(events);
@@ -92,8 +94,12 @@ public final class SpaceLeader {
               () ->
                   readers.read(
                       request.getRead(), it -> reply.accept(response.setPage(it).build())));
-      case WATCH ->
-          watchers.watch(request.getWatch(), it -> reply.accept(response.setWatched(it).build()));
+      case SUBSCRIBE ->
+          reply.accept(
+              response.setSubscription(subscribers.update(request.getSubscribe())).build());
+      case AWAIT_FIRED ->
+          subscribers.poll(
+              request.getAwaitFired(), it -> reply.accept(response.setSubscription(it).build()));
       case TURN ->
           turns.request(request.getTurn(), it -> reply.accept(response.setTurn(it).build()));
       case PREPARE ->

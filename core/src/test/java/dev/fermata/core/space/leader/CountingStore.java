@@ -13,18 +13,31 @@ public final class CountingStore implements Store {
   private static final byte[] TOMBSTONE = new byte[0];
 
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  private final byte firstTable;
+  private final byte lastTable;
   private int scans;
   long gets;
   long writes;
   long steps;
 
+  /** A store for the tables of the space. */
+  public CountingStore() {
+    this(0x10, 0x3f);
+  }
+
+  /** Fails on a write to any table outside this range. */
+  public CountingStore(int firstTable, int lastTable) {
+    this.firstTable = (byte) firstTable;
+    this.lastTable = (byte) lastTable;
+  }
+
   CountingStore copy() {
-    var copy = new CountingStore();
+    var copy = new CountingStore(firstTable, lastTable);
     copy.entries.putAll(entries);
     return copy;
   }
 
-  long work() {
+  public long work() {
     return gets + writes + steps;
   }
 
@@ -42,7 +55,7 @@ public final class CountingStore implements Store {
   @Override
   public void put(byte[] key, byte[] value) {
     assertThat(scans).as("scans open during a write").isZero();
-    assertThat(key[0]).isBetween((byte) 0x10, (byte) 0x3f);
+    assertThat(key[0]).isBetween(firstTable, lastTable);
     writes++;
     entries.put(key, value);
   }

@@ -121,7 +121,7 @@ public final class Rig {
     return replicas.get(shard).space;
   }
 
-  CountingStore store(int shard) {
+  public CountingStore store(int shard) {
     return replicas.get(shard).store;
   }
 

@@ -1,6 +1,7 @@
 package dev.fermata.core.space.leader;
 
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.AwaitFired;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Find;
@@ -12,6 +13,7 @@ import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
+import dev.fermata.core.schema.Subscribe;
 import dev.fermata.core.schema.Turn;
 import dev.fermata.core.schema.Watch;
 import java.util.ArrayList;
@@ -28,6 +30,8 @@ import java.util.stream.Collectors;
 final class Teller {
   private final Rig rig = new Rig(0, 1);
   private final List<String> answers = new ArrayList<>();
+  private long token;
+  private long batches;
 
   List<String> tell(String line) {
     answers.clear();
@@ -40,10 +44,48 @@ final class Teller {
       case "failover" -> rig.failOver(0);
       case "holds" -> answers.add("" + rig.space(0).holds());
       case "home" -> decide(words[1], rest);
-      default -> rig.ask(0, request(words[0], words[1], rest), it -> report(words[0], it));
+      default -> ask(words[0], words[1], rest);
     }
     rig.loop.runFor(8);
     return List.copyOf(answers);
+  }
+
+  private void ask(String who, String verb, String rest) {
+    if (verb.startsWith("await")) {
+      var claim = part(rest).getClaims(0).toBuilder().setForTake(!verb.equals("await"));
+      watch(Watch.newBuilder().setWorkflow(who).addClaims(claim));
+    } else {
+      rig.ask(0, request(who, verb, rest), it -> report(who, it));
+    }
+  }
+
+  private void watch(Watch.Builder watch) {
+    var batch = Subscribe.newBuilder().setToken(token).setSequence(batches++).addWatches(watch);
+    rig.ask(
+        0,
+        SpaceRequest.newBuilder().setSubscribe(batch),
+        response -> {
+          if (token == 0) {
+            token = response.getSubscription().getToken();
+            poll(0);
+          }
+        });
+  }
+
+  private void poll(long received) {
+    var poll = AwaitFired.newBuilder().setToken(token).setReceived(received);
+    rig.ask(
+        0,
+        SpaceRequest.newBuilder().setAwaitFired(poll),
+        response -> {
+          var state = response.getSubscription();
+          state.getFiredList().forEach(it -> answers.add(it.getWorkflow() + " woken"));
+          if (state.getToken() == token) {
+            poll(received + state.getFiredCount());
+          } else {
+            answers.add("subscription lost");
+          }
+        });
   }
 
   private void decide(String who, String position) {
@@ -79,10 +121,6 @@ final class Teller {
                   .setCopies(Long.parseLong(words[0]))
                   .setPattern(Terms.pattern(words[1], words[2]))
                   .setTaker(verb.equals("take") ? workflow : ""));
-      case "await", "await-to-take" -> {
-        var claim = part(rest).getClaims(0).toBuilder().setForTake(!verb.equals("await"));
-        yield request.setWatch(Watch.newBuilder().addClaims(claim).setWaitMillis(5_000));
-      }
       case "check" ->
           request.setCheck(
               Check.newBuilder()
@@ -118,9 +156,9 @@ final class Teller {
       case FOUND -> rows(response.getFound().getRowsList());
       case PAGE -> rows(response.getPage().getRowsList());
       case CHECKED -> response.getChecked().getStaleCount() == 0 ? "true" : "false";
-      case WATCHED -> response.getWatched().getChanged() ? "woken" : "timed out";
       case TURN -> response.getTurn().getGranted() ? "go" : "no turn";
-      case VERDICT, KIND_NOT_SET -> response.getVerdict().name().toLowerCase(Locale.ROOT);
+      case VERDICT, SUBSCRIPTION, KIND_NOT_SET ->
+          response.getVerdict().name().toLowerCase(Locale.ROOT);
     };
   }
 

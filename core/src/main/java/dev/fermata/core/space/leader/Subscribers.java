@@ -1,0 +1,232 @@
+package dev.fermata.core.space.leader;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.AwaitFired;
+import dev.fermata.core.schema.Subscribe;
+import dev.fermata.core.schema.SubscriptionState;
+import dev.fermata.core.schema.Watch;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watches that each home keeps on this shard's leader. They are soft state, as in ZooKeeper: a
+ * home sends them in numbered batches, collects those that have fired with one long poll, and sends
+ * them all again when it hears that its subscription is unknown.
+ *
+ * <p>Invariant: while a subscription's token is valid, each of its watches is registered, or is
+ * queued until the home acknowledges it, or the subscription is marked to be ended.
+ */
+public final class Subscribers {
+  /** For how long a poll is held. */
+  public static final long POLL_MILLIS = 10_000;
+
+  /** A subscription ends when no request has come for a whole period of this length. */
+  private static final long LEASE_MILLIS = 3 * POLL_MILLIS;
+
+  private static final SubscriptionState UNKNOWN = SubscriptionState.getDefaultInstance();
+
+  private final Watchers watchers;
+  private final Agenda agenda;
+  private final Loop loop;
+  private final Map<Integer, Subscriber> byHome = new HashMap<>();
+
+  Subscribers(Watchers watchers, Agenda agenda, Loop loop) {
+    this.watchers = watchers;
+    this.agenda = agenda;
+    this.loop = loop;
+  }
+
+  SubscriptionState update(Subscribe batch) {
+    return byHome.computeIfAbsent(batch.getHome(), Subscriber::new).update(batch);
+  }
+
+  void poll(AwaitFired poll, Consumer<SubscriptionState> reply) {
+    var subscriber = byHome.get(poll.getHome());
+    if (subscriber == null || !subscriber.renews(poll.getToken())) {
+      reply.accept(UNKNOWN);
+    } else {
+      subscriber.poll(poll.getReceived(), reply);
+    }
+  }
+
+  private record HeldPoll(Consumer<SubscriptionState> reply, Loop.Timer timeout) {}
+
+  /**
+   * One home. The watches of an earlier subscription stay until the lease is next checked, so that
+   * their workflows still wake at once while the home's new leader sends them again.
+   */
+  private final class Subscriber {
+    private final class Entry extends Watchers.Watcher {
+      final String workflow;
+      final long revision;
+      final long registeredWith = token;
+
+      Entry(Watch watch) {
+        workflow = watch.getWorkflow();
+        revision = watch.getRevision();
+      }
+
+      @Override
+      void fire() {
+        entries.remove(workflow);
+        if (fired.isEmpty()) {
+          loop.soon(Subscriber.this::answerPollIfFired);
+        }
+        fired.add(this);
+      }
+    }
+
+    final int home;
+
+    /** By workflow, in the order of their registration. */
+    final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
+
+    final Deque<Entry> fired = new ArrayDeque<>();
+    @Nullable HeldPoll held;
+    long term;
+    long number = -1;
+
+    /** 0 while there is no subscription. */
+    long token;
+
+    long batches;
+    long acknowledged;
+    boolean renewed;
+
+    /** A watch found no room. Ending the subscription makes the home send it again: polling. */
+    boolean overflowed;
+
+    Subscriber(int home) {
+      this.home = home;
+      agenda.after(LEASE_MILLIS, this::checkLease);
+    }
+
+    SubscriptionState update(Subscribe batch) {
+      if (batch.getSequence() == 0 && isSupersededBy(batch)) {
+        open(batch);
+      }
+      boolean current = batch.getTerm() == term && batch.getNumber() == number;
+      if (!current
+          || !renews(batch.getSequence() == 0 ? token : batch.getToken())
+          || batch.getSequence() > batches) {
+        return UNKNOWN;
+      }
+      if (batch.getSequence() == batches) {
+        batches++;
+        batch.getWatchesList().forEach(this::replace);
+      }
+      return state().build();
+    }
+
+    boolean renews(long presented) {
+      boolean valid = token != 0 && presented == token;
+      renewed |= valid;
+      return valid;
+    }
+
+    void poll(long received, Consumer<SubscriptionState> reply) {
+      if (received < acknowledged) {
+        reply.accept(state().build()); // A late copy of a poll that has been answered.
+        return;
+      }
+      for (; acknowledged < received && !fired.isEmpty(); acknowledged++) {
+        fired.remove();
+      }
+      answerPoll(state());
+      held = new HeldPoll(reply, agenda.after(POLL_MILLIS, this::timeOut));
+      answerPollIfFired();
+    }
+
+    private boolean isSupersededBy(Subscribe batch) {
+      return batch.getTerm() > term || (batch.getTerm() == term && batch.getNumber() > number);
+    }
+
+    private void open(Subscribe batch) {
+      end();
+      term = batch.getTerm();
+      number = batch.getNumber();
+      token = loop.random().nextLong() | 1;
+    }
+
+    private void end() {
+      token = 0;
+      batches = 0;
+      acknowledged = 0;
+      overflowed = false;
+      answerPoll(state());
+    }
+
+    private void replace(Watch watch) {
+      var earlier = entries.remove(watch.getWorkflow());
+      if (earlier != null) {
+        watchers.remove(earlier);
+      }
+      if (watch.getClaimsCount() > 0) {
+        var entry = new Entry(watch);
+        entries.put(entry.workflow, entry);
+        if (!watchers.add(entry, watch.getClaimsList())) {
+          entries.remove(entry.workflow);
+          overflowed = true;
+        }
+      }
+    }
+
+    private void answerPollIfFired() {
+      if (held != null && !fired.isEmpty()) {
+        var state = state();
+        fired.stream()
+            .limit(Watchers.SLICE)
+            .forEach(
+                it -> state.addFiredBuilder().setWorkflow(it.workflow).setRevision(it.revision));
+        answerPoll(state);
+      }
+    }
+
+    private void timeOut() {
+      boolean empty = entries.isEmpty() && fired.isEmpty() && !overflowed;
+      answerPoll(state().setEmptyAfter(empty ? batches : 0));
+    }
+
+    private void answerPoll(SubscriptionState.Builder state) {
+      var poll = held;
+      held = null;
+      if (poll != null) {
+        poll.timeout.cancel();
+        poll.reply.accept(state.build());
+      }
+    }
+
+    private SubscriptionState.Builder state() {
+      return SubscriptionState.newBuilder().setToken(token);
+    }
+
+    private void checkLease() {
+      if (token == 0 && entries.isEmpty()) {
+        byHome.remove(home);
+        return;
+      }
+      removeEarlierEntries();
+      if (!renewed || overflowed) {
+        end();
+      }
+      renewed = false;
+      agenda.after(LEASE_MILLIS, this::checkLease);
+    }
+
+    private void removeEarlierEntries() {
+      for (int removed = 0; removed < Watchers.SLICE; removed++) {
+        if (entries.isEmpty() || entries.firstEntry().getValue().registeredWith == token) {
+          return;
+        }
+        watchers.remove(entries.pollFirstEntry().getValue());
+      }
+      agenda.nextSlice(this::removeEarlierEntries);
+    }
+  }
+}
