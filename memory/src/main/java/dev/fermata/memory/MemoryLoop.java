@@ -1,5 +1,6 @@
 package dev.fermata.memory;
 
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -37,8 +38,12 @@ public final class MemoryLoop implements Loop {
       }
       if (paused) {
         overdue.add(this);
-      } else {
+        return;
+      }
+      try {
         task.run();
+      } catch (DamagedStoreException damage) {
+        damage.stopMachine();
       }
     }
 

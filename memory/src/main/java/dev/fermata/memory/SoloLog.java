@@ -105,7 +105,8 @@ final class SoloLog<C, R> implements Log<C, R> {
 
   @Override
   public Report report() {
-    return new Report(term, leader(), List.of(node), List.of(), true, appliedIndex, "", Map.of());
+    return new Report(
+        term, leader(), List.of(node), List.of(), true, appliedIndex, "", "", Map.of());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.fermata.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
@@ -46,8 +47,16 @@ final class Applier<C, R> {
     this.machines = machines;
     store = new StateStore(host, group, head);
     place = Place.of(head.getApplied());
-    machine = machines.apply(store);
-    savesAlike = machine.savesAlike();
+    savesAlike = buildFirstMachine();
+  }
+
+  /** Says whether it saves alike. After a failed read the store is unreadable, and says so. */
+  private boolean buildFirstMachine() {
+    try {
+      return machine().savesAlike();
+    } catch (DamagedStoreException _) {
+      return false;
+    }
   }
 
   Machine<C, R> machine() {

@@ -57,10 +57,6 @@ final class Arrears {
     return applier.index() + entries.size();
   }
 
-  Place end() {
-    return placeAfter(entries.size());
-  }
-
   long bytes() {
     return bytes;
   }

@@ -1,16 +1,13 @@
 package dev.fermata.replication;
 
 import dev.fermata.replication.Follower.Shipment;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.store.DurableLog;
-import dev.fermata.replication.store.Keys;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -92,7 +89,7 @@ final class Feeder {
     }
     follower.loading = true;
     host.loop.offload(
-        () -> read(index + 1, last),
+        () -> log.read(index + 1, last),
         entries -> {
           follower.loading = false;
           if (guard.owner.leadership() != leadership) {
@@ -104,29 +101,6 @@ final class Feeder {
             sendEntries(follower, index, entries, flow);
           }
         });
-  }
-
-  /** Runs on another thread. Stops at an entry that is damaged or has just been trimmed. */
-  private List<Entry> read(long first, long last) {
-    var entries = new ArrayList<Entry>();
-    long[] bytes = {0};
-    host.disk
-        .log()
-        .scan(
-            Keys.of(guard.group, first),
-            Keys.of(guard.group, last + 1),
-            (key, value) -> {
-              Entry entry = Seal.open(value, Entry.parser());
-              if (entry == null
-                  || Keys.number(key) != first + entries.size()
-                  || (!entries.isEmpty() && entry.getPriorTerm() != entries.getLast().getTerm())) {
-                return false;
-              }
-              entries.add(entry);
-              bytes[0] += value.length;
-              return bytes[0] < host.settings.batchBytes();
-            });
-    return entries;
   }
 
   private void sendEntries(Follower follower, long index, List<Entry> entries, long flow) {

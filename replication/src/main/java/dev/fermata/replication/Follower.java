@@ -22,6 +22,7 @@ final class Follower {
 
   long start;
   boolean proven;
+  boolean repairing;
   @Nullable Admission admission;
 
   long answeredRound;

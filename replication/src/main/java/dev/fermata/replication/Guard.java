@@ -43,6 +43,9 @@ final class Guard implements Engine.Listener {
     /** So much is waiting for the disk that no more entries should be made or taken. */
     boolean isCongested();
 
+    /** Its state is damaged, or is a fresh copy that has not caught up with its log. */
+    boolean isRepairing();
+
     /** The present leadership, if any. A guard that was replaced still has its old one. */
     @Nullable Leadership leadership();
   }
@@ -155,6 +158,7 @@ final class Guard implements Engine.Listener {
 
   private void accept(String leader, AppendEntriesSuccessResponse success) {
     Envelope.Builder answer = post.answer(handling, success.getTerm());
+    answer.setRepairing(owner.isRepairing());
     if (handling.hasPing()) {
       answer.setStanding(log.durableStanding()).setPong(Signal.getDefaultInstance());
       post.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);

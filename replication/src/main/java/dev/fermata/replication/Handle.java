@@ -119,6 +119,7 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
         false,
         applied.getIndex(),
         retired ? "it has retired" : "reading its log",
+        "",
         Map.of());
   }
 

@@ -184,6 +184,7 @@ final class Leadership {
     if (latest) {
       follower.answeredRound = round;
       follower.proven = proven;
+      follower.repairing = reply.getRepairing();
     }
     if (!proven && follower.admission == null) {
       follower.admission = new Admission(log.last(), guard.post.round(), false);
@@ -294,7 +295,7 @@ final class Leadership {
   }
 
   /** A rejection from the next term makes MicroRaft step down. */
-  private void endTerm() {
+  void endTerm() {
     engine.deliver(Translation.rejected(host.self, term + 1));
   }
 }

@@ -1,6 +1,9 @@
 package dev.fermata.replication;
 
+import static java.util.function.Predicate.not;
+
 import com.google.protobuf.MessageLite;
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
@@ -35,12 +38,19 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final DurableLog log;
   private String damage;
   private final CopySender sender;
+  private final StateRepair repair;
+  private final FlushSchedule flushes;
   private Applier<C, R> applier;
   private Arrears arrears;
   private Guard guard;
   private @Nullable CopyReceiver receiver;
   private @Nullable Tenure<C, R> tenure;
   private long lastCommandAtMillis;
+
+  /** The end of the committed log. Only during a repair do the arrears end before it. */
+  private Place committed;
+
+  private boolean loadingEntries;
 
   /** While a copy is being installed, and for good after closing. */
   private boolean stopped;
@@ -58,13 +68,29 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.applier = applier;
     this.appliers = appliers;
     sender = new CopySender(host, group);
-    log = recovery.replay(applier::apply, this::onDurable);
+    repair = new StateRepair(host, group);
+    flushes = new FlushSchedule(host);
+    committed = applier.place();
+    log = recovery.replay(this::replay, this::onDurable);
+    applier.store.onFailedRead(this::resume);
     arrears = new Arrears(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
     if (recovery.founds() && !guard.engine.voters().getFirst().equals(host.self)) {
       guard.elections.holdBack(HEAD_START_MILLIS);
+    }
+  }
+
+  private void replay(Entry entry) {
+    committed = committed.after(entry);
+    flushes.onCommitted(entry.getSerializedSize());
+    try {
+      if (!applier.store.isUnreadable()) {
+        applier.apply(entry);
+      }
+    } catch (DamagedStoreException _) {
+      // The store is now unreadable, and the first tick begins its repair.
     }
   }
 
@@ -80,6 +106,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       receiver.onChunk(envelope.getChunk());
     } else if (envelope.hasDiff()) {
       arrears.onDiff(envelope.getDiff());
+    } else if (envelope.hasTakeOver() && !canLead()) {
+      // The leader that offered it goes on after a moment.
     } else if (!stopped && (envelope.getAppend().getEntriesCount() == 0 || !isCongested())) {
       guard.receive(from, envelope);
       settle();
@@ -100,15 +128,85 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         restartEngine();
       }
       log.tick();
-      if (applier.isSaveDue()) {
-        applier.save(log, tenure == null ? null : tenure::share, this::resume);
-      }
+      attendToDamage();
+      withState(this::saveAndFlushIfDue);
       guard.tick();
       settle();
       if (tenure != null) {
-        tenure.pump();
+        withState(tenure::pump);
       }
     }
+  }
+
+  private void saveAndFlushIfDue() {
+    StateStore store = applier.store;
+    if (store.isUnreadable()) {
+      return;
+    }
+    if (applier.isSaveDue()) {
+      applier.save(log, tenure == null ? null : tenure::share, this::resume);
+    }
+    long saved = store.savedIndex();
+    if (!flushes.startsPeriod()) {
+      return;
+    }
+    if (saved > store.flushedIndex() && flushes.tryBegin()) {
+      host.disk.flushState(group, () -> onFlushed(store, saved));
+    } else {
+      trim();
+    }
+  }
+
+  private void onFlushed(StateStore store, long index) {
+    flushes.end();
+    if (!stopped && store == applier.store) {
+      repair.check(store);
+      if (!store.isUnreadable()) {
+        store.onFlushed(index);
+        trim();
+      }
+    }
+  }
+
+  private void attendToDamage() {
+    if (host.disk.takeLogLoss(group)) {
+      log.rewriteRecent();
+      flushes.hurry();
+    }
+    repair.check(applier.store);
+    if (!canLead()) {
+      guard.elections.holdBack(2 * Host.TICK_MILLIS);
+    }
+    if (!repair.isNeeded()) {
+      return;
+    }
+    var others = guard.engine.voters().stream().filter(not(host.self::equals)).toList();
+    if (tenure != null) {
+      tenure.reshape(reshaper -> others.forEach(reshaper::handOver));
+    }
+    if (receiver == null && !others.isEmpty() && host.copies.tryStartReceiving()) {
+      long atLeast = repair.lowestUsefulIndex(log.floor());
+      var source = repair.nextSource(others, leader());
+      receiver = new CopyReceiver(host, group, source, atLeast, this::install);
+    }
+  }
+
+  /** Runs work that may read the state. If a read fails, the replica goes on without a machine. */
+  private void withState(Runnable work) {
+    try {
+      work.run();
+    } catch (DamagedStoreException _) {
+      resume();
+    }
+  }
+
+  private boolean canLead() {
+    return !applier.store.isUnreadable() && arrears.last() == committed.index();
+  }
+
+  @Override
+  public boolean isRepairing() {
+    return repair.isNeeded() || !canLead();
   }
 
   void suspect(String node) {
@@ -134,34 +232,88 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   /** Lets the state catch up with whatever MicroRaft has just decided. */
   private void settle() {
+    withState(this::advance);
+  }
+
+  private void advance() {
     guard.engine.settle();
+    boolean unreadable = applier.store.isUnreadable();
     Leadership leadership = leadership();
-    if (tenure != null && tenure.leadership != leadership) {
+    if (tenure != null && (tenure.leadership != leadership || unreadable)) {
       follow();
     }
-    while (!stopped && arrears.last() < guard.engine.commit()) {
-      commit(arrears.last() + 1);
+    while (!stopped && committed.index() < guard.engine.commit()) {
+      commitNextEntry();
+    }
+    if (unreadable) {
+      if (leadership != null && !guard.engine.isLoneVoter()) {
+        leadership.endTerm();
+      }
+      return;
     }
     if (!stopped) {
+      boolean behind = arrears.last() < committed.index();
       // Without a leader it may be elected, and the votes take about as long as this does.
-      arrears.work(leadership != null || leader() == null || host.needsPractice());
+      arrears.work(behind || leadership != null || leader() == null || host.needsPractice());
+      if (behind) {
+        loadArrears();
+      }
     }
     if (leadership != null && !stopped) {
       lead(leadership);
     }
   }
 
-  private void commit(long index) {
-    Entry entry = log.recent().get(index);
-    log.setCommit(index);
+  private Entry passNextEntry() {
+    Entry entry = log.recent().get(committed.index() + 1);
+    committed = committed.after(entry);
+    log.setCommit(committed.index());
+    return entry;
+  }
+
+  private void commitNextEntry() {
+    boolean follows = canLead();
+    Entry entry = passNextEntry();
+    flushes.onCommitted(entry.getSerializedSize());
     if (entry.getCommandsCount() > 0) {
       lastCommandAtMillis = host.loop.millis();
     }
-    if (tenure == null) {
+    if (tenure != null) {
+      tenure.apply(committed.index(), entry);
+    } else if (follows) {
       arrears.add(entry);
-    } else {
-      tenure.apply(index, entry);
     }
+  }
+
+  /** Gives a repaired state the next batch of the committed entries that it lacks. */
+  private void loadArrears() {
+    if (loadingEntries || arrears.bytes() > host.settings.batchBytes() || isCongested()) {
+      return;
+    }
+    long first = arrears.last() + 1;
+    int count = (int) Math.min(committed.index() - arrears.last(), Feeder.MAX_ENTRIES);
+    if (log.recent().has(first)) {
+      log.recent().from(first, host.settings.batchBytes(), count).forEach(arrears::add);
+      host.loop.after(0, this::resume);
+      return;
+    }
+    Arrears waiting = arrears;
+    long last = Math.min(first + count - 1, log.durableIndex());
+    loadingEntries = true;
+    host.loop.offload(() -> log.read(first, last), entries -> onLoaded(waiting, entries));
+  }
+
+  private void onLoaded(Arrears waiting, List<Entry> entries) {
+    loadingEntries = false;
+    if (stopped || waiting != arrears || applier.store.isUnreadable()) {
+      return;
+    }
+    if (entries.isEmpty()) {
+      repair.onMissingEntry(arrears.last() + 1);
+      applier.store.giveUp("the log lacks the entries that follow it");
+    }
+    withState(() -> entries.forEach(arrears::add));
+    resume();
   }
 
   private void lead(Leadership leadership) {
@@ -203,14 +355,21 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         List.copyOf(members.getVotersList()),
         List.copyOf(members.getLearnersList()),
         log.durableStanding() == Standing.PROVEN,
-        arrears.last(),
+        committed.index(),
         waitingFor(),
+        repair.description(),
         log.fences().getLowestMap());
   }
 
   private String waitingFor() {
-    if (receiver != null) {
+    boolean unreadable = applier.store.isUnreadable();
+    if (receiver != null && (unreadable || !repair.isNeeded())) {
       return "copying the state from " + receiver.source;
+    }
+    if (!stopped && !canLead()) {
+      return unreadable
+          ? "its state cannot be read, and no other replica has sent one; if there is none, restore a backup"
+          : "applying its log to a repaired state";
     }
     return stopped ? "installing a copy of the state" : Waiting.reason(guard, damage);
   }
@@ -227,23 +386,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     log.prove();
   }
 
-  boolean hasUnflushedState() {
-    return applier.store.savedIndex() > applier.store.flushedIndex();
-  }
-
-  /** Returns what to do once the state that is saved now has been flushed. */
-  Runnable beforeFlush() {
-    StateStore store = applier.store;
-    long saved = store.savedIndex();
-    return () -> {
-      store.onFlushed(saved);
-      if (!stopped) {
-        trim();
-      }
-    };
-  }
-
   private void trim() {
+    if (receiver != null && repair.isNeeded()) {
+      return; // The copy that is coming will need these entries.
+    }
     long wanted =
         host.enforces(Rule.KEEP_LOG_FOR_COPIES)
             ? Math.min(sender.wantedAbove(), guard.wantedAbove)
@@ -254,12 +400,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   @Override
   public Point applied() {
-    return arrears.end().point();
+    return committed.point();
   }
 
   @Override
   public boolean isCongested() {
-    long unwritten = Math.max(applier.store.unsavedBytes(), arrears.bytes());
+    long unwritten =
+        applier.store.isUnreadable() ? 0 : Math.max(applier.store.unsavedBytes(), arrears.bytes());
     return Math.max(log.unsyncedBytes(), unwritten) > CONGESTED_BYTES;
   }
 
@@ -283,35 +430,54 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public void needsCopyFrom(String leader) {
     if (receiver == null && host.copies.tryStartReceiving()) {
-      receiver = new CopyReceiver(host, group, leader, this::install);
+      receiver = new CopyReceiver(host, group, leader, 0, this::install);
     }
   }
 
-  /** Writing the copy's head is the switch. The log is emptied only after that is durable. */
+  /**
+   * Writing the copy's head is the switch. A log that does not reach the copy is emptied, but only
+   * after that is durable.
+   */
   private void install(StateHead copy) {
     long index = copy.getApplied().getIndex();
     boolean inLog =
-        log.recent().has(index) && log.recent().get(index).getTerm() == copy.getApplied().getTerm();
-    if (receiver == null || index <= arrears.last() || inLog || leadership() != null) {
+        index <= committed.index()
+            || (log.recent().has(index)
+                && log.recent().get(index).getTerm() == copy.getApplied().getTerm());
+    boolean useful =
+        inLog
+            ? repair.isNeeded() && index >= repair.lowestUsefulIndex(log.floor())
+            : leadership() == null;
+    if (receiver == null || !useful) {
       abandonCopy();
       return;
     }
     receiver.finish();
     receiver = null;
     stopped = true;
+    follow();
     applier.store.close();
     List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Seal.seal(copy)));
-    log.whenDurable(
-        () -> host.disk.writeState(switchOver, () -> host.disk.flushState(() -> restartOn(copy))));
+    Runnable flush = () -> host.disk.flushState(group, () -> restartOn(copy, inLog));
+    log.whenDurable(() -> host.disk.writeState(switchOver, flush));
   }
 
-  private void restartOn(StateHead copy) {
+  private void restartOn(StateHead copy, boolean inLog) {
     if (closed) {
       return;
     }
     host.disk.writeState(List.of(applier.store.erasure()), () -> {});
-    log.restartAfter(copy.getApplied());
+    if (inLog) {
+      while (committed.index() < copy.getApplied().getIndex()) {
+        passNextEntry();
+      }
+    } else {
+      log.restartAfter(copy.getApplied());
+      committed = Place.of(copy.getApplied());
+    }
+    repair.onCopyInstalled();
     applier = appliers.apply(copy);
+    applier.store.onFailedRead(this::resume);
     arrears = new Arrears(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();
     stopped = closed;

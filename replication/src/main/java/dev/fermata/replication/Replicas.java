@@ -23,7 +23,6 @@ import dev.fermata.replication.store.Keys;
 import dev.fermata.replication.store.Recovery;
 import dev.fermata.replication.store.StateStore;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The replicas of one loop. They share one timer, one write of the log a turn, and one flush. */
+/** The replicas of one loop. They share one timer, and one write of the log a turn. */
 public final class Replicas implements Logs {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
@@ -42,9 +41,6 @@ public final class Replicas implements Logs {
 
   /** Groups whose records may still be readable, though their deletion is on its way. */
   private final Map<Integer, LogHead> retired = new HashMap<>();
-
-  private long flushAt;
-  private boolean flushing;
 
   public Replicas(String self, Loop loop, Disk disk) {
     this(self, loop, disk, Settings.DEFAULT);
@@ -77,7 +73,7 @@ public final class Replicas implements Logs {
     boolean erased = remains != null;
     byte[] key = Keys.head(group);
     LogHead log = erased ? remains : Seal.open(host.disk.log().get(key), LogHead.parser());
-    StateHead saved = erased ? null : Seal.open(host.disk.state().get(key), StateHead.parser());
+    StateHead saved = erased ? null : StateStore.headIn(host.disk.state(), group);
     StateHead state = saved == null ? StateStore.genesis(host, founders) : saved;
     boolean founder = founding && !erased && founders.contains(host.self);
 
@@ -119,15 +115,13 @@ public final class Replicas implements Logs {
     retired.put(group, remains);
     var farewell = new Change.Put(Keys.head(group), Seal.seal(remains));
     host.disk.syncLog(List.of(Keys.deleteGroup(group), farewell), () -> {});
-    host.disk.writeState(List.of(Keys.deleteGroup(group)), () -> host.disk.flushState(() -> {}));
+    host.disk.writeState(
+        List.of(Keys.deleteGroup(group)), () -> host.disk.flushState(group, () -> {}));
   }
 
   private void tick() {
     host.tick();
     forEachRunning(Replica::tick);
-    if (!flushing && host.now() >= flushAt) {
-      flush();
-    }
   }
 
   /** A machine may open or retire groups meanwhile. */
@@ -137,25 +131,6 @@ public final class Replicas implements Logs {
       if (replica != null) {
         action.accept(replica);
       }
-    }
-  }
-
-  private void flush() {
-    flushAt = host.now() + host.settings.flushMillis();
-    var afterwards = new ArrayList<Runnable>();
-    for (Handle<?, ?> handle : groups.values()) {
-      Replica<?, ?> replica = handle.running();
-      if (replica != null && replica.hasUnflushedState()) {
-        afterwards.add(replica.beforeFlush());
-      }
-    }
-    if (!afterwards.isEmpty()) {
-      flushing = true;
-      host.disk.flushStateAtLeisure(
-          () -> {
-            flushing = false;
-            afterwards.forEach(Runnable::run);
-          });
     }
   }
 }

@@ -193,7 +193,8 @@ final class Reshaper {
   }
 
   private boolean isFit(String node) {
-    return isNear(node) && leadership.follower(node).proven;
+    Follower follower = leadership.follower(node);
+    return isNear(node) && follower.proven && !follower.repairing;
   }
 
   private boolean isNear(String node) {

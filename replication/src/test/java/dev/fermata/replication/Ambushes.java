@@ -25,7 +25,8 @@ final class Ambushes extends World {
   private final Set<Server> damaged = new HashSet<>();
   private final Map<Server, List<Image>> images = new HashMap<>();
   private List<String> wanted = founders;
-  private Log.Report latest = new Log.Report(0, null, founders, List.of(), true, 0, "", Map.of());
+  private Log.Report latest =
+      new Log.Report(0, null, founders, List.of(), true, 0, "", "", Map.of());
 
   /** How many more changes pass before somebody falls asleep. */
   private int changesUntilAmbush = -1;

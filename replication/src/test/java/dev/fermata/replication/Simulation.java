@@ -38,7 +38,8 @@ final class Simulation extends World {
   private final Map<Server, List<Image>> images = new HashMap<>();
   private List<String> wanted = founders;
   private List<String> settled = founders;
-  private Log.Report latest = new Log.Report(0, null, founders, List.of(), true, 0, "", Map.of());
+  private Log.Report latest =
+      new Log.Report(0, null, founders, List.of(), true, 0, "", "", Map.of());
   private boolean healed;
 
   Simulation(long seed, int size, Faults faults, Settings settings) {

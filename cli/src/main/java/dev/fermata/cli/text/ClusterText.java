@@ -18,16 +18,24 @@ public final class ClusterText {
 
   public static String of(JsonNode cluster, JsonNode activity) {
     return Stream.of(
-            nodes(cluster), groups(cluster), obstacles(cluster, _ -> true), activity(activity))
+            nodes(cluster),
+            groups(cluster),
+            obstacles(cluster, _ -> true),
+            byReason(cluster, "damage", _ -> true),
+            activity(activity))
         .filter(section -> !section.isEmpty())
         .collect(joining("\n"));
   }
 
   /** Why the replicas of some nodes wait. They mostly have one reason, so each is told once. */
   public static String obstacles(JsonNode cluster, Predicate<String> nodes) {
+    return byReason(cluster, "waiting", nodes);
+  }
+
+  private static String byReason(JsonNode cluster, String field, Predicate<String> nodes) {
     var groupsByReason = new TreeMap<String, List<String>>();
     for (var group : groupsOf(cluster).entrySet()) {
-      for (var why : group.getValue().path("waiting").properties()) {
+      for (var why : group.getValue().path(field).properties()) {
         if (nodes.test(why.getKey())) {
           var reason = why.getKey() + ": " + Table.text(why.getValue());
           groupsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(group.getKey());

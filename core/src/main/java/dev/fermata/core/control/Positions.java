@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import static java.util.function.Predicate.not;
 
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Asking;
@@ -154,7 +155,12 @@ public final class Positions implements Sequencer {
       var first = response.getFirst();
       long counter = first.getCounter();
       for (var asker : askers) {
-        asker.accept(Position.newBuilder().setTerm(first.getTerm()).setCounter(counter++).build());
+        try {
+          asker.accept(
+              Position.newBuilder().setTerm(first.getTerm()).setCounter(counter++).build());
+        } catch (DamagedStoreException damage) {
+          damage.stopMachine();
+        }
       }
     }
   }

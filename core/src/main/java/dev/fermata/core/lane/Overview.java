@@ -15,6 +15,7 @@ public record Overview(View view, Group sequencer, List<Group> shards) {
    * @param leader null if no replica says that it leads
    * @param census all zero without a leader
    * @param waiting for each replica that cannot serve, why not
+   * @param damage for each replica whose state is damaged, what was found
    * @param lag for each replica that answered, how many entries it has applied fewer than the first
    */
   public record Group(
@@ -23,5 +24,6 @@ public record Overview(View view, Group sequencer, List<Group> shards) {
       List<String> replicas,
       Census census,
       Map<String, String> waiting,
+      Map<String, String> damage,
       Map<String, Long> lag) {}
 }

@@ -180,7 +180,7 @@ final class Residents {
       }
       var state = resident.log().report();
       report.setTerm(state.term()).setWaitingFor(state.waitingFor());
-      report.setAppliedIndex(state.appliedIndex());
+      report.setAppliedIndex(state.appliedIndex()).setDamage(state.damage());
       report.setLeading(resident.steward().isLeading());
     }
     var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +146,8 @@ final class Survey {
   private Overview overview() {
     if (!Views.isFounded(view)) {
       var nobody =
-          new Overview.Group(-1, null, List.of(), Census.getDefaultInstance(), Map.of(), Map.of());
+          new Overview.Group(
+              -1, null, List.of(), Census.getDefaultInstance(), Map.of(), Map.of(), Map.of());
       return new Overview(view, nobody, List.of());
     }
     var shards = IntStream.range(0, Groups.shardCount(view)).map(Groups::ofShard);
@@ -154,12 +156,21 @@ final class Survey {
 
   private Overview.Group group(int group) {
     var replicas = view.getGroups(group).getReplicasList();
-    var waiting = new LinkedHashMap<String, String>();
-    replicas.forEach(node -> waiting.put(node, report(new Replica(group, node)).getWaitingFor()));
-    waiting.values().removeIf(String::isEmpty);
+    var waiting = byNode(group, ReplicaReport::getWaitingFor);
+    var damage = byNode(group, ReplicaReport::getDamage);
     var census = censuses.getOrDefault(group, Census.getDefaultInstance());
     return new Overview.Group(
-        Groups.shardOfGroup(group), leader(group), replicas, census, waiting, lag(group));
+        Groups.shardOfGroup(group), leader(group), replicas, census, waiting, damage, lag(group));
+  }
+
+  /** One text of each replica's report, where that is not empty. */
+  private Map<String, String> byNode(int group, Function<ReplicaReport, String> text) {
+    var texts = new LinkedHashMap<String, String>();
+    for (var node : view.getGroups(group).getReplicasList()) {
+      texts.put(node, text.apply(report(new Replica(group, node))));
+    }
+    texts.values().removeIf(String::isEmpty);
+    return texts;
   }
 
   private Map<String, Long> lag(int group) {

@@ -22,6 +22,7 @@ public interface Log<C, R> {
    * @param learners members that are still catching up
    * @param appliedIndex how far it knows the log to be committed; a follower's state may trail that
    * @param waitingFor why this replica cannot serve yet, in words for an operator; empty if it can
+   * @param damage what is wrong with its state on disk, until that is repaired; empty if nothing
    * @param incarnations the latest known incarnation of each node; 0 for one that is left out. A
    *     machine with a lower one has been replaced, and must not be believed
    */
@@ -33,6 +34,7 @@ public interface Log<C, R> {
       boolean proven,
       long appliedIndex,
       String waitingFor,
+      String damage,
       Map<String, Long> incarnations) {}
 
   /** Proposes a command. The callback runs straight after it was applied here, before the next. */

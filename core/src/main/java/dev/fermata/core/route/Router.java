@@ -1,5 +1,6 @@
 package dev.fermata.core.route;
 
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
@@ -319,7 +320,11 @@ public final class Router {
   private void onRequest(String node, Packet packet) {
     var server = hosted.get(packet.getGroup());
     if (server != null) {
-      server.serve(node, packet);
+      try {
+        server.serve(node, packet);
+      } catch (DamagedStoreException damage) {
+        damage.stopMachine();
+      }
       return;
     }
     var leader = leaders.followedHere(packet.getGroup());
@@ -335,7 +340,11 @@ public final class Router {
     }
     cancel(ask);
     leaders.learn(ask.group, node);
-    ask.answered.accept(packet.getResponse());
+    try {
+      ask.answered.accept(packet.getResponse());
+    } catch (DamagedStoreException damage) {
+      damage.stopMachine();
+    }
   }
 
   private void onRedirect(String node, Packet packet) {

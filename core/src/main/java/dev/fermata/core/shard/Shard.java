@@ -154,6 +154,7 @@ public final class Shard implements Machine<Command, Object> {
     } else {
       var leader = new ShardLeader(this, term);
       stepDown = leader::close;
+      leader.open();
       router.host(Groups.ofShard(number), leader);
     }
   }

@@ -48,8 +48,12 @@ final class ShardLeader implements Server {
             shard.settings.monitor(),
             shard.positions);
     backup = new BackupLeader(shard.images, new Sitter(shard, term, space), shard.loop);
-    home.open();
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
+  }
+
+  /** Apart from the constructor, so that it can be closed if these reads of the store fail. */
+  void open() {
+    home.open();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON that clients are sent. */
@@ -128,8 +129,14 @@ final class Documents {
       json.writeNumberField(replica.getKey(), replica.getValue());
     }
     json.writeEndObject();
-    json.writeObjectFieldStart("waiting");
-    for (var replica : group.waiting().entrySet()) {
+    writeByNode(json, "waiting", group.waiting());
+    writeByNode(json, "damage", group.damage());
+  }
+
+  private static void writeByNode(JsonGenerator json, String name, Map<String, String> texts)
+      throws IOException {
+    json.writeObjectFieldStart(name);
+    for (var replica : texts.entrySet()) {
       json.writeStringField(replica.getKey(), replica.getValue());
     }
     json.writeEndObject();

@@ -3,6 +3,7 @@ package dev.fermata.node.loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.http.Turns;
 import io.netty.channel.EventLoop;
@@ -77,11 +78,19 @@ public final class LaneLoop implements Loop, Turns, Executor {
   public void run(Runnable task) {
     var previous = context.beginDispatch();
     try {
-      task.run();
+      perform(task);
     } catch (Throwable failure) {
       onFailure.accept(failure);
     } finally {
       context.endDispatch(previous);
+    }
+  }
+
+  private static void perform(Runnable task) {
+    try {
+      task.run();
+    } catch (DamagedStoreException damage) {
+      damage.stopMachine();
     }
   }
 
@@ -113,14 +122,14 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private void turn() {
     long end = System.nanoTime() + TURN_NANOS;
     for (int done = 1; hasTasks(); done++) {
-      (tasks.isEmpty() ? lateTasks : tasks).remove().run();
+      perform((tasks.isEmpty() ? lateTasks : tasks).remove());
       if (done % TASKS_BETWEEN_LOOKS_AT_THE_CLOCK == 0 && System.nanoTime() - end > 0) {
         break;
       }
     }
     // In a turn that was cut short. Otherwise a lane that is never idle would never replicate.
     for (int left = lateTasks.size(); left > 0; left--) {
-      lateTasks.remove().run();
+      perform(lateTasks.remove());
     }
     while (!writes.isEmpty()) {
       writes.remove().run();

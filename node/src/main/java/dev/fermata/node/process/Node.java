@@ -54,6 +54,9 @@ final class Node {
   /** For the answers that are on their way when the last lead has gone. */
   private static final long PARTING_MILLIS = 200;
 
+  /** A small folder is soon read, and need not be read all the time. */
+  private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(20);
+
   private static final Settings REPLICATION = Settings.DEFAULT.withPractice(5_000);
 
   private final Options options;
@@ -75,18 +78,14 @@ final class Node {
     // These three take a few hundred milliseconds each, and need nothing of one another.
     var opening =
         supplyAsync(
-            () ->
-                Storage.open(
-                    options.data,
-                    pace::restAfterSync,
-                    Duration.ofMillis(REPLICATION.flushMillis())),
-            Thread.ofPlatform()::start);
+            () -> Storage.open(options.data, pace::restAfterSync), Thread.ofPlatform()::start);
     var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
     threads = new Threads(options.lanes().count(), pace, Halt::because);
 
     var storage = outcomeOf(opening);
     var metrics = new Metrics(outcomeOf(metering).registry());
     replicaMetrics = new ReplicaMetrics(outcomeOf(metering).registry());
+    StorageMetrics.register(outcomeOf(metering).registry(), storage);
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
     var commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
@@ -107,6 +106,7 @@ final class Node {
     metrics.watch(transport);
     metrics.watch(storage);
     metrics.watch(commons, lanes.getFirst().admin(), threads.loops().getFirst());
+    storage.scrub(options.scrubBytesPerSecond(), BETWEEN_SCRUBS);
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }
 

@@ -101,6 +101,12 @@ final class Options {
       description = "How long its outcome is kept. After that, its id starts a new workflow.")
   Duration outcomeRetention = Policy.DEFAULT.outcomeRetention();
 
+  @Option(
+      names = "--scrub-rate",
+      paramLabel = "MIB",
+      description = "How many MiB a second are read in the background to find damaged files.")
+  int scrubMib = 8;
+
   @Option(names = "--run-elsewhere", description = "Run workflows away from their home's leader.")
   boolean runElsewhere;
 
@@ -169,6 +175,13 @@ final class Options {
       throw new IllegalArgumentException("--lanes must be from 1 to " + MOST_LANES + ".");
     }
     return new Lanes(count, count, count);
+  }
+
+  long scrubBytesPerSecond() {
+    if (scrubMib < 1) {
+      throw new IllegalArgumentException("--scrub-rate must be at least 1.");
+    }
+    return (long) scrubMib << 20;
   }
 
   boolean playsPrelude() {

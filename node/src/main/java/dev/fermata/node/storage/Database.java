@@ -4,10 +4,12 @@ import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
@@ -20,7 +22,10 @@ import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** One RocksDB, for any thread. A call that fails ends the process. */
+/**
+ * One RocksDB, for any thread. A call that meets damage, or comes after closing, throws {@link
+ * Disk.UnreadableException}. Any other failure ends the process.
+ */
 final class Database implements Disk.Reader, AutoCloseable {
   private interface Call<T> {
     T run() throws RocksDBException;
@@ -28,19 +33,24 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   private static final int SMALL_CHANGE_BYTES = 96;
 
-  private final Path folder;
+  final Path folder;
+
+  private final Findings findings;
   private final RocksDB db;
   private final WriteOptions writing;
 
   /** Closing waits for the calls under way, which would otherwise crash in native code. */
   private final ReentrantReadWriteLock use = new ReentrantReadWriteLock();
 
+  private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<Disk.@Nullable Damage> damage = new AtomicReference<>();
   private boolean closed;
 
   /** If {@code synced}, a write is durable when it returns; otherwise only after a flush. */
-  Database(Path folder, Options options, boolean synced) throws IOException {
+  Database(Path folder, Options options, boolean synced, Findings findings) throws IOException {
     this.folder = folder;
-    db = Salvage.open(folder, options);
+    this.findings = findings;
+    db = Salvage.open(folder, options, findings);
     writing = new WriteOptions().setSync(synced).setDisableWAL(!synced);
   }
 
@@ -73,7 +83,13 @@ final class Database implements Disk.Reader, AutoCloseable {
   }
 
   Disk.View freeze() {
-    Snapshot snapshot = call(db::getSnapshot);
+    Snapshot snapshot =
+        call(
+            () -> {
+              Snapshot taken = db.getSnapshot();
+              snapshots.add(taken);
+              return taken;
+            });
     return new Disk.View() {
       @Override
       public byte @Nullable [] get(byte[] key) {
@@ -92,17 +108,21 @@ final class Database implements Disk.Reader, AutoCloseable {
 
       @Override
       public void close() {
-        call(
-            () -> {
-              db.releaseSnapshot(snapshot);
-              return true;
-            });
+        use.readLock().lock();
+        try {
+          if (snapshots.remove(snapshot)) {
+            db.releaseSnapshot(snapshot);
+          }
+        } finally {
+          use.readLock().unlock();
+        }
       }
     };
   }
 
-  void write(List<Change> changes) {
-    call(
+  /** Says whether the changes were made. They are not, once a compaction has met damage. */
+  boolean write(List<Change> changes) {
+    return change(
         () -> {
           try (var batch = new WriteBatch(sizeOf(changes))) {
             for (Change change : changes) {
@@ -128,38 +148,56 @@ final class Database implements Disk.Reader, AutoCloseable {
   }
 
   void flush() {
-    call(
+    change(
         () -> {
-          try (var options = new FlushOptions().setWaitForFlush(true)) {
+          try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             db.flush(options);
             return true;
           }
         });
   }
 
+  /** The files that make it up just now, but for its write-ahead log and its settings. */
+  List<LiveFile> liveFiles() {
+    return call(() -> LiveFile.of(db, folder));
+  }
+
+  Disk.@Nullable Damage damage() {
+    return damage.get();
+  }
+
+  /** Reports the first damage that is found in it, and remembers that. */
+  void onDamage(String description) {
+    if (damage.compareAndSet(null, new Disk.Damage(description, false))) {
+      findings.report(folder, description);
+    }
+  }
+
+  private boolean change(Call<Boolean> call) {
+    try {
+      return call(call);
+    } catch (Disk.UnreadableException _) {
+      damage.updateAndGet(it -> it == null ? null : new Disk.Damage(it.description(), true));
+      return false;
+    }
+  }
+
   private <T> T call(Call<T> call) {
     use.readLock().lock();
     try {
       if (closed) {
-        throw new IllegalStateException(folder + " has been closed");
+        throw new Disk.UnreadableException(folder + " has been closed");
       }
       return call.run();
     } catch (RocksDBException e) {
       if (Salvage.isDamage(e)) {
-        condemn(e);
+        String description = String.valueOf(e.getMessage());
+        onDamage(description);
+        throw new Disk.UnreadableException(description);
       }
       throw DiskFailure.halt(folder, e);
     } finally {
       use.readLock().unlock();
-    }
-  }
-
-  /** Damage that shows only now would show again after every restart. */
-  private void condemn(RocksDBException damage) {
-    try {
-      Files.writeString(folder.resolve(Salvage.CONDEMNED), String.valueOf(damage.getMessage()));
-    } catch (IOException e) {
-      damage.addSuppressed(e);
     }
   }
 
@@ -169,6 +207,8 @@ final class Database implements Disk.Reader, AutoCloseable {
     try {
       if (!closed) {
         closed = true;
+        snapshots.forEach(db::releaseSnapshot);
+        snapshots.clear();
         db.close();
         writing.close();
       }

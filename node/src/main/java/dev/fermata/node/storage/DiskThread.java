@@ -1,6 +1,5 @@
 package dev.fermata.node.storage;
 
-import dev.fermata.replication.disk.Change;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,26 +15,20 @@ import java.util.function.LongConsumer;
  * A thread that serves all the requests that are waiting with one operation on the disk. Its queue
  * is bounded by its callers: a replica stops taking entries while too many bytes are on their way.
  */
-final class DiskThread implements AutoCloseable {
-  private record Request(List<Change> changes, Executor loop, Runnable done) {}
+final class DiskThread<T> implements AutoCloseable {
+  private record Request<T>(List<T> items, Executor loop, Runnable done) {}
 
-  private static final Request STOP = new Request(List.of(), Runnable::run, () -> {});
-
-  private final BlockingQueue<Request> queue = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Request<T>> queue = new LinkedBlockingQueue<>();
   private final Thread thread;
   private volatile boolean closing;
 
-  DiskThread(String name, Path folder, Consumer<List<Change>> operation, LongConsumer rest) {
+  DiskThread(String name, Path folder, Consumer<List<T>> operation, LongConsumer rest) {
     this(name, folder, () -> {}, operation, rest);
   }
 
   /** {@code first} runs on the new thread before it serves. */
   DiskThread(
-      String name,
-      Path folder,
-      Runnable first,
-      Consumer<List<Change>> operation,
-      LongConsumer rest) {
+      String name, Path folder, Runnable first, Consumer<List<T>> operation, LongConsumer rest) {
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -52,13 +45,13 @@ final class DiskThread implements AutoCloseable {
     thread.start();
   }
 
-  void submit(List<Change> changes, Executor loop, Runnable done) {
-    queue.add(new Request(changes, loop, done));
+  void submit(List<T> items, Executor loop, Runnable done) {
+    queue.add(new Request<>(items, loop, done));
   }
 
-  private void serve(Consumer<List<Change>> operation, LongConsumer rest) {
-    var requests = new ArrayList<Request>();
-    var changes = new ArrayList<Change>();
+  private void serve(Consumer<List<T>> operation, LongConsumer rest) {
+    var requests = new ArrayList<Request<T>>();
+    var items = new ArrayList<T>();
     while (!closing) {
       try {
         requests.add(queue.take());
@@ -67,16 +60,16 @@ final class DiskThread implements AutoCloseable {
       }
       long began = System.nanoTime();
       queue.drainTo(requests);
-      requests.forEach(request -> changes.addAll(request.changes));
-      operation.accept(changes);
+      requests.forEach(request -> items.addAll(request.items));
+      operation.accept(items);
       requests.forEach(DiskThread::answer);
       requests.clear();
-      changes.clear();
+      items.clear();
       rest.accept(began);
     }
   }
 
-  private static void answer(Request request) {
+  private static void answer(Request<?> request) {
     try {
       request.loop.execute(request.done);
     } catch (RejectedExecutionException _) {
@@ -88,7 +81,7 @@ final class DiskThread implements AutoCloseable {
   @Override
   public void close() {
     closing = true;
-    queue.add(STOP);
+    queue.add(new Request<>(List.of(), Runnable::run, () -> {}));
     LockSupport.unpark(thread); // It may be resting.
     try {
       thread.join();

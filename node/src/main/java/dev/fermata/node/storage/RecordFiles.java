@@ -12,14 +12,21 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** The node's own few records, a file each, so that they outlive damage to the databases. */
 final class RecordFiles {
   private final Path folder;
+  private final Findings findings;
 
-  RecordFiles(Path folder) throws IOException {
+  /** What each file was last known to hold. */
+  private final Map<String, byte[]> known = new HashMap<>();
+
+  RecordFiles(Path folder, Findings findings) throws IOException {
+    this.findings = findings;
     this.folder = Files.createDirectories(folder);
   }
 
@@ -30,11 +37,20 @@ final class RecordFiles {
     }
     BytesValue record = Seal.open(Files.readAllBytes(file), BytesValue.parser());
     if (record == null) {
-      LoggerFactory.getLogger(RecordFiles.class)
-          .warn("{} is damaged, and counts as missing.", file);
+      findings.report(file, "it fails its checksum");
       return null;
     }
+    known.put(name, record.getValue().toByteArray());
     return record.getValue().toByteArray();
+  }
+
+  /** Writes each record again that no longer reads back. */
+  synchronized void scrub() throws IOException {
+    for (var record : Map.copyOf(known).entrySet()) {
+      if (!Arrays.equals(read(record.getKey()), record.getValue())) {
+        write(record.getKey(), record.getValue());
+      }
+    }
   }
 
   synchronized void write(String name, byte[] value) throws IOException {
@@ -43,6 +59,7 @@ final class RecordFiles {
     sync(next, WRITE);
     Files.move(next, folder.resolve(name), ATOMIC_MOVE);
     sync(folder, READ);
+    known.put(name, value);
   }
 
   static void sync(Path path, OpenOption mode) throws IOException {

@@ -8,40 +8,32 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Opens a database whatever has happened to its files. A damaged one is set aside, never repaired,
- * since a repair keeps some writes and drops others. The replicas find it empty and are refilled.
+ * Opens a database whatever has happened to its files. One that cannot be opened is set aside, and
+ * its replicas find it empty and are refilled. RocksDB's own repair is never used, since it keeps
+ * some writes and drops others.
  */
 final class Salvage {
-  /** A file of this name in a database's folder says that it was found damaged while in use. */
-  static final String CONDEMNED = "DAMAGED";
-
-  /** A larger database is checked only as it is read, to keep a restart short. */
-  private static final long MAX_VERIFIED_BYTES = 1L << 30;
-
-  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+  static final String SET_ASIDE = ".damaged";
 
   private Salvage() {}
 
-  static RocksDB open(Path folder, Options options) throws IOException {
+  static RocksDB open(Path folder, Options options, Findings findings) throws IOException {
     try {
-      if (Files.exists(folder.resolve(CONDEMNED))) {
-        setAside(folder, "a read or a compaction failed its checksum");
-      } else if (!Files.exists(folder.resolve("CURRENT")) && holdsData(folder)) {
-        setAside(folder, "its file CURRENT is missing");
-      }
-      try {
-        return openVerified(folder, options);
-      } catch (RocksDBException e) {
-        if (!isDamage(e)) {
-          throw e;
+      String why = "its file CURRENT is missing";
+      if (Files.exists(folder.resolve("CURRENT")) || !holdsData(folder)) {
+        try {
+          return RocksDB.open(options, folder.toString());
+        } catch (RocksDBException e) {
+          if (!isDamage(e)) {
+            throw e;
+          }
+          why = String.valueOf(e.getMessage());
         }
-        setAside(folder, String.valueOf(e.getMessage()));
-        return openVerified(folder, options);
       }
+      findings.report(folder, "%s, so it was moved to %s".formatted(why, setAside(folder)));
+      return RocksDB.open(options, folder.toString());
     } catch (RocksDBException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -50,23 +42,12 @@ final class Salvage {
   /** As opposed to a full disk, a lack of rights, or a newer format: those leave the data good. */
   static boolean isDamage(RocksDBException e) {
     Status status = e.getStatus();
+    String message = String.valueOf(e.getMessage());
     return status != null
         && (status.getCode() == Status.Code.Corruption
             || status.getCode() == Status.Code.NotFound
-            || String.valueOf(e.getMessage()).contains("No such file or directory"));
-  }
-
-  private static RocksDB openVerified(Path folder, Options options) throws RocksDBException {
-    RocksDB db = RocksDB.open(options, folder.toString());
-    try {
-      if (db.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_BYTES) {
-        db.verifyChecksum();
-      }
-      return db;
-    } catch (RocksDBException e) {
-      db.close();
-      throw e;
-    }
+            || message.contains("No such file or directory")
+            || message.contains("While pread"));
   }
 
   private static boolean holdsData(Path folder) throws IOException {
@@ -78,21 +59,21 @@ final class Salvage {
     }
   }
 
-  /** Only the latest is kept, or repeated damage would fill the disk. */
-  private static void setAside(Path folder, String why) throws IOException {
-    Path aside = folder.resolveSibling(folder.getFileName() + ".damaged");
-    if (Files.exists(aside)) {
-      try (var files = Files.walk(aside)) {
+  /** Only the latest of the log, and of each group, is kept, or damage would fill the disk. */
+  static Path setAside(Path folder) throws IOException {
+    String owner = folder.getFileName().toString().replaceFirst("-.*", "");
+    Path aside = folder.resolveSibling(owner + SET_ASIDE);
+    delete(aside);
+    return Files.move(folder, aside);
+  }
+
+  static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (var files = Files.walk(folder)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
           Files.delete(file);
         }
       }
     }
-    Files.move(folder, aside);
-    LOG.warn(
-        "{} is damaged: {}. It was moved to {}, and this node's replicas will be refilled from the others.",
-        folder,
-        why,
-        aside);
   }
 }

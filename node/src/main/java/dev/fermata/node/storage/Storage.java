@@ -18,13 +18,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data folder. All loops share its log, with one fsync for all that is waiting, and its
- * state, which has no log of its own. A write that fails ends the process.
+ * state, which has no log of its own. A write that fails ends the process. Damage does not: it is
+ * reported, and repaired for the replicas that it concerns.
  */
 public final class Storage implements Records, AutoCloseable {
   private final Path folder;
@@ -32,39 +32,40 @@ public final class Storage implements Records, AutoCloseable {
   private final Tuning tuning;
   private final Marks marks;
   private final RecordFiles records;
-  private final Database log;
-  private final Database state;
-  private final DiskThread logSyncs;
-  private final DiskThread stateWrites;
-  private final DiskThread stateFlushes;
-  private final DiskThread sharedFlushes;
+  private final Findings findings = new Findings();
+  private final Trash trash;
+  private final LogDatabase log;
+  private final StateDatabases state;
+  private final Scrubber scrubber;
+  private final DiskThread<Change> logSyncs;
+  private final DiskThread<Change> stateWrites;
+  private final DiskThread<Integer> stateFlushes;
 
   private final LongAdder syncCount = new LongAdder();
   private final LongAdder syncedBytes = new LongAdder();
 
-  private Storage(Path folder, FileChannel lock, LongConsumer rest, Duration leisure)
-      throws IOException {
+  private Storage(Path folder, FileChannel lock, LongConsumer rest) throws IOException {
     this.folder = folder;
     this.lock = lock;
     NativeLibrary.load();
     tuning = new Tuning();
     marks = Marks.open(folder);
-    records = new RecordFiles(folder.resolve("node"));
-    log = new Database(folder.resolve("log"), tuning.log, true);
-    state = new Database(folder.resolve("state"), tuning.state, false);
+    records = new RecordFiles(folder.resolve("node"), findings);
+    trash = new Trash(folder.resolve("trash"));
+    log = new LogDatabase(folder.resolve("log"), tuning.log, findings);
+    state = new StateDatabases(folder.resolve("state"), tuning.state, findings, trash);
+    scrubber = new Scrubber(log, state, records);
     // The folders may be new, and a power cut must not take their names away.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
     logSyncs =
-        new DiskThread("log-sync", folder, Urgency::raiseForThisThread, this::writeLog, rest);
-    stateWrites = new DiskThread("state-write", folder, state::write, _ -> {});
-    stateFlushes = new DiskThread("state-flush", folder, _ -> state.flush(), _ -> {});
-    sharedFlushes =
-        new DiskThread(
-            "state-leisure",
-            folder,
-            _ -> state.flush(),
-            began -> LockSupport.parkNanos(began + leisure.toNanos() - System.nanoTime()));
+        new DiskThread<>("log-sync", folder, Urgency::raiseForThisThread, this::writeLog, rest);
+    stateWrites = new DiskThread<>("state-write", folder, state::write, _ -> {});
+    stateFlushes = new DiskThread<>("state-flush", folder, this::flush, _ -> {});
+  }
+
+  private void flush(List<Integer> groups) {
+    groups.stream().distinct().forEach(state::flush);
   }
 
   /**
@@ -73,17 +74,15 @@ public final class Storage implements Records, AutoCloseable {
    * @throws IllegalStateException if it is in use or cannot be written
    */
   public static Storage open(Path dataFolder) {
-    return open(dataFolder, _ -> {}, Duration.ZERO);
+    return open(dataFolder, _ -> {});
   }
 
   /**
    * Opens a folder whose syncs may be spaced out, so that each carries more.
    *
    * @param rest may block after a sync has been answered; it is given the time at which that began
-   * @param leisure the least time between flushes that can wait. Each makes files to be searched
-   *     and merged, so the loops share theirs
    */
-  public static Storage open(Path dataFolder, LongConsumer rest, Duration leisure) {
+  public static Storage open(Path dataFolder, LongConsumer rest) {
     try {
       Path folder = Files.createDirectories(dataFolder).toRealPath();
       FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
@@ -91,7 +90,7 @@ public final class Storage implements Records, AutoCloseable {
         if (lock.tryLock() == null) {
           throw new OverlappingFileLockException();
         }
-        return new Storage(folder, lock, rest, leisure);
+        return new Storage(folder, lock, rest);
       } catch (IOException | RuntimeException e) {
         lock.close();
         throw e;
@@ -139,6 +138,25 @@ public final class Storage implements Records, AutoCloseable {
     }
   }
 
+  /** Begins to verify every file in the background, again and again. */
+  public void scrub(long bytesPerSecond, Duration betweenPasses) {
+    scrubber.start(bytesPerSecond, betweenPasses);
+  }
+
+  /**
+   * What scrubs and reads have found.
+   *
+   * @param damageFound how many damaged databases and records, since the process started
+   * @param damagedReplicas how many replicas' states wait for their repair
+   */
+  public record Health(
+      long damageFound, long damagedReplicas, long bytesScrubbed, Duration sinceLastScrub) {}
+
+  public Health health() {
+    long damaged = state.all().stream().filter(database -> database.damage() != null).count();
+    return new Health(findings.count(), damaged, scrubber.bytesRead(), scrubber.sinceLastPass());
+  }
+
   /** The disk for one loop. The executor is called from other threads, and runs tasks on it. */
   public Disk diskFor(Executor loop) {
     return new LoopDisk(loop);
@@ -166,7 +184,9 @@ public final class Storage implements Records, AutoCloseable {
   /** Stop the loops first: a read after this throws. */
   @Override
   public void close() {
-    List.of(logSyncs, stateWrites, stateFlushes, sharedFlushes).forEach(DiskThread::close);
+    scrubber.close();
+    List.of(logSyncs, stateWrites, stateFlushes).forEach(DiskThread::close);
+    trash.close();
     log.close();
     state.close();
     tuning.close();
@@ -200,8 +220,8 @@ public final class Storage implements Records, AutoCloseable {
     }
 
     @Override
-    public View freezeState() {
-      return state.freeze();
+    public View freezeState(int group) {
+      return state.freeze(group);
     }
 
     @Override
@@ -210,13 +230,18 @@ public final class Storage implements Records, AutoCloseable {
     }
 
     @Override
-    public void flushState(Runnable durable) {
-      stateFlushes.submit(List.of(), loop, durable);
+    public void flushState(int group, Runnable durable) {
+      stateFlushes.submit(List.of(group), loop, durable);
     }
 
     @Override
-    public void flushStateAtLeisure(Runnable durable) {
-      sharedFlushes.submit(List.of(), loop, durable);
+    public @Nullable Damage stateDamage(int group, long generation) {
+      return state.damage(group, generation);
+    }
+
+    @Override
+    public boolean takeLogLoss(int group) {
+      return log.takeLoss(group);
     }
 
     @Override

@@ -18,8 +18,8 @@ import org.rocksdb.WALRecoveryMode;
 
 /**
  * RocksDB's settings. Its native memory is at most three memtables of 16 MB for the log and three
- * of 64 MB for the state, one cache of 64 MB, and about 2 bytes of filter and index for each key of
- * the state.
+ * of 32 MB for each busy replica's state, one cache of 64 MB, and about 2 bytes of filter and index
+ * for each key of the state.
  */
 final class Tuning implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -47,9 +47,12 @@ final class Tuning implements AutoCloseable {
   final Options state =
       common()
           // What is overwritten or deleted within a few seconds then never reaches the disk.
-          .setWriteBufferSize(64 * MB)
+          .setWriteBufferSize(32 * MB)
+          // There is one such database for each replica, so an idle one must be small.
+          .setArenaBlockSize(MB / 4)
+          .setMaxOpenFiles(128)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setMemtablePrefixBloomSizeRatio(0.05)
+          .setMemtablePrefixBloomSizeRatio(0.01)
           .setMemtableWholeKeyFiltering(true)
           // New keys land all over the key space, so levels would be rewritten whole again and
           // again.
@@ -82,6 +85,8 @@ final class Tuning implements AutoCloseable {
     // A log file that has gone missing between two others must not pass unnoticed.
     var unwrapped = new Properties();
     unwrapped.setProperty("track_and_verify_wals_in_manifest", "true");
+    // The scrubber compares each table with this checksum.
+    unwrapped.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     try (var database = DBOptions.getDBOptionsFromProps(unwrapped);
         var family = new ColumnFamilyOptions()) {
       return new Options(database, family)
@@ -92,6 +97,11 @@ final class Tuning implements AutoCloseable {
           .setAllowConcurrentMemtableWrite(false)
           .setMaxBackgroundJobs(3)
           .setMaxOpenFiles(512)
+          .setMaxFileOpeningThreads(1)
+          .setTableCacheNumshardbits(2)
+          .setManifestPreallocationSize(64 << 10)
+          .setMaxManifestFileSize(4 * MB)
+          .setAvoidFlushDuringShutdown(true)
           .setSstFileManager(files)
           // Background files reach the disk in small steps, so that no fsync waits behind a big
           // one.

@@ -69,8 +69,8 @@ function health({ leader, replicas, waiting }) {
 
 /** A node's replicas mostly wait for the same thing, so each reason is told once. */
 function obstaclesCard({ shards, sequencer }) {
-  const all = [...shards, sequencer].flatMap(({ id = 'sequencer', waiting }) =>
-    Object.entries(waiting).map(([node, why]) => ({ id, reason: `${node}: ${why}` })));
+  const all = [...shards, sequencer].flatMap(({ id = 'sequencer', waiting, damage }) =>
+    Object.entries({ ...damage, ...waiting }).map(([node, why]) => ({ id, reason: `${node}: ${why}` })));
   const rows = [...Map.groupBy(all, ({ reason }) => reason)].sort()
     .map(([reason, groups]) => [reason, span('note', groups.map(({ id }) => id).join(', '))]);
   return rows.length > 0 && card('Why replicas wait', table(['Node and reason', 'Shards'], rows));

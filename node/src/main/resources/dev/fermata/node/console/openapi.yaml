@@ -637,7 +637,7 @@ components:
 
     Group:
       type: object
-      required: [leader, replicas, lag, waiting]
+      required: [leader, replicas, lag, waiting, damage]
       properties:
         leader: { type: [string, 'null'] }
         replicas: { $ref: '#/components/schemas/Texts' }
@@ -647,5 +647,9 @@ components:
           additionalProperties: { type: integer }
         waiting:
           description: By node, why its replica cannot serve.
+          type: object
+          additionalProperties: { type: string }
+        damage:
+          description: By node, what is damaged in its replica's state, until that is repaired.
           type: object
           additionalProperties: { type: string }

@@ -2,12 +2,14 @@ package dev.fermata.node.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.Settings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,7 @@ final class Holder implements Machine<BytesValue, Boolean>, AutoCloseable {
               replicas.connect((to, _, message, _) -> send(to, message));
               return replicas.open(0, founders, founds, BytesValue.parser(), this::on);
             });
+    storage.scrub(1L << 30, Duration.ofMillis(100));
     group.put(name, this);
   }
 
@@ -67,7 +70,12 @@ final class Holder implements Machine<BytesValue, Boolean>, AutoCloseable {
     return loop.call(
         () -> {
           int[] count = {0};
-          store.scan(new byte[0], new byte[] {-1}, (_, _) -> ++count[0] > 0);
+          try {
+            store.scan(new byte[0], new byte[] {-1}, (_, _) -> ++count[0] > 0);
+          } catch (DamagedStoreException damage) {
+            damage.stopMachine();
+            return -1;
+          }
           return count[0];
         });
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -173,10 +174,13 @@ class StorageTest {
   }
 
   private static List<Path> filesEndingIn(String suffix, Path folder) {
-    return List.of(folder.toFile().list()).stream()
-        .filter(name -> name.endsWith(suffix))
+    var names = folder.toFile().list();
+    return Stream.of(names == null ? new String[0] : names)
         .sorted()
         .map(folder::resolve)
+        .flatMap(
+            it ->
+                it.toString().endsWith(suffix) ? Stream.of(it) : filesEndingIn(suffix, it).stream())
         .toList();
   }
 

@@ -56,7 +56,9 @@ final class Inquest {
       }
       for (var computer : fleet.replicasOf(group)) {
         var trouble =
-            computer.resident(group).map(Inquest::troubleWith).orElse("it is not running");
+            computer.disk.hasRot(group)
+                ? "its state is damaged"
+                : computer.resident(group).map(Inquest::troubleWith).orElse("it is not running");
         if (!trouble.isEmpty()) {
           troubles.add("group %d on %s: %s".formatted(group, computer, trouble));
         }

@@ -10,8 +10,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each list of changes is applied whole or not at all, and after those given before it.
  * Callbacks run on the loop, in order. A write that fails never calls back: it stops the process.
+ *
+ * <p>Damaged bytes are never returned, and do not stop the process. The state's keys start with a
+ * group and a generation, and damage stays within one such generation: see {@link #stateDamage}. A
+ * list of changes to the state concerns one group. In the log a damaged record reads as missing:
+ * see {@link #takeLogLoss}.
  */
 public interface Disk {
+  /**
+   * What was found wrong with one generation of a group's state.
+   *
+   * @param writesLost it no longer takes writes, though they still call back, and all reads fail
+   */
+  record Damage(String description, boolean writesLost) {}
+
+  /** A read of the state met damaged bytes, or the generation beneath a view has been deleted. */
+  final class UnreadableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public UnreadableException(String description) {
+      super(description);
+    }
+  }
+
   /** Reads a map, from any thread. Keys compare as unsigned bytes. */
   interface Reader {
     byte @Nullable [] get(byte[] key);
@@ -32,18 +53,20 @@ public interface Disk {
 
   Reader state();
 
-  View freezeState();
+  /** The group's head, and the generation that it names. */
+  View freezeState(int group);
 
   /** Changes the state, and calls back once that can be read. A crash may still undo it. */
   void writeState(List<Change> changes, Runnable readable);
 
-  /** Calls back once all the state that was readable at this call would survive a power cut. */
-  void flushState(Runnable durable);
+  /** Calls back once all of a group's state that was readable at this call is durable. */
+  void flushState(int group, Runnable durable);
 
-  /** The same, but it may wait a few seconds to share a flush, and be overtaken meanwhile. */
-  default void flushStateAtLeisure(Runnable durable) {
-    flushState(durable);
-  }
+  /** What a read, a write or the background scrub has found, if anything. Cheap. */
+  @Nullable Damage stateDamage(int group, long generation);
+
+  /** Whether records of this group's log were lost to damage since the last call. Cheap. */
+  boolean takeLogLoss(int group);
 
   /** A group's mark, which is kept outside the data folder and lasts until the machine reboots. */
   @Nullable Mark mark(int group);

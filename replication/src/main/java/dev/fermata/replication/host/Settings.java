@@ -15,7 +15,8 @@ import java.util.Set;
  * @param copyBytesPerSecond how fast the loop sends state, over all its copies
  * @param saveMillis how long a state may differ from what is written. A save stops its loop for as
  *     long as it takes, so many short ones are better for the tail than a few long ones
- * @param flushMillis how often written state is made durable, which bounds a restart's replay
+ * @param flushMillis how often a busy group's state is made durable, which bounds a restart's
+ *     replay
  * @param practiceEntries how many entries a loop applies before its followers take diffs instead.
  *     Otherwise a node that leads nothing would first run that code in the middle of a failover
  */

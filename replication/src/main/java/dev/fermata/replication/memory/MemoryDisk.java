@@ -1,13 +1,24 @@
 package dev.fermata.replication.memory;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Mark;
+import dev.fermata.replication.schema.StateHead;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,31 +29,56 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryDisk {
   /** A copy of the data folder. */
   public static final class Image {
-    public static final Image EMPTY = new Image(new MemoryMap(), new MemoryMap());
+    public static final Image EMPTY = new Image(new MemoryMap(), new MemoryMap(), Set.of());
 
     private final MemoryMap log;
     private final MemoryMap state;
+    private final Set<Generation> rotten;
 
-    private Image(MemoryMap log, MemoryMap state) {
+    private Image(MemoryMap log, MemoryMap state, Set<Generation> rotten) {
+      this.rotten = rotten;
       this.log = log;
       this.state = state;
     }
 
     /** This image's log beside another's state, as a copy made while the node ran may have. */
     public Image withStateOf(Image other) {
-      return new Image(log, other.state);
+      return new Image(log, other.state, other.rotten);
     }
+  }
+
+  /** The part of the state that a key belongs to. Number 0 is the group's head. */
+  private record Generation(int group, long number) {
+    static Generation of(byte[] key) {
+      var prefix = ByteBuffer.wrap(key);
+      return new Generation(prefix.getInt(), prefix.getLong());
+    }
+
+    byte[] firstKey() {
+      return ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(group).putLong(number).array();
+    }
+  }
+
+  /** One group's writes of the state. Groups are flushed apart from each other. */
+  private static final class Unflushed {
+    final ArrayDeque<List<Change>> writes = new ArrayDeque<>();
+    long count;
   }
 
   private final RandomGenerator random;
   private final Map<Integer, Mark> marks = new HashMap<>();
   private final ArrayDeque<List<Change>> unsyncedLog = new ArrayDeque<>();
-  private final ArrayDeque<List<Change>> unflushedState = new ArrayDeque<>();
+  private final Map<Integer, Unflushed> unflushedState = new TreeMap<>();
+  private final Map<Generation, Disk.Damage> damageFound = new HashMap<>();
+  private final Set<Integer> logLosses = new HashSet<>();
+
+  /** What the scrubber would find. A generation stays damaged until it is deleted. */
+  private Set<Generation> rotten = new LinkedHashSet<>();
+
   private MemoryMap log = new MemoryMap();
   private MemoryMap state = new MemoryMap();
   private MemoryMap flushedState = new MemoryMap();
   private long logWrites;
-  private long stateWrites;
   private long syncMillis = 1;
   private boolean failing;
   private Runnable onFailure = () -> {};
@@ -62,7 +98,9 @@ public final class MemoryDisk {
     process++;
     failing = false;
     keepSome(unsyncedLog, log);
-    keepSome(unflushedState, flushedState);
+    unflushedState.values().forEach(group -> keepSome(group.writes, flushedState));
+    damageFound.clear();
+    logLosses.clear();
     state = flushedState.copy();
   }
 
@@ -86,13 +124,14 @@ public final class MemoryDisk {
 
   /** What is durable now. */
   public Image image() {
-    return new Image(log.copy(), flushedState.copy());
+    return new Image(log.copy(), flushedState.copy(), new LinkedHashSet<>(rotten));
   }
 
   /** The process dies, and its data folder is replaced. The marks stay. */
   public void restore(Image image) {
     crash();
     log = image.log.copy();
+    rotten = new LinkedHashSet<>(image.rotten);
     flushedState = image.state.copy();
     state = flushedState.copy();
   }
@@ -101,6 +140,146 @@ public final class MemoryDisk {
   public void corruptLog() {
     crash();
     log.corrupt(random);
+  }
+
+  /**
+   * Some values of one group's state become unreadable, while the process runs on. Nothing shows it
+   * until one of them is read, or until the next {@link #scrub}. Says whether there was any state.
+   */
+  public boolean rotState() {
+    var keys = state.keys().stream().filter(key -> Generation.of(key).number != 0).toList();
+    if (keys.isEmpty()) {
+      return false;
+    }
+    var victim = Generation.of(keys.get(random.nextInt(keys.size())));
+    double share = Math.pow(random.nextDouble(), 3);
+    for (byte[] key : keys) {
+      if (Generation.of(key).equals(victim) && random.nextDouble() < share) {
+        state.rot(key);
+        flushedState.rot(key);
+      }
+    }
+    rotten.add(victim);
+    return true;
+  }
+
+  /** One record of the log is lost while the process runs on, and the disk notices at once. */
+  public void rotLog() {
+    var keys = log.keys();
+    if (!keys.isEmpty()) {
+      byte[] key = keys.get(random.nextInt(keys.size()));
+      log.apply(List.of(new Change.Delete(key)));
+      logLosses.add(Generation.of(key).group);
+    }
+  }
+
+  /**
+   * Finds all that has rotted. If a compaction found it instead, the state takes no more writes.
+   */
+  public void scrub(boolean byCompaction) {
+    var damage = new Disk.Damage("a file fails its checksum", byCompaction);
+    rotten.forEach(
+        it -> damageFound.merge(it, damage, (old, _) -> old.writesLost() ? old : damage));
+  }
+
+  /** Whether some state has rotted, and has not been deleted since. */
+  public boolean hasRot() {
+    return !rotten.isEmpty();
+  }
+
+  public boolean hasRot(int group) {
+    return rotten.stream().anyMatch(generation -> generation.group == group);
+  }
+
+  private boolean losesWrites(byte[] key) {
+    var damage = damageFound.get(Generation.of(key));
+    return damage != null && damage.writesLost();
+  }
+
+  private void write(List<Change> changes) {
+    boolean drops = changes.stream().allMatch(Change.DeleteRange.class::isInstance);
+    if (changes.isEmpty() || (!drops && isLost(changes))) {
+      return;
+    }
+    state.apply(changes);
+    var unflushed = unflushed(Generation.of(changes.getFirst().key()).group);
+    unflushed.writes.add(changes);
+    unflushed.count++;
+  }
+
+  /** A head is stored with the generation that it names. */
+  private boolean isLost(List<Change> changes) {
+    if (damageFound.isEmpty()) {
+      return false;
+    }
+    var last = changes.getLast();
+    var place = Generation.of(last.key());
+    var head =
+        place.number == 0 && last instanceof Change.Put put
+            ? Seal.open(put.value(), StateHead.parser())
+            : null;
+    return losesWrites(
+        head == null ? last.key() : new Generation(place.group, head.getGeneration()).firstKey());
+  }
+
+  private void forgetDeletedRot(List<Change> changes) {
+    for (Change change : changes) {
+      if (change instanceof Change.DeleteRange(var from, var to)) {
+        Predicate<Generation> deleted =
+            it ->
+                Arrays.compareUnsigned(from, it.firstKey()) <= 0
+                    && Arrays.compareUnsigned(it.firstKey(), to) < 0;
+        rotten.removeIf(deleted);
+        damageFound.keySet().removeIf(deleted);
+      }
+    }
+  }
+
+  private Unflushed unflushed(int group) {
+    return unflushedState.computeIfAbsent(group, _ -> new Unflushed());
+  }
+
+  /** Reads a map of the state, and remembers the damage that it meets. */
+  private final class StateReader implements Disk.View {
+    private final Supplier<MemoryMap> map;
+
+    StateReader(Supplier<MemoryMap> map) {
+      this.map = map;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      try {
+        return readable(key).get(key);
+      } catch (Disk.UnreadableException e) {
+        throw found(key, e);
+      }
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
+      try {
+        readable(from).scan(from, to, visitor);
+      } catch (Disk.UnreadableException e) {
+        throw found(from, e);
+      }
+    }
+
+    private MemoryMap readable(byte[] key) {
+      if (!damageFound.isEmpty() && losesWrites(key)) {
+        throw new Disk.UnreadableException("a compaction has failed");
+      }
+      return map.get();
+    }
+
+    private Disk.UnreadableException found(byte[] key, Disk.UnreadableException e) {
+      var damage = new Disk.Damage(String.valueOf(e.getMessage()), false);
+      damageFound.putIfAbsent(Generation.of(key), damage);
+      return e;
+    }
+
+    @Override
+    public void close() {}
   }
 
   /** How long a sync or a flush takes from now on, give or take half. */
@@ -136,6 +315,7 @@ public final class MemoryDisk {
   private final class Mount implements Disk {
     private final Loop loop;
     private final int owner = process;
+    private final Reader reader = new StateReader(() -> state);
     private final InOrder syncs = new InOrder();
     private final InOrder writes = new InOrder();
     private final InOrder flushes = new InOrder();
@@ -160,12 +340,13 @@ public final class MemoryDisk {
 
     @Override
     public Reader state() {
-      return state;
+      return reader;
     }
 
     @Override
-    public View freezeState() {
-      return state.copy();
+    public View freezeState(int group) {
+      MemoryMap frozen = state.copy();
+      return new StateReader(() -> frozen);
     }
 
     @Override
@@ -173,17 +354,27 @@ public final class MemoryDisk {
       writes.add(
           random.nextLong(syncMillis + 1),
           () -> {
-            state.apply(changes);
-            unflushedState.add(changes);
-            stateWrites++;
+            write(changes);
+            forgetDeletedRot(changes);
             readable.run();
           });
     }
 
     @Override
-    public void flushState(Runnable durable) {
-      long upTo = stateWrites;
-      sync(flushes, () -> persist(unflushedState, stateWrites - upTo, flushedState), durable);
+    public void flushState(int group, Runnable durable) {
+      Unflushed own = unflushed(group);
+      long upTo = own.count;
+      sync(flushes, () -> persist(own.writes, own.count - upTo, flushedState), durable);
+    }
+
+    @Override
+    public @Nullable Damage stateDamage(int group, long generation) {
+      return damageFound.get(new Generation(group, generation));
+    }
+
+    @Override
+    public boolean takeLogLoss(int group) {
+      return logLosses.remove(group);
     }
 
     private void sync(InOrder line, Runnable persist, Runnable durable) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An ordered map of bytes. */
 final class MemoryMap implements Disk.View {
+  /** Stands, by identity, for a value whose block fails its checksum. */
+  private static final byte[] ROTTEN = {};
+
   private final TreeMap<byte[], byte[]> entries;
 
   MemoryMap() {
@@ -49,15 +52,33 @@ final class MemoryMap implements Disk.View {
     }
   }
 
+  List<byte[]> keys() {
+    return List.copyOf(entries.keySet());
+  }
+
+  /** Makes a value unreadable, if the key is there. */
+  void rot(byte[] key) {
+    entries.replace(key, ROTTEN);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static byte[] checked(byte[] value) {
+    if (value == ROTTEN) {
+      throw new Disk.UnreadableException("a block fails its checksum");
+    }
+    return value;
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return entries.get(key);
+    byte[] value = entries.get(key);
+    return value == null ? null : checked(value);
   }
 
   @Override
   public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
     for (var entry : entries.subMap(from, to).entrySet()) {
-      if (!visitor.visit(entry.getKey(), entry.getValue())) {
+      if (!visitor.visit(entry.getKey(), checked(entry.getValue()))) {
         return;
       }
     }

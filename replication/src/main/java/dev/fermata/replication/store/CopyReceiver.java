@@ -28,6 +28,7 @@ public final class CopyReceiver {
   private final int group;
   private final long generation;
   private final Consumer<StateHead> complete;
+  private final long beganAt;
   private Fetch wanted;
   private long appliedIndex;
   private long progressAt;
@@ -35,15 +36,21 @@ public final class CopyReceiver {
   private boolean writing;
   private boolean ended;
 
-  /** The caller has taken a place in the {@code CopyBudget}, which this gives back. */
-  public CopyReceiver(Host host, int group, String source, Consumer<StateHead> complete) {
+  /**
+   * The caller has taken a place in the {@code CopyBudget}, which this gives back.
+   *
+   * @param atLeast a source whose state is below this index does not answer
+   */
+  public CopyReceiver(
+      Host host, int group, String source, long atLeast, Consumer<StateHead> complete) {
     this.host = host;
     this.group = group;
     this.source = source;
     this.complete = complete;
     generation = host.uniqueNumber();
-    wanted = Fetch.newBuilder().setCopy(generation).build();
-    progressAt = host.now();
+    wanted = Fetch.newBuilder().setCopy(generation).setAtLeast(atLeast).build();
+    beganAt = host.now();
+    progressAt = beganAt;
     ask();
   }
 
@@ -98,10 +105,12 @@ public final class CopyReceiver {
     }
   }
 
-  /** A source is given less time once another replica leads. */
+  /** A source that does not lead is waited for only as long as the copy has taken so far. */
   public boolean isStuck(@Nullable String leader) {
     long patience =
-        leader == null || leader.equals(source) ? PATIENCE_MILLIS : 2 * FIRST_RETRY_MILLIS;
+        source.equals(leader)
+            ? PATIENCE_MILLIS
+            : Math.clamp(progressAt - beganAt, 2 * FIRST_RETRY_MILLIS, PATIENCE_MILLIS);
     return !writing && host.now() - progressAt > patience;
   }
 

@@ -10,6 +10,7 @@ import dev.fermata.replication.schema.Fetch;
 import dev.fermata.replication.schema.StateHead;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
 public final class CopySender {
@@ -51,7 +52,7 @@ public final class CopySender {
   public void onFetch(String receiver, Fetch fetch) {
     Copy copy = copies.get(receiver);
     if ((copy == null || copy.number != fetch.getCopy()) && fetch.getNumber() == 0) {
-      begin(receiver, fetch.getCopy());
+      begin(receiver, fetch);
       copy = copies.get(receiver);
     }
     if (copy != null && copy.number == fetch.getCopy() && !copy.busy) {
@@ -59,14 +60,14 @@ public final class CopySender {
     }
   }
 
-  private void begin(String receiver, long number) {
-    Disk.View view = host.disk.freezeState();
-    StateHead head = Seal.open(view.get(Keys.head(group)), StateHead.parser());
-    if (head == null) {
+  private void begin(String receiver, Fetch first) {
+    Disk.View view = host.disk.freezeState(group);
+    StateHead head = StateStore.headIn(view, group);
+    if (head == null || head.getApplied().getIndex() < first.getAtLeast()) {
       view.close();
       return;
     }
-    Copy replaced = copies.put(receiver, new Copy(number, view, head));
+    Copy replaced = copies.put(receiver, new Copy(first.getCopy(), view, head));
     if (replaced != null) {
       replaced.drop();
     }
@@ -76,8 +77,25 @@ public final class CopySender {
     copy.busy = true;
     copy.askedAt = host.now();
     host.loop.offload(
-        () -> read(copy, fetch),
-        chunk -> host.copies.pace(chunk.getChunk().size(), () -> send(receiver, copy, chunk)));
+        () -> tryToRead(copy, fetch),
+        chunk -> {
+          if (chunk.isPresent()) {
+            host.copies.pace(
+                chunk.get().getChunk().size(), () -> send(receiver, copy, chunk.get()));
+          } else {
+            copies.remove(receiver, copy);
+            copy.view.close();
+          }
+        });
+  }
+
+  /** Empty if the state is damaged, which the disk reports to the replica by itself. */
+  private Optional<Envelope> tryToRead(Copy copy, Fetch fetch) {
+    try {
+      return Optional.of(read(copy, fetch));
+    } catch (Disk.UnreadableException _) {
+      return Optional.empty();
+    }
   }
 
   private void send(String receiver, Copy copy, Envelope chunk) {

@@ -158,6 +158,40 @@ public final class DurableLog {
     return recent;
   }
 
+  /**
+   * Reads up to a batch of durable entries, on any thread. Stops at an entry that is damaged or has
+   * just been trimmed.
+   */
+  public List<Entry> read(long first, long last) {
+    var entries = new ArrayList<Entry>();
+    long[] bytes = {0};
+    host.disk
+        .log()
+        .scan(
+            Keys.of(group, first),
+            Keys.of(group, last + 1),
+            (key, value) -> {
+              Entry entry = Seal.open(value, Entry.parser());
+              if (entry == null
+                  || Keys.number(key) != first + entries.size()
+                  || (!entries.isEmpty() && entry.getPriorTerm() != entries.getLast().getTerm())) {
+                return false;
+              }
+              entries.add(entry);
+              bytes[0] += value.length;
+              return bytes[0] < host.settings.batchBytes();
+            });
+    return entries;
+  }
+
+  /** Writes the head and the entries on the heap again, after the disk has lost some records. */
+  public void rewriteRecent() {
+    Write write = write();
+    for (long index = last(); index > floor() && recent.has(index); index--) {
+      write.changes.add(new Change.Put(Keys.of(group, index), Seal.seal(recent.get(index))));
+    }
+  }
+
   public void setTerm(int term, String vote) {
     head.setTerm(term).setVote(vote);
     write();

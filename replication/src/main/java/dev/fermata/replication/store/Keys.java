@@ -30,6 +30,10 @@ public final class Keys {
         .array();
   }
 
+  public static int group(byte[] key) {
+    return ByteBuffer.wrap(key).getInt();
+  }
+
   public static long number(byte[] key) {
     return ByteBuffer.wrap(key).getLong(Integer.BYTES);
   }

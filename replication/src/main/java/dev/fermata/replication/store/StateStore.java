@@ -1,6 +1,7 @@
 package dev.fermata.replication.store;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
@@ -41,6 +42,8 @@ public final class StateStore implements Store {
   private boolean closed;
   private long savedIndex;
   private long flushedIndex;
+  private @Nullable String readFailure;
+  private Runnable stopMachine = () -> {};
 
   public StateStore(Host host, int group, StateHead head) {
     this.host = host;
@@ -48,6 +51,15 @@ public final class StateStore implements Store {
     generation = head.getGeneration();
     savedIndex = head.getApplied().getIndex();
     flushedIndex = savedIndex;
+  }
+
+  /** A group's head, or null if it is missing or damaged. */
+  public static @Nullable StateHead headIn(Disk.Reader state, int group) {
+    try {
+      return Seal.open(state.get(Keys.head(group)), StateHead.parser());
+    } catch (Disk.UnreadableException _) {
+      return null;
+    }
   }
 
   /** The head of a state to which nothing has been applied. */
@@ -82,6 +94,35 @@ public final class StateStore implements Store {
     if (Arrays.compareUnsigned(from, to) < 0) {
       unsaved.scan(from, to, visitor);
     }
+  }
+
+  /** Says how the machine is stopped after a failed read, by whoever catches that. */
+  public void onFailedRead(Runnable stopMachine) {
+    this.stopMachine = stopMachine;
+  }
+
+  /** Whether its machine must not run any more. Nothing that it wrote since is ever saved. */
+  public boolean isUnreadable() {
+    return readFailure != null;
+  }
+
+  /** Asks the disk what it has found. Null if nothing is wrong. */
+  public @Nullable String checkForDamage() {
+    Disk.Damage damage = host.disk.stateDamage(group, generation);
+    if (damage != null && damage.writesLost()) {
+      giveUp(damage.description());
+    }
+    return damage == null ? readFailure : damage.description();
+  }
+
+  public void giveUp(String why) {
+    readFailure = why;
+    close();
+  }
+
+  private DamagedStoreException failedRead(Disk.UnreadableException cause) {
+    giveUp(String.valueOf(cause.getMessage()));
+    return new DamagedStoreException(cause, stopMachine);
   }
 
   public long unsavedBytes() {
@@ -163,20 +204,9 @@ public final class StateStore implements Store {
 
   /** Deletes what a crash in the middle of a copy has left under other generations. */
   public void sweep() {
-    for (var range :
-        List.of(
-            Keys.delete(group, 1, generation),
-            Keys.delete(group, generation + 1, Long.MAX_VALUE))) {
-      host.disk
-          .state()
-          .scan(
-              range.from(),
-              range.to(),
-              (_, _) -> {
-                host.disk.writeState(List.of(range), () -> {});
-                return false;
-              });
-    }
+    var below = Keys.delete(group, 1, generation);
+    var above = Keys.delete(group, generation + 1, Long.MAX_VALUE);
+    host.disk.writeState(List.of(below, above), () -> {});
   }
 
   public Change erasure() {
@@ -190,17 +220,25 @@ public final class StateStore implements Store {
   private final class OnDisk implements Disk.Reader {
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return host.disk.state().get(placeOf(key));
+      try {
+        return host.disk.state().get(placeOf(key));
+      } catch (Disk.UnreadableException e) {
+        throw failedRead(e);
+      }
     }
 
     @Override
     public void scan(byte[] from, byte[] to, Visitor visitor) {
-      host.disk
-          .state()
-          .scan(
-              placeOf(from),
-              placeOf(to),
-              (key, value) -> visitor.visit(Keys.withoutPrefix(key), value));
+      try {
+        host.disk
+            .state()
+            .scan(
+                placeOf(from),
+                placeOf(to),
+                (key, value) -> visitor.visit(Keys.withoutPrefix(key), value));
+      } catch (Disk.UnreadableException e) {
+        throw failedRead(e);
+      }
     }
   }
 }

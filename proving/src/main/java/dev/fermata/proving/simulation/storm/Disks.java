@@ -19,6 +19,7 @@ import java.util.Set;
 final class Disks {
   private static final long ROUND_MILLIS = 100;
   private static final int ROUNDS_BETWEEN_BACKUPS = 15;
+  private static final double SCRUBS_IN_A_ROUND = 0.03;
 
   private final Fleet fleet;
   private final Dice dice;
@@ -26,6 +27,9 @@ final class Disks {
 
   /** Machines whose data is gone, and has not been made up for. */
   private final Set<Computer> bereft = new LinkedHashSet<>();
+
+  /** Machines whose log may have a hole that only a restart would show. */
+  private final List<Computer> holed = new ArrayList<>();
 
   private long rounds;
 
@@ -79,6 +83,26 @@ final class Disks {
 
   boolean corrupt(Blow blow) {
     return damage(blow, blow.victim, blow.victim.disk::corruptLog);
+  }
+
+  boolean rotState(Blow blow) {
+    return !blow.victim.isRetired() && bereave(blow.victim) && blow.victim.disk.rotState();
+  }
+
+  /** The restart at the end shows whether the replicas have made up for the loss. */
+  boolean rotLog(Blow blow) {
+    var victim = blow.victim;
+    if (victim.isRetired() || !bereave(victim)) {
+      return false;
+    }
+    for (long records = dice.scale(1, 30); records > 0; records--) {
+      victim.disk.rotLog();
+    }
+    holed.add(victim);
+    blow.atEnd(victim::crash);
+    blow.atEnd(victim::start);
+    blow.atEnd(() -> holed.remove(victim));
+    return true;
   }
 
   /** Entries commit on a bare majority, of which all but the leader then forget them. */
@@ -135,6 +159,9 @@ final class Disks {
       backUp();
     }
     for (var computer : List.copyOf(bereft)) {
+      if (computer.disk.hasRot() && dice.chance(SCRUBS_IN_A_ROUND)) {
+        computer.disk.scrub(dice.chance(0.3));
+      }
       if (isMadeUpFor(computer)) {
         bereft.remove(computer);
         fleet.world.reach(computer.isRetired() ? Path.NODE_REPLACED : Path.DISK_RECOVERED);
@@ -157,6 +184,8 @@ final class Disks {
     }
     return computer.view().getVersion() == view.getVersion()
         && computer.disk.isSynced()
+        && !computer.disk.hasRot()
+        && !holed.contains(computer)
         && groups.stream()
             .allMatch(g -> computer.resident(g).filter(r -> r.report().proven()).isPresent());
   }

@@ -35,6 +35,10 @@ public enum Fault {
   WIPE,
   ROLLBACK,
   CORRUPTION,
+  /** Values of one replica's state become unreadable, and nothing shows it until later. */
+  STATE_ROT,
+  /** Records of a running node's log are lost. */
+  LOG_ROT,
   /** One follower lags, the others forget, and then the leader is cut off. */
   TRAP,
   ADDITION,

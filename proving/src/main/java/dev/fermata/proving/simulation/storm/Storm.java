@@ -152,6 +152,8 @@ public final class Storm {
       case WIPE -> disks.wipe(blow);
       case ROLLBACK -> disks.rollBack(blow);
       case CORRUPTION -> disks.corrupt(blow);
+      case STATE_ROT -> disks.rotState(blow);
+      case LOG_ROT -> disks.rotLog(blow);
       case TRAP -> disks.trap(blow);
       case ADDITION -> operator.add(dice.chance(0.8));
       case DRAIN -> operator.drain(victim);
@@ -164,7 +166,7 @@ public final class Storm {
     return switch (fault) {
       case OVERLOAD, CLOCK_JUMP, DUPLICATION, ADDITION, DRAIN -> null;
       case CRASH, POWER_CUT, BLACKOUT, OUTAGE, RESTART, FAILED_SYNC -> Event.Fault.Kind.CRASH;
-      case WIPE, ROLLBACK, CORRUPTION, REPLACEMENT -> Event.Fault.Kind.CRASH;
+      case WIPE, ROLLBACK, CORRUPTION, STATE_ROT, LOG_ROT, REPLACEMENT -> Event.Fault.Kind.CRASH;
       case PAUSE, STALL, SLOW_DISK, TRAP, MUTINY, ZOMBIE -> Event.Fault.Kind.FREEZE;
       case ISOLATION, SPLIT, ONE_WAY, PARTIAL, HOLE, LOSS, REORDERING, RESET ->
           Event.Fault.Kind.FREEZE;

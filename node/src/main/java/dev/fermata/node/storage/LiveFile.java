@@ -1,0 +1,167 @@
+package dev.fermata.node.storage;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * One file of a database, with the way to verify its bytes. RocksDB's Java API verifies only
+ * tables, a whole database at a time and at full speed. So blob files and the manifest are checked
+ * here by their documented formats ("BlobDB" and "Write Ahead Log File Format" in RocksDB's wiki).
+ */
+sealed interface LiveFile {
+  Path path();
+
+  /** Reads the file to the end, and says whether it is sound. */
+  boolean verify(InputStream in) throws IOException;
+
+  static List<LiveFile> of(RocksDB db, Path folder) throws RocksDBException {
+    var files = new ArrayList<LiveFile>();
+    for (var table : db.getLiveFilesMetaData()) {
+      int checksum = ByteBuffer.wrap(table.fileChecksum()).getInt();
+      files.add(new Table(in(folder, table.fileName()), checksum));
+    }
+    var live = db.getLiveFiles(false);
+    for (String name : live.files) {
+      Path path = in(folder, name);
+      if (name.endsWith(".blob")) {
+        files.add(new Blobs(path));
+      } else if (name.contains("MANIFEST")) {
+        files.add(new Manifest(path, live.manifestFileSize));
+        files.add(new Current(folder.resolve("CURRENT"), path.getFileName() + "\n"));
+      }
+    }
+    return files;
+  }
+
+  private static Path in(Path folder, String name) {
+    return folder.resolve(Path.of(name).getFileName());
+  }
+
+  /** A sorted table, whose CRC-32C was recorded in the manifest when it was written. */
+  record Table(Path path, int checksum) implements LiveFile {
+    @Override
+    public boolean verify(InputStream in) throws IOException {
+      var crc = new CRC32C();
+      digest(in, Long.MAX_VALUE, crc);
+      return (int) crc.getValue() == checksum;
+    }
+  }
+
+  /** A header, then records with a checksum for their lengths and one for their bytes, a footer. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
+  record Blobs(Path path) implements LiveFile {
+    private static final int MAGIC = 2395959;
+    private static final int RECORD_HEADER_BYTES = 32;
+
+    /** Version 1, the default column family, no expiry, LZ4. It has no checksum of its own. */
+    private static final byte[] HEADER =
+        ByteBuffer.allocate(30)
+            .order(LITTLE_ENDIAN)
+            .putInt(MAGIC)
+            .putInt(1)
+            .put(13, (byte) 4)
+            .array();
+
+    @Override
+    public boolean verify(InputStream in) throws IOException {
+      if (!Arrays.equals(read(in, HEADER.length).array(), HEADER)) {
+        return false;
+      }
+      var crc = new CRC32C();
+      while (true) {
+        ByteBuffer header = read(in, RECORD_HEADER_BYTES);
+        if (header.getInt(0) == MAGIC) {
+          return checksum(header.array(), 28) == header.getInt(28) && in.read() < 0;
+        }
+        if (checksum(header.array(), 24) != header.getInt(24)) {
+          return false;
+        }
+        crc.reset();
+        digest(in, header.getLong(0) + header.getLong(8), crc);
+        if (masked(crc) != header.getInt(28)) {
+          return false;
+        }
+      }
+    }
+  }
+
+  /** Blocks of records that each have a checksum. It grows, so only {@code length} is read. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
+  record Manifest(Path path, long length) implements LiveFile {
+    private static final int BLOCK_BYTES = 32 << 10;
+    private static final int RECORD_HEADER_BYTES = 7;
+
+    @Override
+    public boolean verify(InputStream in) throws IOException {
+      for (long left = length; left > 0; left -= BLOCK_BYTES) {
+        ByteBuffer block = read(in, (int) Math.min(left, BLOCK_BYTES));
+        while (block.remaining() >= RECORD_HEADER_BYTES) {
+          int expected = block.getInt();
+          int typeAndData = 1 + Short.toUnsignedInt(block.getShort());
+          if (typeAndData > block.remaining()) {
+            return false;
+          }
+          var crc = new CRC32C();
+          crc.update(block.array(), block.position(), typeAndData);
+          if (masked(crc) != expected) {
+            return false;
+          }
+          block.position(block.position() + typeAndData);
+        }
+      }
+      return true;
+    }
+  }
+
+  /** The name of the manifest. */
+  record Current(Path path, String content) implements LiveFile {
+    @Override
+    public boolean verify(InputStream in) throws IOException {
+      return Arrays.equals(in.readNBytes(content.length() + 1), content.getBytes(US_ASCII));
+    }
+  }
+
+  private static ByteBuffer read(InputStream in, int count) throws IOException {
+    byte[] bytes = in.readNBytes(count);
+    if (bytes.length < count) {
+      throw new EOFException();
+    }
+    return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+  }
+
+  /** Adds this many bytes to a checksum, or as many as there are. */
+  private static void digest(InputStream in, long count, CRC32C crc) throws IOException {
+    byte[] buffer = new byte[(int) Math.min(count, 64 << 10)];
+    for (long left = count; left > 0; ) {
+      int read = in.read(buffer, 0, (int) Math.min(left, buffer.length));
+      if (read < 0) {
+        return;
+      }
+      crc.update(buffer, 0, read);
+      left -= read;
+    }
+  }
+
+  private static int checksum(byte[] bytes, int count) {
+    var crc = new CRC32C();
+    crc.update(bytes, 0, count);
+    return masked(crc);
+  }
+
+  /** RocksDB's stored form of a checksum. */
+  private static int masked(CRC32C crc) {
+    return Integer.rotateRight((int) crc.getValue(), 15) + 0xa282ead8;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.host.Host;
+
+/**
+ * Decides when a replica's saved state is made durable. Each flush makes files and syncs, so a
+ * group that writes little, and whose restart therefore replays little, flushes less often.
+ */
+final class FlushSchedule {
+  private static final int MAX_PERIODS = 6;
+
+  private final Host host;
+  private long periodEndsAt;
+  private int periodsSinceFlush;
+  private long logBytes;
+  private boolean hurried;
+  private boolean flushing;
+
+  FlushSchedule(Host host) {
+    this.host = host;
+    // Chance keeps the groups of a node from all flushing at once.
+    periodEndsAt = host.now() + host.loop.random().nextLong(host.settings.flushMillis());
+  }
+
+  void onCommitted(int bytes) {
+    logBytes += bytes;
+  }
+
+  /** Makes the next flush come after one period, however little was written. */
+  void hurry() {
+    hurried = true;
+  }
+
+  /** True once in each period. */
+  boolean startsPeriod() {
+    if (host.now() < periodEndsAt) {
+      return false;
+    }
+    periodEndsAt = host.now() + host.settings.flushMillis();
+    periodsSinceFlush = Math.min(MAX_PERIODS, periodsSinceFlush + 1);
+    return true;
+  }
+
+  /** Says whether this period has a flush. If so, the caller makes it and calls {@link #end}. */
+  boolean tryBegin() {
+    boolean busy = hurried || logBytes >= host.settings.keptLogBytes() / 4;
+    if (flushing || !(busy || periodsSinceFlush == MAX_PERIODS)) {
+      return false;
+    }
+    flushing = true;
+    hurried = false;
+    periodsSinceFlush = 0;
+    logBytes = 0;
+    return true;
+  }
+
+  void end() {
+    flushing = false;
+  }
+}

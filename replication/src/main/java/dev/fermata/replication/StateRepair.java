@@ -1,0 +1,81 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.store.StateStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the repair of one replica's damaged state: what was found, and whom to copy from next.
+ *
+ * <p>The state is only a function of the committed log, so Raft's safety does not rest on it. The
+ * replica therefore keeps its log, its standing and its vote, and goes on acknowledging entries,
+ * like a witness in Viewstamped Replication. It copies the state of any other member, and applies
+ * its own log from there. The damaged state is deleted only after the copy is durable.
+ */
+final class StateRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(StateRepair.class);
+
+  private final Host host;
+  private final int group;
+  private String damage = "";
+  private long foundAtMillis;
+  private int attempts;
+
+  /** The last entry that its own log turned out to lack. A copy must have applied that. */
+  private long missingIndex;
+
+  StateRepair(Host host, int group) {
+    this.host = host;
+    this.group = group;
+  }
+
+  void check(StateStore store) {
+    String found = store.checkForDamage();
+    if (found != null && !isNeeded()) {
+      damage = found;
+      foundAtMillis = host.loop.millis();
+      attempts = 0;
+      LOG.warn(
+          "The state of group {} is damaged: {}. It will be copied from another replica, if there is one.",
+          group,
+          found);
+    }
+  }
+
+  boolean isNeeded() {
+    return !damage.isEmpty();
+  }
+
+  /** In words for an operator; empty if nothing is damaged. */
+  String description() {
+    return isNeeded() ? "its state is damaged: " + damage : "";
+  }
+
+  void onMissingEntry(long index) {
+    missingIndex = index;
+  }
+
+  /** The lowest index from which a log that holds the entries above {@code floor} can go on. */
+  long lowestUsefulIndex(long floor) {
+    return Math.max(floor, missingIndex);
+  }
+
+  /** The leader first, since its state is the newest, and then the other voters in turn. */
+  String nextSource(List<String> others, @Nullable String leader) {
+    int first = leader == null ? 0 : Math.max(0, others.indexOf(leader));
+    return others.get((first + attempts++) % others.size());
+  }
+
+  void onCopyInstalled() {
+    if (isNeeded()) {
+      damage = "";
+      LOG.info(
+          "The state of group {} is repaired, {} ms after its damage was found",
+          group,
+          host.loop.millis() - foundAtMillis);
+    }
+  }
+}

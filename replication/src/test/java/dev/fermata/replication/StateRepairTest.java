@@ -1,0 +1,141 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.memory.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica whose state is damaged keeps its log and its vote, and copies the state of a peer. */
+class StateRepairTest {
+  private final Script s = new Script(3, Settings.TINY, true);
+
+  StateRepairTest() {
+    for (int key = 0; key < 60; key++) {
+      s.a.ledger.write(key, 40);
+    }
+    s.runFor(6000);
+  }
+
+  @AfterEach
+  void nothingWentWrong() {
+    assertThat(s.failures).isEmpty();
+  }
+
+  private static void rotAll(Server server) {
+    for (int i = 0; i < 200; i++) {
+      server.disk.rotState();
+    }
+  }
+
+  private void expectRepaired() {
+    assertThat(s.runUntil(() -> s.servers.stream().noneMatch(it -> it.disk.hasRot()), 30_000))
+        .isTrue();
+    s.runFor(1000);
+    s.expectWhole("ABC");
+    assertThat(List.of(s.a, s.b, s.c)).allMatch(server -> server.report().damage().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAScrubOrACompactionFindsIsReportedAndRepaired(boolean byCompaction) {
+    s.keepWriting(10);
+    rotAll(s.c);
+    s.links = (_, _, sent) -> !sent.hasChunk();
+    s.c.disk.scrub(byCompaction);
+    s.runFor(3000);
+    assertThat(s.c.report().damage()).contains("checksum");
+    s.connectAll();
+    expectRepaired();
+  }
+
+  @Test
+  void aLeaderWhoseReadFailsStepsDownAndIsRepaired() {
+    rotAll(s.a);
+    s.keepWriting(10);
+    s.runFor(100);
+    assertThat(s.a.leads()).isFalse();
+    expectRepaired();
+  }
+
+  @Test
+  void aLeaderHandsOverAsSoonAsItsDamageIsKnown() {
+    s.links = (_, _, sent) -> !sent.hasChunk();
+    rotAll(s.a);
+    s.a.disk.scrub(false);
+    s.runFor(200);
+    assertThat(s.leaders()).hasSize(1).doesNotContain(s.a);
+  }
+
+  @Test
+  void aReplicaWithoutAStateStillMakesAMajority() {
+    s.b.stop(MemoryDisk::crash);
+    s.links = (_, _, sent) -> !sent.hasChunk();
+    rotAll(s.c);
+    s.c.disk.scrub(true);
+    s.runFor(1000);
+    assertThat(s.c.report().waitingFor()).isNotEmpty();
+    assertThat(s.write(s.a)).isTrue();
+    s.b.start(false);
+    s.connectAll();
+    expectRepaired();
+  }
+
+  @Test
+  void theOnlyLogWithACommitIsAppliedToAFollowersState() {
+    s.connect("AC");
+    rotAll(s.c);
+    s.links = (from, to, sent) -> from != s.b && to != s.b && !sent.hasChunk();
+    s.c.disk.scrub(true);
+    assertThat(s.write(s.a)).isTrue();
+    s.a.stop(MemoryDisk::crash);
+    s.connectAll();
+    assertThat(s.writeOn("BC")).isTrue();
+    s.a.start(false);
+    expectRepaired();
+  }
+
+  @Test
+  void twoDamagedStatesAreRepairedFromTheThird() {
+    rotAll(s.a);
+    rotAll(s.b);
+    s.b.disk.scrub(true);
+    s.keepWriting(10);
+    expectRepaired();
+  }
+
+  @Test
+  void aDamagedSourceIsRepairedBeforeItRefillsAWipedReplica() {
+    rotAll(s.a);
+    s.b.restart(MemoryDisk::wipe);
+    expectRepaired();
+  }
+
+  @Test
+  void aReplicaThatRestartsOnADamagedStateIsRepaired() {
+    s.keepWriting(10);
+    s.runFor(1000);
+    rotAll(s.c);
+    s.c.restart(MemoryDisk::crash);
+    s.runFor(100);
+    s.c.disk.scrub(false);
+    expectRepaired();
+  }
+
+  @Test
+  void aLogThatLostRecordsIsWholeAgainBeforeTheNextRestart() {
+    s.write(s.a);
+    for (int i = 0; i < 200; i++) {
+      s.c.disk.rotLog();
+    }
+    s.runFor(5000);
+    s.connect();
+    s.c.restart(MemoryDisk::crash);
+    s.runFor(100);
+    assertThat(s.c.isProven()).isTrue();
+  }
+}
