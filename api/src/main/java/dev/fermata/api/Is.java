@@ -2,7 +2,7 @@ package dev.fermata.api;
 
 import org.jspecify.annotations.Nullable;
 
-/** A test of a field's value. Numbers compare with numbers, and strings with strings. */
+/** A test of a field's value. A range orders numbers, strings, times and enums as Java does. */
 public sealed interface Is {
   record Equal(@Nullable Object value) implements Is {}
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codec {
   /** Raise this with any change to the format, the shapes, or the frames that the loader makes. */
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
 
   private static final int HASH_BYTES = 16;
   private static final int HEADER_BYTES = 1 + HASH_BYTES + Integer.BYTES;

@@ -41,7 +41,12 @@ public final class Text {
 
   @StandsIn(String.class)
   public static String format(String format, Object[] arguments) {
-    return String.format(Locale.ROOT, format, arguments);
+    return Formats.format(Locale.ROOT, format, arguments);
+  }
+
+  @StandsIn(String.class)
+  public static String format(@Nullable Locale locale, String format, Object[] arguments) {
+    return Formats.format(locale, format, arguments);
   }
 
   @StandsIn(String.class)
@@ -62,5 +67,30 @@ public final class Text {
   @StandsIn(DateTimeFormatter.class)
   public static DateTimeFormatter ofPattern(String pattern) {
     return DateTimeFormatter.ofPattern(pattern, Locale.ROOT);
+  }
+
+  @StandsIn(Locale.class)
+  public static String getDisplayName(Locale locale) {
+    return locale.getDisplayName(Locale.ROOT);
+  }
+
+  @StandsIn(Locale.class)
+  public static String getDisplayLanguage(Locale locale) {
+    return locale.getDisplayLanguage(Locale.ROOT);
+  }
+
+  @StandsIn(Locale.class)
+  public static String getDisplayCountry(Locale locale) {
+    return locale.getDisplayCountry(Locale.ROOT);
+  }
+
+  @StandsIn(Locale.class)
+  public static String getDisplayScript(Locale locale) {
+    return locale.getDisplayScript(Locale.ROOT);
+  }
+
+  @StandsIn(Locale.class)
+  public static String getDisplayVariant(Locale locale) {
+    return locale.getDisplayVariant(Locale.ROOT);
   }
 }

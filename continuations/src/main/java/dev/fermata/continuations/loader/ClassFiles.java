@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -143,12 +144,27 @@ public final class ClassFiles {
           var reader = new ClassReader(bytes);
           if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0) { // A program runs without them.
             files.put(name, bytes);
-            reader.accept(new ClassRemapper(new ClassNode(), noteNames), 0);
+            reader.accept(new UsedClasses(noteNames), 0);
           }
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+  }
+
+  /** Passes on the names that a class uses, less those that only its annotations mention. */
+  private static final class UsedClasses extends ClassRemapper {
+    UsedClasses(Remapper noteNames) {
+      super(new ClassNode(), noteNames);
+    }
+
+    @Override
+    public void visitInnerClass(String name, String outerName, String innerName, int access) {}
+
+    @Override
+    protected AnnotationVisitor createAnnotationRemapper(String type, AnnotationVisitor visitor) {
+      return visitor;
     }
   }
 

@@ -1,7 +1,10 @@
 package dev.fermata.continuations.loader;
 
 import dev.fermata.continuations.runtime.Location;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Defines one program's rewritten classes, even if the class path has the originals. */
 final class ProgramClassLoader extends ClassLoader {
@@ -26,5 +29,12 @@ final class ProgramClassLoader extends ClassLoader {
     return bytes == null
         ? super.loadClass(name, resolve)
         : defineClass(name, bytes, 0, bytes.length);
+  }
+
+  /** Gives the host a class file, whose annotations reflection may not be able to show. */
+  @Override
+  public @Nullable InputStream getResourceAsStream(String path) {
+    byte[] bytes = rewritten.get(path.replaceFirst("\\.class$", "").replace('/', '.'));
+    return bytes == null ? null : new ByteArrayInputStream(bytes);
   }
 }

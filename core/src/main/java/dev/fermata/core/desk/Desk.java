@@ -21,6 +21,7 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -245,6 +246,7 @@ public final class Desk {
         .setWorkflow(id)
         .setType(type)
         .setInput(input)
+        .setEncoding(Encoding.LATEST.number())
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());
   }

@@ -20,6 +20,7 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -153,8 +154,8 @@ public final class Workflow {
   public boolean isSameAs(Start other) {
     return other.getType().equals(status.getType())
         && (isPurged()
-            ? Digests.sha256(other.getInput()).equals(record.getDigest())
-            : other.getInput().equals(start().getInput()));
+            ? Digests.sha256(Json.withoutScale(other.getInput())).equals(record.getDigest())
+            : Json.withoutScale(other.getInput()).equals(Json.withoutScale(start().getInput())));
   }
 
   public boolean isPurged() {
@@ -307,7 +308,10 @@ public final class Workflow {
   void purge() {
     journal.purge();
     calls.purge();
-    record.setDigest(Digests.sha256(start().getInput())).clearStart().clearIncidents();
+    record
+        .setDigest(Digests.sha256(Json.withoutScale(start().getInput())))
+        .clearStart()
+        .clearIncidents();
   }
 
   /** Null once it is finished. */

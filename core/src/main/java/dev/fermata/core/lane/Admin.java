@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.Asks;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.program.Library;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
@@ -36,8 +37,10 @@ public final class Admin {
       "this node is in no cluster yet. Found one, or check that its seeds are up.";
 
   private final Errands errands;
+  private final Library library;
 
-  Admin(Errands errands) {
+  Admin(Errands errands, Library library) {
+    this.library = library;
     this.errands = errands;
   }
 
@@ -77,7 +80,7 @@ public final class Admin {
     } else if (errands.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new Deployment(errands, jar, services, then).start();
+      new Deployment(errands, library, jar, services, then).start();
     }
   }
 

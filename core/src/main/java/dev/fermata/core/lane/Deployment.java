@@ -3,6 +3,7 @@ package dev.fermata.core.lane;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Asks;
 import dev.fermata.core.program.Jars;
+import dev.fermata.core.program.Library;
 import dev.fermata.core.program.Loading;
 import dev.fermata.core.program.Proofreading;
 import dev.fermata.core.program.Upload;
@@ -12,25 +13,34 @@ import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.workflow.Program;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Checks a JAR, stores it, and only then lets the view name it. */
 final class Deployment {
   private static final long DEADLINE_MILLIS = 60_000;
 
+  /** A warning is not worth waiting longer for a shard that keeps an earlier program. */
+  private static final long COMPARE_MILLIS = 5_000;
+
   private final Errands errands;
+  private final Library library;
   private final ByteString jar;
   private final Map<String, String> services;
   private final Errands.Errand<Outcome<Admin.Deployed>> errand;
 
   Deployment(
       Errands errands,
+      Library library,
       ByteString jar,
       Map<String, String> services,
       Consumer<Outcome<Admin.Deployed>> then) {
     this.errands = errands;
+    this.library = library;
     this.jar = jar;
     this.services = services;
     this.errand = errands.begin(DEADLINE_MILLIS, Deployment::late, then);
@@ -66,13 +76,39 @@ final class Deployment {
     var known = errands.router.view().getServicesMap().keySet();
     var reading = new Proofreading(program, services.keySet(), known);
     if (reading.errors().isEmpty()) {
-      announce(program, reading.warnings());
+      compare(program, reading);
     } else {
       refuse(reading.errors());
     }
   }
 
+  /** Compares it with the programs that are deployed now, as far as they load in time. */
+  private void compare(Program program, Proofreading reading) {
+    var others = new LinkedHashSet<>(new TreeMap<>(errands.router.view().getTypesMap()).values());
+    others.remove(program.hash());
+    var missing = new HashSet<>(others);
+    Errands.Errand<Boolean> comparing =
+        errands.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, reading.warnings()));
+    for (var hash : others) {
+      library.load(
+          hash,
+          other -> {
+            reading.compareWith(other);
+            missing.remove(hash);
+            if (missing.isEmpty()) {
+              comparing.end(true);
+            }
+          });
+    }
+    if (others.isEmpty()) {
+      comparing.end(true);
+    }
+  }
+
   private void announce(Program program, List<String> warnings) {
+    if (errand.hasEnded()) {
+      return;
+    }
     var types = program.types().stream().sorted().toList();
     var deployed = new Admin.Deployed(Jars.name(program.hash()), types, warnings);
     var deploy =

@@ -63,7 +63,7 @@ public final class Lane implements Network.Receiver {
     this.desk =
         new Desk(router, loop, admission, library::load, snapshots, new Refresher(router)::refresh);
     this.errands = new Errands(commons, index, router, loop);
-    this.admin = new Admin(errands);
+    this.admin = new Admin(errands, library);
     this.inspector = new Inspector(router, loop, library);
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
 

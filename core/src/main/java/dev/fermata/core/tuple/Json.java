@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A JSON value. Its canonical form has sorted fields, no spaces and one spelling for each number
  * and string, so that equal values are equal bytes and the rest of the system need only compare
- * bytes.
+ * bytes. What is stored is the {@linkplain #withScale same form with each number's scale}.
  */
 public sealed interface Json {
   /** The text is not JSON, or is beyond what the system stores. The message says where and why. */
@@ -25,10 +25,24 @@ public sealed interface Json {
 
   record Text(String value) implements Json {}
 
-  /** An exact number: 1, 1.0 and 1e0 are equal. */
+  /** An exact number with its scale. The scale is no part of equality: 1, 1.0 and 1e0 are equal. */
   record Decimal(BigDecimal value) implements Json {
-    public Decimal {
-      value = value.stripTrailingZeros();
+    /** Known by its identity, since only floating-point numbers tell it from 0. */
+    static final Decimal NEGATIVE_ZERO = new Decimal(BigDecimal.valueOf(0, 1));
+
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean isNegativeZero(Json json) {
+      return json == NEGATIVE_ZERO;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Decimal(var number) && number.compareTo(value) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+      return value.stripTrailingZeros().hashCode();
     }
   }
 
@@ -50,7 +64,25 @@ public sealed interface Json {
 
   /** This value's canonical form. Throws {@link Malformed} if it could not be read back. */
   default ByteString canonical() {
-    return JsonWriter.write(this);
+    return JsonWriter.write(this, false);
+  }
+
+  /** Its canonical form, except that numbers keep their trailing zeros: 10.50 stays 10.50. */
+  default ByteString withScale() {
+    return JsonWriter.write(this, true);
+  }
+
+  /** The canonical form of what {@link #withScale} gave. Most texts need no parsing for it. */
+  static ByteString withoutScale(ByteString text) {
+    int digits = 0;
+    for (var bytes = text.iterator(); bytes.hasNext(); ) {
+      byte b = bytes.nextByte();
+      if ((digits > 0 && (b == '.' || b == 'e')) || digits > JsonWriter.MOST_ZEROS) {
+        return canonical(text);
+      }
+      digits = b >= '0' && b <= '9' ? digits + 1 : 0;
+    }
+    return text;
   }
 
   /** The value that these field names lead to, from the outside inwards, if there is one. */

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,7 @@ final class JsonReader {
       case START_OBJECT -> fields(parser);
       case START_ARRAY -> items(parser);
       case VALUE_STRING -> new Json.Text(Limits.wholeCharacters(parser.getText()));
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> decimal(parser.getDecimalValue());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> decimal(parser);
       case VALUE_TRUE -> Json.Literal.TRUE;
       case VALUE_FALSE -> Json.Literal.FALSE;
       case VALUE_NULL -> Json.Literal.NULL;
@@ -80,9 +79,14 @@ final class JsonReader {
     return new Json.Items(items);
   }
 
-  private static Json decimal(BigDecimal number) {
-    var decimal = new Json.Decimal(number);
-    Limits.checkNumber(decimal.value());
-    return decimal;
+  /** A number that is beyond the limits only by its trailing zeros loses those. */
+  private static Json decimal(JsonParser parser) throws IOException {
+    var number = parser.getDecimalValue();
+    if (number.signum() == 0 && parser.getText().equals("-0.0")) {
+      return Json.Decimal.NEGATIVE_ZERO;
+    }
+    var stripped = number.stripTrailingZeros();
+    Limits.checkNumber(stripped);
+    return new Json.Decimal(Limits.admits(number) ? number : stripped);
   }
 }

@@ -13,7 +13,7 @@ import java.util.Arrays;
  */
 public final class JsonWriter {
   /** Beyond this many padding zeros, a number is written with an exponent. */
-  private static final int MOST_ZEROS = 20;
+  static final int MOST_ZEROS = 20;
 
   /** Far more than anything may have. A value that repeats one long string could reach any size. */
   private static final int MOST_BYTES = 16 << 20;
@@ -27,25 +27,38 @@ public final class JsonWriter {
   /** The next field or item needs a comma before it. */
   private boolean afterValue;
 
-  static ByteString write(Json value) {
+  static ByteString write(Json value, boolean withScale) {
     var writer = new JsonWriter();
-    writer.value(value);
+    writer.value(value, withScale);
     return writer.bytes();
   }
 
-  private void value(Json value) {
+  /** Refuses JSON of this size. */
+  public static void checkSize(long bytes) {
+    if (bytes > MOST_BYTES) {
+      throw new Json.Malformed("This value is too large for JSON. Send a reference instead.");
+    }
+  }
+
+  public void valueWithScale(Json value) {
+    value(value, true);
+  }
+
+  private void value(Json value, boolean withScale) {
     switch (value) {
       case Json.Fields(var fields) -> {
         beginObject();
-        fields.forEach((name, field) -> name(name).value(field));
+        fields.forEach((name, field) -> name(name).value(field, withScale));
         endObject();
       }
       case Json.Items(var items) -> {
         beginArray();
-        items.forEach(this::value);
+        items.forEach(item -> value(item, withScale));
         endArray();
       }
       case Json.Text(var text) -> text(text);
+      case Json.Decimal _ when withScale && Json.Decimal.isNegativeZero(value) -> negativeZero();
+      case Json.Decimal(var number) when withScale -> numberWithScale(number);
       case Json.Decimal(var number) -> number(number);
       case Json.Literal literal -> literal(literal);
     }
@@ -102,6 +115,19 @@ public final class JsonWriter {
     } else {
       word(number.unscaledValue() + "e" + -scale);
     }
+  }
+
+  /** Writes it so that it is read back with the same digits and the same scale. */
+  public void numberWithScale(BigDecimal number) {
+    Limits.checkNumber(number);
+    Limits.checkNumber(number.stripTrailingZeros());
+    int scale = number.scale();
+    boolean plain = scale >= 0 && scale - number.precision() <= MOST_ZEROS;
+    word(plain ? number.toPlainString() : number.unscaledValue() + "e" + -scale);
+  }
+
+  public void negativeZero() {
+    word("-0.0");
   }
 
   public void text(String text) {
@@ -181,9 +207,7 @@ public final class JsonWriter {
 
   private void makeRoom(int more) {
     if (more > out.length - size) {
-      if (more > MOST_BYTES - size) {
-        throw new Json.Malformed("This value is too large for JSON. Send a reference instead.");
-      }
+      checkSize((long) size + more);
       out = Arrays.copyOf(out, Math.clamp(2L * out.length, size + more, MOST_BYTES));
     }
   }

@@ -37,12 +37,12 @@ public final class Limits {
     return ChannelId.newBuilder().setName(name).setKey(key).build();
   }
 
-  /** The canonical bytes of a value that is to be a tuple. */
+  /** The stored bytes of a value that is to be a tuple. */
   public static ByteString tuple(Json value) {
-    return tuple(value.canonical());
+    return tuple(value.withScale());
   }
 
-  /** The same, for a value that is in its canonical form already. */
+  /** The same, for a value that is in that form already. */
   public static ByteString tuple(ByteString tuple) {
     if (tuple.byteAt(0) != '{') {
       throw new IllegalArgumentException("A tuple must be a JSON object.");
@@ -59,8 +59,12 @@ public final class Limits {
     return count;
   }
 
+  static boolean admits(BigDecimal number) {
+    return number.precision() <= MOST_DIGITS && Math.abs((long) number.scale()) <= MOST_EXPONENT;
+  }
+
   static void checkNumber(BigDecimal number) {
-    if (number.precision() > MOST_DIGITS || Math.abs((long) number.scale()) > MOST_EXPONENT) {
+    if (!admits(number)) {
       throw new Json.Malformed(
           "A number may have %d digits and an exponent of %d at most. Send it as a string."
               .formatted(MOST_DIGITS, MOST_EXPONENT));

@@ -7,8 +7,10 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.Values;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,15 @@ public final class Patterns {
         switch (condition.getTestCase()) {
           case EQUAL -> Json.parse(condition.getEqual())::equals;
           case RANGE -> within(condition.getRange());
+          case ONE_OF -> setOf(condition.getOneOf())::contains;
+          case SAME_ITEMS -> {
+            var wanted = setOf(condition.getSameItems());
+            yield value ->
+                value instanceof Json.Items(var items) && wanted.equals(Set.copyOf(items));
+          }
+          case FIELD_COUNT ->
+              value ->
+                  value instanceof Json.Fields(var all) && all.size() == condition.getFieldCount();
           case TEST_NOT_SET -> _ -> true;
         };
     return tuple -> {
@@ -94,22 +105,36 @@ public final class Patterns {
     };
   }
 
-  private static Predicate<Json> within(Range range) {
-    return beyond(range.getLow(), range.getLowExcluded(), 1)
-        .and(beyond(range.getHigh(), range.getHighExcluded(), -1));
+  private static Set<Json> setOf(Values values) {
+    return Set.copyOf(values.getValuesList().stream().map(Json::parse).toList());
   }
 
-  private static Predicate<Json> beyond(ByteString bound, boolean excluded, int direction) {
+  private static Predicate<Json> within(Range range) {
+    var order = range.getOrder();
+    var between =
+        beyond(range.getLow(), order, range.getLowExcluded(), 1)
+            .and(beyond(range.getHigh(), order, range.getHighExcluded(), -1));
+    return value -> {
+      var key = Times.sortKey(value, order);
+      return key != null && between.test(key);
+    };
+  }
+
+  private static Predicate<Json> beyond(
+      ByteString bound, Range.Order order, boolean excluded, int direction) {
+    if (order == Range.Order.UNRECOGNIZED) {
+      throw new IllegalArgumentException("A range has an unknown order.");
+    }
     if (bound.isEmpty()) {
       return _ -> true;
     }
     int least = excluded ? 1 : 0;
-    return switch (Json.parse(bound)) {
+    return switch (Times.sortKey(Json.parse(bound), order)) {
       case Json.Decimal(var limit) ->
           value -> value instanceof Json.Decimal(var n) && n.compareTo(limit) * direction >= least;
       case Json.Text(var limit) ->
           value -> value instanceof Json.Text(var s) && compare(s, limit) * direction >= least;
-      default -> _ -> false;
+      case null, default -> _ -> false;
     };
   }
 

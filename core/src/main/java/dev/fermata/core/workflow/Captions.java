@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.Values;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.Portrait.Need;
@@ -119,6 +120,9 @@ final class Captions {
     if (!pattern.getExact().isEmpty()) {
       return clip(pattern.getExact());
     }
+    if (pattern.getConditionsCount() == 1 && pattern.getConditions(0).getPathCount() == 0) {
+      return clip(pattern.getConditions(0).getEqual());
+    }
     return pattern.getConditionsCount() == 0
         ? "any tuple"
         : "{" + some(pattern.getConditionsList(), Captions::condition) + "}";
@@ -126,9 +130,17 @@ final class Captions {
 
   private static String condition(Condition condition) {
     var field = String.join(".", condition.getPathList());
-    return condition.hasRange()
-        ? range(field, condition.getRange())
-        : field + " = " + clip(condition.getEqual());
+    return switch (condition.getTestCase()) {
+      case RANGE -> range(field, condition.getRange());
+      case ONE_OF -> field + " is one of " + values(condition.getOneOf());
+      case SAME_ITEMS -> field + " = " + values(condition.getSameItems());
+      case FIELD_COUNT -> (field + " no other fields").strip();
+      case EQUAL, TEST_NOT_SET -> field + " = " + clip(condition.getEqual());
+    };
+  }
+
+  private static String values(Values values) {
+    return "[" + some(values.getValuesList(), Captions::clip) + "]";
   }
 
   private static String range(String field, Range range) {

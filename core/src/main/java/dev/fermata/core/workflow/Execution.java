@@ -230,15 +230,11 @@ public final class Execution {
     if (recorded != null) {
       throw journal.diverged(recorded, "the program returns", Location.UNKNOWN);
     }
-    var result = root.outcome instanceof Reply.Value(var value) ? value : null;
-    var ending =
-        Ending.newBuilder()
-            .setCommitted(true)
-            .setResult(Frames.metered(() -> Requests.message(result)));
+    var ending = Ending.newBuilder().setCommitted(true).setResult(interpreter.result(root));
     if (root.sequel != Sequel.getDefaultInstance()) {
       ending.setSequel(Sequels.startingAt(root.sequel, wallMillis));
     }
-    return new Pause.Returned(ending.build(), interpreter.channels().deltas());
+    return new Pause.Returned(ending.build(), interpreter.deltas());
   }
 
   /** The journal stays the truth, so a refused save costs only a longer replay. */

@@ -1,15 +1,21 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.continuations.library.Formats;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.SavedChannels;
+import dev.fermata.core.workflow.binding.Encoder;
+import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.OwnChannels;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +28,7 @@ final class Interpreter {
       Tree.Saved tree,
       Queues.Saved queues,
       SavedChannels channels,
+      ChannelTypes channelTypes,
       long privateChannels,
       int looksInARow,
       long observedBytes,
@@ -35,6 +42,7 @@ final class Interpreter {
   private final OwnChannels channels;
   private final Queues queues;
   private final Tree tree;
+  private ChannelTypes channelTypes = new ChannelTypes();
   private long privateChannels;
   private long toil;
   private @Nullable Branch running;
@@ -66,6 +74,26 @@ final class Interpreter {
     return channels;
   }
 
+  Encoding encoding() {
+    return Encoding.of(start);
+  }
+
+  ChannelTypes channelTypes() {
+    return channelTypes;
+  }
+
+  /** What the root has returned, as JSON. */
+  ByteString result(Branch root) {
+    var result = root.outcome instanceof Reply.Value(var value) ? value : null;
+    var type = program.resultType(start.getType());
+    return Frames.metered(() -> Requests.message(Encoder.encode(result, type, encoding())));
+  }
+
+  /** What a commit would change. */
+  List<Delta> deltas() {
+    return channelTypes.keepUnknownFields(channels.deltas(), encoding());
+  }
+
   Queues queues() {
     return queues;
   }
@@ -91,7 +119,8 @@ final class Interpreter {
     running = branch;
     var frames = Frames.current();
     long spentBefore = frames.spent();
-    var step = reply == null ? routine.start() : routine.resume(reply);
+    Supplier<Step> next = () -> reply == null ? routine.start() : routine.resume(reply);
+    var step = encoding() == Encoding.V0 ? Formats.asTheJdkDoes(next) : next.get();
     running = null;
     toil += (frames.spent() - spentBefore) / FUEL_IN_A_UNIT_OF_TOIL;
     Budget.TOIL.check(toil, routine::location);
@@ -183,6 +212,7 @@ final class Interpreter {
         tree.save(),
         queues.save(tree.branches()),
         channels.save(),
+        channelTypes,
         privateChannels,
         looksInARow,
         observedBytes,
@@ -193,6 +223,7 @@ final class Interpreter {
     tree.restore(saved.tree());
     queues.restore(saved.queues());
     channels.restore(saved.channels());
+    channelTypes = saved.channelTypes();
     privateChannels = saved.privateChannels();
     looksInARow = saved.looksInARow();
     observedBytes = saved.observedBytes();

@@ -168,7 +168,8 @@ final class Moves {
     queues.remove(branch);
     channels.apply(finding, matching.wants(), branch, number);
     Budget.TUPLE_BYTES.check(channels.weightBytes(), branch::location);
-    interpreter.run(branch, Replies.to(matching, finding, branch.location()));
+    interpreter.run(
+        branch, Replies.to(matching, finding, branch.location(), interpreter.encoding()));
   }
 
   private void feed(Branch branch) {
@@ -176,7 +177,10 @@ final class Moves {
     switch (branch.waitingFor) {
       case Wait.Calling calling -> {
         var answer = Objects.requireNonNull(calls.answerTo(calling.intent().getCall()));
-        finish(branch, calling.event(), Replies.to(calling, answer, branch.location()));
+        finish(
+            branch,
+            calling.event(),
+            Replies.to(calling, answer, branch.location(), interpreter.encoding()));
       }
       case Wait.Matching matching -> {
         journal.record(branch, matching.event().setVerb(Event.Verb.EXPIRE));

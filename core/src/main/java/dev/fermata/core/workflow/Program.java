@@ -15,9 +15,11 @@ import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.Misfit;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -129,14 +131,32 @@ public final class Program {
     return code == null ? Set.of(TRANSACTION) : Collections.unmodifiableSet(workflows.keySet());
   }
 
+  /** The methods that are marked as workflows, in the order of their names. */
+  public List<Method> workflowMethods() {
+    return workflows.values().stream().map(Entry::method).toList();
+  }
+
+  public List<Class<?>> classes() {
+    return code().classes();
+  }
+
+  Type resultType(String type) {
+    var entry = workflows.get(type);
+    return entry == null ? Object.class : entry.method().getGenericReturnType();
+  }
+
   public List<HostCall> apiCalls() {
     return code().hostCalls();
   }
 
   /** Why a workflow of this type could not start with this input. */
-  public Optional<String> problemWith(String type, ByteString canonicalInput) {
+  public Optional<String> problemWith(String type, ByteString input) {
+    return problemWith(type, input, Encoding.LATEST);
+  }
+
+  public Optional<String> problemWith(String type, ByteString input, Encoding encoding) {
     try {
-      var _ = input(type, canonicalInput);
+      var _ = input(type, input, encoding);
       return Optional.empty();
     } catch (IllegalArgumentException | Halt e) {
       return Optional.of(String.valueOf(e.getMessage()));
@@ -145,7 +165,7 @@ public final class Program {
 
   Routine root(Interpreter interpreter) {
     var start = interpreter.start();
-    var input = input(start.getType(), start.getInput());
+    var input = input(start.getType(), start.getInput(), Encoding.of(start));
     if (input instanceof Transaction transaction) {
       return transaction.runOn(interpreter);
     }
@@ -165,7 +185,7 @@ public final class Program {
     return resumesAtEveryWait;
   }
 
-  private Object input(String type, ByteString json) {
+  private Object input(String type, ByteString json, Encoding encoding) {
     if (code == null && type.equals(TRANSACTION)) {
       return Transaction.parse(json);
     }
@@ -175,7 +195,7 @@ public final class Program {
           "The program has no workflow \"%s\". It has %s.".formatted(type, types()));
     }
     try {
-      return Decoder.INPUT.decode(json, entry.method().getParameterTypes()[1]);
+      return Decoder.INPUT.decode(json, entry.method().getParameterTypes()[1], encoding);
     } catch (Misfit misfit) {
       throw new IllegalArgumentException(misfit.describe("input"), misfit);
     }
@@ -213,6 +233,6 @@ public final class Program {
         || !parameters[1].isRecord()) {
       return Optional.of("a workflow must be static, and take a Flow and a record.");
     }
-    return Decoder.problemWith(parameters[1]).map(why -> "in its input, " + why);
+    return Optional.empty();
   }
 }

@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
@@ -112,9 +111,8 @@ public final class Reenactment {
       } while (interpreter.returnedRoot() == null && moves.next(0));
       var root = interpreter.returnedRoot();
       if (root != null) {
-        var result = root.outcome instanceof Reply.Value(var value) ? value : null;
-        var json = Frames.metered(() -> Requests.message(result));
-        ending = Ending.newBuilder().setCommitted(true).setResult(json).build();
+        var _ = interpreter.deltas();
+        ending = Ending.newBuilder().setCommitted(true).setResult(interpreter.result(root)).build();
       }
     } catch (JournalEnds | Lookout.PageWanted _) {
       // What happens next is not history yet.

@@ -8,6 +8,7 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.Misfit;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,9 @@ import java.util.Optional;
 final class Replies {
   private Replies() {}
 
-  static Reply to(Wait.Matching matching, Finding finding, Location where) {
+  static Reply to(Wait.Matching matching, Finding finding, Location where, Encoding encoding) {
     try {
-      return new Reply.Value(value(matching, finding));
+      return new Reply.Value(value(matching, finding, encoding));
     } catch (Misfit misfit) {
       var channel = matching.wants().getFirst().channel().getName();
       var problem =
@@ -28,13 +29,14 @@ final class Replies {
     }
   }
 
-  static Reply to(Wait.Calling calling, Answer answer, Location where) {
+  static Reply to(Wait.Calling calling, Answer answer, Location where, Encoding encoding) {
     var kind = CallFailed.Kind.LOST;
     var problem = "was lost, and may or may not have arrived";
     switch (answer.getKind()) {
       case VALUE -> {
         try {
-          return new Reply.Value(Decoder.ANSWER.decode(answer.getBody(), calling.answerType()));
+          return new Reply.Value(
+              Decoder.ANSWER.decode(answer.getBody(), calling.answerType(), encoding));
         } catch (Misfit misfit) {
           kind = CallFailed.Kind.UNREADABLE;
           problem = "was answered, but " + misfit.describe("answer");
@@ -59,40 +61,43 @@ final class Replies {
     return new Reply.Failure(new CallFailed(kind, status, message), where.toString());
   }
 
-  private static Object value(Wait.Matching matching, Finding finding) {
+  private static Object value(Wait.Matching matching, Finding finding, Encoding encoding) {
     boolean matched = finding.getAlternative() > 0;
     return switch (matching.form()) {
-      case TUPLE -> tuple(matching, finding);
-      case OPTIONAL_TUPLE -> matched ? Optional.of(tuple(matching, finding)) : Optional.empty();
-      case COPIES -> part(matching.asked().getFirst(), 0, finding).found();
+      case TUPLE -> tuple(matching, finding, encoding);
+      case OPTIONAL_TUPLE ->
+          matched ? Optional.of(tuple(matching, finding, encoding)) : Optional.empty();
+      case COPIES -> part(matching.asked().getFirst(), 0, finding, encoding).found();
       case WHETHER -> matched;
       case COUNT -> finding.getCount();
-      case MATCHED -> matched(matching, finding);
-      case OPTIONAL_MATCHED -> matched ? Optional.of(matched(matching, finding)) : Optional.empty();
+      case MATCHED -> matched(matching, finding, encoding);
+      case OPTIONAL_MATCHED ->
+          matched ? Optional.of(matched(matching, finding, encoding)) : Optional.empty();
     };
   }
 
-  private static Record tuple(Wait.Matching matching, Finding finding) {
+  private static Record tuple(Wait.Matching matching, Finding finding, Encoding encoding) {
     var type = matching.asked().getFirst().pattern().channel().type();
-    return Decoder.TUPLE.decode(finding.getPicks(0).getTuple(), type);
+    return Decoder.TUPLE.decode(finding.getPicks(0).getTuple(), type, encoding);
   }
 
-  private static Matched matched(Wait.Matching matching, Finding finding) {
+  private static Matched matched(Wait.Matching matching, Finding finding, Encoding encoding) {
     var parts = new ArrayList<Matched.Part<?>>();
     for (int i = 0; i < matching.wants().size(); i++) {
       if (matching.wants().get(i).alternative() == finding.getAlternative()) {
-        parts.add(part(matching.asked().get(i), i, finding));
+        parts.add(part(matching.asked().get(i), i, finding, encoding));
       }
     }
     return new Matched(List.copyOf(parts));
   }
 
   private static <T extends Record> Matched.Part<T> part(
-      Match.Want<T> want, int index, Finding finding) {
+      Match.Want<T> want, int index, Finding finding, Encoding encoding) {
     var found = new ArrayList<Copies<T>>();
     for (var pick : finding.getPicksList()) {
       if (pick.getWant() == index) {
-        var tuple = Decoder.TUPLE.decode(pick.getTuple(), want.pattern().channel().type());
+        var tuple =
+            Decoder.TUPLE.decode(pick.getTuple(), want.pattern().channel().type(), encoding);
         found.add(new Copies<>(tuple, pick.getCopies()));
       }
     }

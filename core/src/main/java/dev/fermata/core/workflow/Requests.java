@@ -10,14 +10,15 @@ import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
-import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.binding.Encoder;
-import dev.fermata.core.workflow.binding.Shape;
+import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.Want;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,15 @@ final class Requests {
     return Limits.channel(channel.name(), channel.key());
   }
 
-  static ByteString tuple(Record tuple) {
-    return Limits.tuple(Encoder.encode(tuple));
+  static ByteString tuple(Record tuple, Encoding encoding) {
+    return Limits.tuple(Encoder.encodeTuple(tuple, encoding));
   }
 
-  static ByteString message(@Nullable Object value) {
-    var json = Encoder.encode(value);
+  static ByteString message(@Nullable Object value, Encoding encoding) {
+    return message(Encoder.encode(value, encoding));
+  }
+
+  static ByteString message(ByteString json) {
     Budget.MESSAGE_BYTES.check(json.size());
     return json;
   }
@@ -51,19 +55,29 @@ final class Requests {
     return count == 0 ? 0 : Limits.copies(count);
   }
 
-  static Want want(int alternative, Want.Verb verb, Match.Want<?> asked) {
-    var channel = asked.pattern().channel();
-    return new Want(
-        alternative, verb, pattern(asked.pattern()), channel.shared(), copies(asked.copies()));
+  static Want want(int alternative, Want.Verb verb, Match.Want<?> asked, Encoding encoding) {
+    boolean shared = asked.pattern().channel().shared();
+    var literal = literal(asked.pattern(), encoding);
+    var want = new Want(alternative, verb, literal, shared, copies(asked.copies()));
+    if (encoding != Encoding.V0) {
+      return want.translated(typed(asked.pattern(), literal, encoding));
+    }
+    // A replay computes private matches again, and throws again, so for these nothing may change.
+    try {
+      boolean translate = shared || hasTypedBound(asked.pattern());
+      return translate ? want.translated(typed(asked.pattern(), literal, encoding)) : want;
+    } catch (IllegalArgumentException _) {
+      return want;
+    }
   }
 
   /** All of an intent but its key. */
-  static Intent.Builder call(Operation<?, ?> operation, Record request) {
+  static Intent.Builder call(Operation<?, ?> operation, Record request, Encoding encoding) {
     return Intent.newBuilder()
         .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
         .setService(name(operation.service()))
         .setOperation(name(operation.name()))
-        .setRequest(message(request))
+        .setRequest(message(request, encoding))
         .setTimeoutMillis(millis(operation.timeout()));
   }
 
@@ -89,42 +103,66 @@ final class Requests {
     return name;
   }
 
-  private static Pattern pattern(dev.fermata.api.Pattern<?> asked) {
-    var channel = channel(asked.channel());
-    if (asked instanceof dev.fermata.api.Pattern.Exactly<?> exactly) {
-      return Patterns.exactly(channel, tuple(exactly.tuple()));
+  /** The pattern that compares values as their Java types do. */
+  private static Pattern typed(
+      dev.fermata.api.Pattern<?> asked, Pattern literal, Encoding encoding) {
+    if (Patterns.isWildcard(literal)) {
+      return literal;
     }
-    var pattern = Pattern.newBuilder().setChannel(channel);
-    for (var condition : asked.conditions()) {
-      var path = List.of(condition.field().split("\\.", -1));
-      Shape.checkPath(asked.channel().type(), path);
-      pattern.addConditions(test(condition.test()).addAllPath(path));
+    var type = asked.channel().type();
+    var pattern = Pattern.newBuilder().setChannel(literal.getChannel());
+    if (Patterns.isExact(literal)) {
+      var conditions = Conditions.exactly(type, literal.getExact(), encoding);
+      return conditions.isEmpty() ? literal : pattern.addAllConditions(conditions).build();
+    }
+    for (var each : asked.conditions()) {
+      pattern.addAllConditions(Conditions.where(type, each.field(), each.test(), encoding));
     }
     return pattern.build();
   }
 
-  private static Condition.Builder test(Is test) {
+  /** The pattern word for word, of which journals hold a digest. This must never change. */
+  private static Pattern literal(dev.fermata.api.Pattern<?> asked, Encoding encoding) {
+    var channel = channel(asked.channel());
+    if (asked instanceof dev.fermata.api.Pattern.Exactly<?> exactly) {
+      return Patterns.exactly(channel, tuple(exactly.tuple(), encoding));
+    }
+    var pattern = Pattern.newBuilder().setChannel(channel);
+    for (var condition : asked.conditions()) {
+      var path = List.of(condition.field().split("\\.", -1));
+      Conditions.checkPath(asked.channel().type(), path);
+      pattern.addConditions(test(condition.test(), encoding).addAllPath(path));
+    }
+    return pattern.build();
+  }
+
+  private static Condition.Builder test(Is test, Encoding encoding) {
     return switch (test) {
-      case Is.Equal(var value) -> Condition.newBuilder().setEqual(message(value));
+      case Is.Equal(var value) -> Condition.newBuilder().setEqual(message(value, encoding));
       case Is.Within within ->
           Condition.newBuilder()
               .setRange(
                   Range.newBuilder()
-                      .setLow(bound(within.low()))
+                      .setLow(bound(within.low(), encoding))
                       .setLowExcluded(within.lowExcluded())
-                      .setHigh(bound(within.high()))
+                      .setHigh(bound(within.high(), encoding))
                       .setHighExcluded(within.highExcluded()));
     };
   }
 
-  private static ByteString bound(@Nullable Object bound) {
-    if (bound == null) {
-      return ByteString.EMPTY;
-    }
-    // An instant or a duration travels as text, but its text does not sort as it does.
-    if (!(bound instanceof String || Json.parse(Encoder.encode(bound)) instanceof Json.Decimal)) {
-      throw new IllegalArgumentException("The ends of a range must be numbers or strings.");
-    }
-    return message(bound);
+  private static ByteString bound(@Nullable Object bound, Encoding encoding) {
+    return bound == null ? ByteString.EMPTY : message(bound, encoding);
+  }
+
+  /** Whether a range ends at a time or an enum, which no literal pattern can compare. */
+  private static boolean hasTypedBound(dev.fermata.api.Pattern<?> asked) {
+    return asked instanceof dev.fermata.api.Pattern.Where<?> where
+        && where.conditions().stream()
+            .flatMap(
+                each ->
+                    each.test() instanceof Is.Within within
+                        ? Stream.of(within.low(), within.high())
+                        : Stream.empty())
+            .anyMatch(end -> end != null && !(end instanceof String || end instanceof Number));
   }
 }

@@ -57,9 +57,10 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public <T extends Record> void put(Channel<T> channel, T tuple, long copies) {
-    var bytes = Requests.tuple(tuple);
+    var bytes = Requests.tuple(tuple, interpreter.encoding());
     burn(bytes.size());
     if (Requests.copies(copies) > 0) {
+      interpreter.channelTypes().puts(channel);
       interpreter.put(Requests.channel(channel), channel.shared(), bytes, copies);
     }
   }
@@ -177,7 +178,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public <Q extends Record, A extends Record> A call(Operation<Q, A> operation, Q request) {
-    var intent = withKey("call", Requests.call(operation, request));
+    var intent = withKey("call", Requests.call(operation, request, interpreter.encoding()));
     return interpreter.suspend(new Wait.Calling(intent, operation.answer()));
   }
 
@@ -203,14 +204,16 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public <Q extends Record> void callAfterCommit(Operation<Q, ?> operation, Q request) {
-    var intent = withKey("call after commit", Requests.call(operation.keyed(), request));
+    var intent =
+        withKey(
+            "call after commit", Requests.call(operation.keyed(), request, interpreter.encoding()));
     stage(Sequel.newBuilder().addCalls(intent));
   }
 
   @Override
   public String startAfterCommit(String type, Record input) {
-    var json = Requests.message(input);
-    var problem = interpreter.program().problemWith(type, json);
+    var json = Requests.message(input, interpreter.encoding());
+    var problem = interpreter.program().problemWith(type, json, interpreter.encoding());
     if (problem.isPresent()) {
       throw new IllegalArgumentException(problem.get());
     }
@@ -233,7 +236,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     for (var join : match.alternatives()) {
       alternative++;
       for (var want : join) {
-        wants.add(Requests.want(alternative, want.taking() ? Verb.TAKE : Verb.READ, want));
+        wants.add(want(alternative, want.taking() ? Verb.TAKE : Verb.READ, want));
         asked.add(want);
       }
     }
@@ -248,8 +251,16 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   private <T> T survey(Verb verb, Pattern<?> pattern, Form form) {
     var asked = pattern.read();
-    var wants = List.of(Requests.want(1, verb, asked));
+    var wants = List.of(want(1, verb, asked));
     return interpreter.suspend(new Wait.Matching(wants, List.of(asked), form, false, null));
+  }
+
+  private Want want(int alternative, Verb verb, Match.Want<?> asked) {
+    var want = Requests.want(alternative, verb, asked, interpreter.encoding());
+    if (want.takes()) {
+      interpreter.channelTypes().takes(asked.pattern().channel());
+    }
+    return want;
   }
 
   private Intent timer(long millis) {

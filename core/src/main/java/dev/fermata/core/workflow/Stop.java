@@ -21,6 +21,9 @@ final class Stop extends Halt {
   /** A branch was dropped whose staged effects a sibling had relied on. */
   static final String ENTANGLED = "entangled";
 
+  /** Its puts would erase a field of a tuple that its program does not know. */
+  static final String UNKNOWN_FIELD = "unknown-field";
+
   private final String reason;
   private final String detail;
 

@@ -121,7 +121,7 @@ record Transaction(List<Want> takes, List<Delta> puts) {
   private static long count(Map<String, Json> op) {
     if (op.getOrDefault("count", new Json.Decimal(BigDecimal.ONE))
             instanceof Json.Decimal(var count)
-        && count.scale() <= 0
+        && count.stripTrailingZeros().scale() <= 0
         && count.abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0) {
       return Limits.copies(count.longValue());
     }

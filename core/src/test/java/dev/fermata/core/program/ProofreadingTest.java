@@ -20,9 +20,21 @@ class ProofreadingTest {
         .allMatch(
             error -> error.matches("ProofreadingTest.java:\\d+: .* cannot travel as JSON. Use .*"))
         .satisfiesExactlyInAnyOrder(
-            error -> assertThat(error).contains("channel's tuples", "Crate.parcels.kilos, float"),
+            error ->
+                assertThat(error)
+                    .contains("channel's tuples", "Crate.parcels.kilos, java.lang.Object"),
             error -> assertThat(error).contains("channel's tuples", "Label.codes, int[]"),
-            error -> assertThat(error).contains("operation's answer", "Parcel.kilos, float"));
+            error ->
+                assertThat(error).contains("operation's answer", "Parcel.kilos, java.lang.Object"));
+  }
+
+  @Test
+  void soIsAnInputAResultOrARequest() throws Program.Refused {
+    assertThat(proofread(Vague.class, Set.of("bank"), NONE).errors())
+        .satisfiesExactly(
+            error -> assertThat(error).contains("Vague.guess: in its input", "Object cannot"),
+            error -> assertThat(error).contains("Vague.guess: in its result", "long[] cannot"),
+            error -> assertThat(error).contains("Vague.SCAN: in this operation's request"));
   }
 
   @Test
@@ -84,8 +96,21 @@ final class Chooser {
   }
 }
 
+final class Vague {
+  record Anything(Object value) {}
+
+  record Scan(StringBuilder text) {}
+
+  static final Operation<Scan, Bill> SCAN = Operation.of("bank", "scan", Bill.class);
+
+  @Workflow
+  static long[] guess(Flow flow, Anything input) {
+    return new long[0];
+  }
+}
+
 final class Unfit {
-  record Parcel(float kilos) {}
+  record Parcel(Object kilos) {}
 
   record Crate(List<Parcel> parcels) {}
 

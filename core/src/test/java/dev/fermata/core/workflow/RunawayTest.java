@@ -68,8 +68,6 @@ class RunawayTest {
         .hasMessageContaining("no workflow");
     assertThatThrownBy(() -> Program.load(Program.pack(List.of(Misdeclared.class))))
         .hasMessageContainingAll(
-            "notStatic: a workflow must be static",
-            "java.lang.Object cannot travel",
-            "transaction: another workflow has this name");
+            "notStatic: a workflow must be static", "transaction: another workflow has this name");
   }
 }

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.binding.Encoder;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -78,6 +79,7 @@ final class Stage {
     return Start.newBuilder()
         .setWorkflow("w1")
         .setType(type)
+        .setEncoding(Encoding.LATEST.number())
         .setInput(Encoder.encode(input))
         .setSecret(ByteString.copyFromUtf8("sixteen bytes..."))
         .build();

@@ -49,7 +49,7 @@ final class DeskRoutes {
   private void start(Exchange exchange) {
     var form = Form.ofBody(exchange.body(), List.of("type", "input"));
     var trace = Parameters.trace(exchange.header(TRACE));
-    var input = form.value("input").canonical();
+    var input = form.value("input").withScale();
     desk.start(exchange.subject(), form.text("type"), input, trace, withStatus(exchange, 202));
   }
 
@@ -63,7 +63,8 @@ final class DeskRoutes {
   }
 
   private void transact(Exchange exchange) {
-    desk.transact(exchange.subject(), Json.canonical(exchange.body()), withStatus(exchange, 200));
+    desk.transact(
+        exchange.subject(), Json.parse(exchange.body()).withScale(), withStatus(exchange, 200));
   }
 
   private static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {

@@ -6,12 +6,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.lane.Overview;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots.Reading;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.SerialOrder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +76,7 @@ final class Documents {
           json.writeArrayFieldStart("results");
           for (var rows : reading.results()) {
             json.writeStartArray();
-            for (var row : rows) {
+            for (var row : mergeEqual(rows)) {
               json.writeStartObject();
               json.writeStringField("key", row.getKey());
               writeRaw(json, "tuple", row.getTuple());
@@ -84,6 +88,20 @@ final class Documents {
           json.writeEndArray();
           json.writeStringField("next", reading.next());
         });
+  }
+
+  /** Tuples that differ only in the scale of a number are stored apart, but are equal as JSON. */
+  private static Collection<Row> mergeEqual(List<Row> rows) {
+    var merged = new LinkedHashMap<Map.Entry<String, ByteString>, Row>();
+    for (var row : rows) {
+      var canonical = Json.withoutScale(row.getTuple());
+      merged.merge(
+          Map.entry(row.getKey(), canonical),
+          row,
+          (a, b) ->
+              a.toBuilder().setTuple(canonical).setCount(a.getCount() + b.getCount()).build());
+    }
+    return merged.values();
   }
 
   static ByteString cluster(Overview overview) {

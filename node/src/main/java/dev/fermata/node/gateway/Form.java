@@ -71,7 +71,7 @@ final class Form {
       return otherwise;
     }
     if (value(name) instanceof Json.Decimal(var number)
-        && number.scale() <= 0
+        && number.stripTrailingZeros().scale() <= 0
         && number.signum() > 0
         && number.compareTo(BigDecimal.valueOf(most)) <= 0) {
       return number.intValue();

@@ -129,15 +129,15 @@ public final class Channels {
     if (Patterns.isExact(pattern) || Patterns.isWildcard(pattern)) {
       return null;
     }
-    var id = pattern.getChannel();
-    var path = channel(id).contents instanceof Many many ? many.lackingIndex(pattern) : null;
-    return path == null ? null : ExtendIndex.newBuilder().setChannel(id).addAllPath(path).build();
+    return channel(pattern.getChannel()).contents instanceof Many many
+        ? many.lackingIndex(pattern)
+        : null;
   }
 
   public void extend(ExtendIndex index) {
     var channel = channel(index.getChannel());
     if (channel.contents instanceof Many many) {
-      many.extendIndex(index.getPathList());
+      many.extendIndex(index);
       changed.add(channel);
     }
   }

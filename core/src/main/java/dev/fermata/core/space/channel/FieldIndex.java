@@ -8,10 +8,12 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.StoredIndex;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Times;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large channel's tuples in the order of one field. Keys hold only the start of a long string and
@@ -54,14 +56,14 @@ final class FieldIndex {
   }
 
   void add(Json tuple, long age, byte[] name) {
-    var value = tuple.at(record.getPathList());
+    var value = sortKeyIn(tuple);
     if (value != null) {
       store.put(keyOf(value).and(age).bytes(), name);
     }
   }
 
   void remove(Json tuple, long age) {
-    var value = tuple.at(record.getPathList());
+    var value = sortKeyIn(tuple);
     if (value != null) {
       store.delete(keyOf(value).and(age).bytes());
     }
@@ -80,8 +82,8 @@ final class FieldIndex {
 
   /** Costs a step for each tuple in the range, since they must be sorted by age. */
   Listing within(Range range) {
-    var low = range.getLow().isEmpty() ? prefix : keyOf(Json.parse(range.getLow()));
-    var high = range.getHigh().isEmpty() ? prefix : keyOf(Json.parse(range.getHigh()));
+    var low = keyOfBound(range.getLow());
+    var high = keyOfBound(range.getHigh());
     return (fromAge, visitor) -> {
       var byAge = new TreeMap<Long, byte[]>();
       if (Arrays.compareUnsigned(low.bytes(), high.end()) < 0) {
@@ -99,6 +101,16 @@ final class FieldIndex {
         }
       }
     };
+  }
+
+  private @Nullable Json sortKeyIn(Json tuple) {
+    var value = tuple.at(record.getPathList());
+    return value == null ? null : Times.sortKey(value, record.getOrder());
+  }
+
+  private Key keyOfBound(ByteString bound) {
+    var value = bound.isEmpty() ? null : Times.sortKey(Json.parse(bound), record.getOrder());
+    return value == null ? prefix : keyOf(value);
   }
 
   private Key keyOf(Json value) {

@@ -3,7 +3,9 @@ package dev.fermata.core.space.channel;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.StoredIndex;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Json;
@@ -27,10 +29,17 @@ final class Indexes {
   private static final int MOST = 16;
   private static final int TUPLES_IN_A_STEP = 256;
 
+  /** What an index sorts by. */
+  private record Field(List<String> path, Range.Order order) {
+    static Field of(Condition condition) {
+      return new Field(condition.getPathList(), condition.getRange().getOrder());
+    }
+  }
+
   private final Store store;
   private final ChannelId channel;
   private final AgeRange ages;
-  private final Map<List<String>, FieldIndex> byPath = new LinkedHashMap<>(2);
+  private final Map<Field, FieldIndex> byField = new LinkedHashMap<>(2);
 
   Indexes(Store store, ChannelId channel, AgeRange ages, List<StoredIndex> records) {
     this.store = store;
@@ -40,7 +49,7 @@ final class Indexes {
   }
 
   List<StoredIndex> records() {
-    return byPath.values().stream().map(FieldIndex::record).toList();
+    return byField.values().stream().map(FieldIndex::record).toList();
   }
 
   void add(StoredTuple stored, byte[] name) {
@@ -52,22 +61,27 @@ final class Indexes {
   }
 
   /** A field that the pattern would like indexed, and that is not yet but could be. */
-  @Nullable List<String> lacking(Pattern pattern) {
+  @Nullable ExtendIndex lacking(Pattern pattern) {
     for (var condition : telling(pattern)) {
-      var index = byPath.get(condition.getPathList());
-      if (index == null ? byPath.size() < MOST : !index.isComplete()) {
-        return condition.getPathList();
+      var index = byField.get(Field.of(condition));
+      if (index == null ? byField.size() < MOST : !index.isComplete()) {
+        return ExtendIndex.newBuilder()
+            .setChannel(channel)
+            .addAllPath(condition.getPathList())
+            .setOrder(condition.getRange().getOrder())
+            .build();
       }
     }
     return null;
   }
 
   /** Takes one step in building the index of a field. */
-  void extend(List<String> path, Function<byte[], StoredTuple> tupleNamed) {
-    if (!byPath.containsKey(path) && byPath.size() < MOST) {
-      open(StoredIndex.newBuilder().addAllPath(path).build());
+  void extend(ExtendIndex wanted, Function<byte[], StoredTuple> tupleNamed) {
+    var field = new Field(wanted.getPathList(), wanted.getOrder());
+    if (!byField.containsKey(field) && byField.size() < MOST) {
+      open(StoredIndex.newBuilder().addAllPath(field.path()).setOrder(field.order()).build());
     }
-    var index = byPath.get(path);
+    var index = byField.get(field);
     if (index != null && !index.isComplete()) {
       var step = oldest(index.record().getCoveredBelow(), TUPLES_IN_A_STEP);
       step.forEach(
@@ -80,7 +94,7 @@ final class Indexes {
   Listing candidates(Pattern pattern) {
     Listing best = ages;
     for (var condition : telling(pattern)) {
-      var index = byPath.get(condition.getPathList());
+      var index = byField.get(Field.of(condition));
       if (index != null && index.isComplete()) {
         var listing =
             condition.hasEqual()
@@ -123,11 +137,11 @@ final class Indexes {
   }
 
   private void forEachCovering(StoredTuple stored, BiConsumer<FieldIndex, Json> action) {
-    if (byPath.isEmpty()) {
+    if (byField.isEmpty()) {
       return;
     }
     var tuple = Json.parse(stored.getTuple());
-    for (var index : byPath.values()) {
+    for (var index : byField.values()) {
       if (stored.getAge() < index.record().getCoveredBelow()) {
         action.accept(index, tuple);
       }
@@ -135,7 +149,8 @@ final class Indexes {
   }
 
   private void open(StoredIndex record) {
-    var prefix = Tables.within(Tables.INDEXES, channel).and(byPath.size());
-    byPath.put(record.getPathList(), new FieldIndex(store, prefix, record));
+    var prefix = Tables.within(Tables.INDEXES, channel).and(byField.size());
+    byField.put(
+        new Field(record.getPathList(), record.getOrder()), new FieldIndex(store, prefix, record));
   }
 }

@@ -5,12 +5,12 @@ import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
@@ -63,12 +63,12 @@ final class Many implements Contents {
     }
   }
 
-  @Nullable List<String> lackingIndex(Pattern pattern) {
+  @Nullable ExtendIndex lackingIndex(Pattern pattern) {
     return distinct > Indexes.GLANCE ? indexes.lacking(pattern) : null;
   }
 
-  void extendIndex(List<String> path) {
-    indexes.extend(path, this::listed);
+  void extendIndex(ExtendIndex index) {
+    indexes.extend(index, this::listed);
   }
 
   /** Takes over a tuple that is not here yet. */

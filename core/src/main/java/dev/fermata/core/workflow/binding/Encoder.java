@@ -4,54 +4,129 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonWriter;
 import dev.fermata.core.tuple.Limits;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
+import dev.fermata.core.workflow.binding.JsonType.EnumOf;
+import dev.fermata.core.workflow.binding.JsonType.ListOf;
+import dev.fermata.core.workflow.binding.JsonType.MapOf;
+import dev.fermata.core.workflow.binding.JsonType.OptionalOf;
+import dev.fermata.core.workflow.binding.JsonType.RecordOf;
+import dev.fermata.core.workflow.binding.JsonType.SealedOf;
+import dev.fermata.core.workflow.binding.JsonType.SetOf;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a program's value into canonical JSON, or throws an {@link IllegalArgumentException}. */
+/**
+ * Turns a program's value into JSON, or throws an {@link IllegalArgumentException}. The JSON is
+ * canonical, except that a decimal keeps its scale. The value's class decides how it is written;
+ * its declared type only says where a sealed type's variant has to be named.
+ */
 public final class Encoder {
   /** A small graph can share its way to an enormous tree, so the tree is bounded as it grows. */
   private static final int MOST_VALUES = 1 << 19;
 
-  private final JsonWriter out = new JsonWriter();
-  private int values;
+  /** A set's item, with what it is sorted by: numbers by value, and all else by its JSON. */
+  private record Item(Json json, ByteString canonical, ByteString spelled) {
+    static final Comparator<ByteString> BYTES = ByteString.unsignedLexicographicalComparator();
 
-  private Encoder() {}
-
-  public static ByteString encode(@Nullable Object value) {
-    var encoder = new Encoder();
-    encoder.value(value, 0);
-    return encoder.out.bytes();
+    static int compare(Item a, Item b) {
+      int order;
+      if (a.json instanceof Json.Decimal(var x) && b.json instanceof Json.Decimal(var y)) {
+        order = x.compareTo(y);
+      } else {
+        order = BYTES.compare(a.canonical, b.canonical);
+      }
+      return order != 0 ? order : BYTES.compare(a.spelled, b.spelled);
+    }
   }
 
-  private void value(@Nullable Object value, int depth) {
+  private final Encoding encoding;
+
+  /** Whether the JSON will be decoded as the same type again, and must then be an equal value. */
+  private final boolean roundTrip;
+
+  private JsonWriter out = new JsonWriter();
+  private int values;
+
+  private Encoder(Encoding encoding, boolean roundTrip) {
+    this.encoding = encoding;
+    this.roundTrip = roundTrip;
+  }
+
+  public static ByteString encode(@Nullable Object value) {
+    return encode(value, Encoding.LATEST);
+  }
+
+  public static ByteString encode(@Nullable Object value, Encoding encoding) {
+    return encode(value, JsonType.UNKNOWN, encoding);
+  }
+
+  public static ByteString encode(@Nullable Object value, Type declared, Encoding encoding) {
+    return encode(value, JsonType.of(declared), encoding);
+  }
+
+  /** Also refuses a tuple that would not be equal to itself when it is taken. */
+  public static ByteString encodeTuple(Record tuple, Encoding encoding) {
+    return new Encoder(encoding, encoding != Encoding.V0).apart(tuple, JsonType.UNKNOWN, 0);
+  }
+
+  static ByteString encode(@Nullable Object value, JsonType declared, Encoding encoding) {
+    return new Encoder(encoding, false).apart(value, declared, 0);
+  }
+
+  /** Writes a value by itself, and not into the JSON around it. */
+  private ByteString apart(@Nullable Object value, JsonType declared, int depth) {
+    var around = out;
+    out = depth == 0 ? out : new JsonWriter();
+    value(value, declared, depth);
+    var bytes = out.bytes();
+    out = around;
+    return bytes;
+  }
+
+  private void value(@Nullable Object value, JsonType declared, int depth) {
     values++;
     checkBounds(depth);
     switch (value) {
-      case null -> out.literal(Json.Literal.NULL);
+      case null -> {
+        if (roundTrip && declared instanceof OptionalOf) {
+          throw new IllegalArgumentException(
+              "An Optional in this tuple is null, and would come back empty. Use Optional.empty().");
+        }
+        out.literal(Json.Literal.NULL);
+      }
       case String text -> out.text(text);
-      case Record record -> record(record, depth + 1);
-      case Long _, Integer _, Short _, Byte _ -> out.number(((Number) value).longValue());
-      case Boolean truth -> out.literal(truth ? Json.Literal.TRUE : Json.Literal.FALSE);
-      case Collection<?> items -> items(items, depth + 1);
-      case Map<?, ?> map -> map(map, depth + 1);
-      case Optional<?> optional -> value(optional.orElse(null), depth + 1);
-      case Enum<?> constant -> out.text(constant.name());
-      case BigDecimal number -> out.number(number);
-      case BigInteger number -> out.number(new BigDecimal(number));
-      case Double number when Double.isFinite(number) -> out.number(BigDecimal.valueOf(number));
-      case Double number -> throw new IllegalArgumentException("JSON has no " + number + ".");
-      case Instant _, Duration _, LocalDate _, UUID _ -> out.text(value.toString());
-      default -> throw new IllegalArgumentException(Decoder.unsupported(value.getClass()));
+      case Long _, Integer _ -> out.number(((Number) value).longValue());
+      case Record record -> record(record, declared, depth + 1);
+      case Set<?> set when encoding != Encoding.V0 -> set(set, itemOf(declared), depth + 1);
+      case Collection<?> items -> items(items, itemOf(declared), depth + 1);
+      case Map<?, ?> map -> map(map, itemOf(declared), depth + 1);
+      case Optional<?> optional -> value(optional.orElse(null), itemOf(declared), depth + 1);
+      case Enum<?> constant -> out.text(EnumOf.name(constant, encoding));
+      default -> {
+        var scalar = Scalar.of(value.getClass());
+        if (scalar == null) {
+          throw new IllegalArgumentException(new JsonType.Unsupported(value.getClass()).why());
+        }
+        scalar.write(value, encoding, out);
+      }
     }
+  }
+
+  private static JsonType itemOf(JsonType container) {
+    return switch (container) {
+      case ListOf(var item) -> item;
+      case SetOf(var item) -> item;
+      case OptionalOf(var item) -> item;
+      case MapOf(_, var value) -> value;
+      default -> JsonType.UNKNOWN;
+    };
   }
 
   private void checkBounds(int depth) {
@@ -61,39 +136,100 @@ public final class Encoder {
     }
   }
 
-  private void record(Record record, int depth) {
+  private void record(Record record, JsonType declared, int depth) {
     checkBounds(depth);
+    var type = typeOf(record, declared);
+    var sealed = declared instanceof SealedOf it && encoding != Encoding.V0 ? it : null;
     out.beginObject();
-    for (var component : Shape.of(record.getClass()).byName) {
-      out.name(component.name());
-      value(component.of(record), depth);
+    for (var component : type.shape().sorted(encoding)) {
+      var name = component.name(encoding);
+      if (sealed != null && sealed.discriminator().compareTo(name) <= 0) {
+        // A variant that has a field of that name is taken to name itself.
+        if (!sealed.discriminator().equals(name)) {
+          variant(sealed, record);
+        }
+        sealed = null;
+      }
+      out.name(name);
+      value(component.of(record), type.typeOf(component), depth);
+    }
+    if (sealed != null) {
+      variant(sealed, record);
     }
     out.endObject();
   }
 
-  private void items(Collection<?> items, int depth) {
+  private void variant(SealedOf sealed, Record record) {
+    out.name(sealed.discriminator()).text(sealed.nameOf(record.getClass()));
+  }
+
+  private static RecordOf typeOf(Record record, JsonType declared) {
+    if (declared instanceof RecordOf type && type.type() == record.getClass()) {
+      return type;
+    }
+    if (declared instanceof SealedOf sealed && !sealed.arguments().isEmpty()) {
+      for (var variant : sealed.records()) {
+        if (variant.type() == record.getClass()) {
+          return variant;
+        }
+      }
+    }
+    return new RecordOf(record.getClass(), List.of());
+  }
+
+  private void items(Collection<?> items, JsonType declared, int depth) {
     checkBounds(depth);
     out.beginArray();
     for (var item : items) {
-      value(item, depth);
+      value(item, declared, depth);
     }
     out.endArray();
   }
 
-  private void map(Map<?, ?> map, int depth) {
+  private void set(Set<?> set, JsonType declared, int depth) {
+    checkBounds(depth);
+    var items = new ArrayList<Item>();
+    long bytes = 0;
+    for (var item : set) {
+      var spelled = apart(item, declared, depth);
+      bytes += spelled.size();
+      JsonWriter.checkSize(bytes);
+      var json = Json.parse(spelled);
+      items.add(new Item(json, json.canonical(), spelled));
+    }
+    items.sort(Item::compare);
+    out.beginArray();
+    items.forEach(item -> out.valueWithScale(item.json()));
+    out.endArray();
+  }
+
+  private void map(Map<?, ?> map, JsonType declared, int depth) {
     checkBounds(depth);
     var fields = new TreeMap<String, @Nullable Object>();
     for (var entry : map.entrySet()) {
-      if (!(entry.getKey() instanceof String key)) {
-        throw new IllegalArgumentException("To become JSON, a map needs strings as keys.");
+      var key = key(entry.getKey(), depth);
+      if (fields.containsKey(key)) {
+        throw new IllegalArgumentException("Two keys of a map are both \"" + key + "\" in JSON.");
       }
       fields.put(key, entry.getValue());
     }
     out.beginObject();
     for (var field : fields.entrySet()) {
       out.name(field.getKey());
-      value(field.getValue(), depth);
+      value(field.getValue(), declared, depth);
     }
     out.endObject();
+  }
+
+  private String key(@Nullable Object key, int depth) {
+    if (key instanceof String text) {
+      return text;
+    }
+    if (key == null || !(key instanceof Enum<?> || Scalar.of(key.getClass()) != null)) {
+      throw new IllegalArgumentException(
+          "To become JSON, a map needs strings, numbers, enums or times as keys.");
+    }
+    var json = apart(key, JsonType.UNKNOWN, depth);
+    return Json.parse(json) instanceof Json.Text(var text) ? text : json.toStringUtf8();
   }
 }

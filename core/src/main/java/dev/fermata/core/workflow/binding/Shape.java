@@ -3,16 +3,17 @@ package dev.fermata.core.workflow.binding;
 import static java.util.Comparator.comparing;
 
 import dev.fermata.api.Omittable;
+import dev.fermata.core.tuple.Json;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The components of one record class, looked up once. */
-public final class Shape {
+final class Shape {
   private static final ClassValue<Shape> KNOWN =
       new ClassValue<>() {
         @Override
@@ -25,7 +26,27 @@ public final class Shape {
         }
       };
 
-  record Component(String name, Type type, Field field, boolean omittable) {
+  /**
+   * @param type with the record's own type variables unresolved
+   * @param aliases other names that it is read from, if its own is absent
+   */
+  record Component(
+      Field field, JsonType type, String jsonName, List<String> aliases, boolean omittable) {
+
+    String name(Encoding encoding) {
+      return encoding == Encoding.V0 ? field.getName() : jsonName;
+    }
+
+    /** The name under which these fields hold it, if they do. */
+    @Nullable String nameIn(Map<String, Json> fields, Encoding encoding) {
+      if (fields.containsKey(name(encoding))) {
+        return name(encoding);
+      }
+      return encoding == Encoding.V0
+          ? null
+          : aliases.stream().filter(fields::containsKey).findFirst().orElse(null);
+    }
+
     /** Reads the field, not the accessor, which could be any code at all. */
     @Nullable Object of(Record record) {
       try {
@@ -38,24 +59,38 @@ public final class Shape {
 
   final List<Component> components = new ArrayList<>();
 
-  /** The same, in the order that canonical JSON has them. */
-  final Component[] byName;
-
+  private final List<Component> byJavaName;
+  private final List<Component> byJsonName;
   private final Constructor<?> constructor;
 
   private Shape(Class<?> type) throws ReflectiveOperationException {
     if (!type.isRecord()) {
       throw new NoSuchMethodException("a canonical constructor");
     }
+    var annotations = JsonAnnotations.of(type);
+    var jsonNames = new ArrayList<String>();
     var parameters = new ArrayList<Class<?>>();
+    for (var component : type.getRecordComponents()) {
+      jsonNames.add(annotations.jsonName(component.getName()));
+      parameters.add(component.getType());
+    }
     for (var component : type.getRecordComponents()) {
       var field = type.getDeclaredField(component.getName());
       field.setAccessible(true);
-      boolean omittable = component.isAnnotationPresent(Omittable.class);
-      components.add(new Component(field.getName(), component.getGenericType(), field, omittable));
-      parameters.add(component.getType());
+      // Tuples that were stored in the first encoding have the Java name.
+      var aliases = new ArrayList<>(annotations.aliases(field.getName()));
+      aliases.add(field.getName());
+      aliases.removeAll(jsonNames);
+      components.add(
+          new Component(
+              field,
+              JsonType.of(component.getGenericType()),
+              annotations.jsonName(field.getName()),
+              List.copyOf(aliases),
+              component.isAnnotationPresent(Omittable.class)));
     }
-    byName = components.stream().sorted(comparing(Component::name)).toArray(Component[]::new);
+    byJavaName = components.stream().sorted(comparing(each -> each.name(Encoding.V0))).toList();
+    byJsonName = components.stream().sorted(comparing(Component::jsonName)).toList();
     constructor = type.getDeclaredConstructor(parameters.toArray(Class<?>[]::new));
     constructor.setAccessible(true);
   }
@@ -64,28 +99,29 @@ public final class Shape {
     return KNOWN.get(type);
   }
 
-  /** Refuses a path that no tuple of this type can have, since it would silently never match. */
-  public static void checkPath(Class<?> type, List<String> path) {
-    for (var name : path) {
-      if (!type.isRecord()) {
-        return; // A map or an optional: its keys are not known in advance.
-      }
-      var component = of(type).component(name);
-      if (component == null) {
-        throw new IllegalArgumentException(
-            "%s has no field \"%s\". It has %s."
-                .formatted(type.getSimpleName(), name, of(type).names()));
-      }
-      type = component.field().getType();
-    }
+  /** The components in the order that canonical JSON has them. */
+  List<Component> sorted(Encoding encoding) {
+    return encoding == Encoding.V0 ? byJavaName : byJsonName;
   }
 
+  /** The component with this name in Java, or else in JSON. */
   @Nullable Component component(String name) {
-    return components.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+    return components.stream()
+        .filter(each -> each.field().getName().equals(name))
+        .findAny()
+        .or(() -> components.stream().filter(each -> each.jsonName().equals(name)).findAny())
+        .orElse(null);
   }
 
-  List<String> names() {
-    return components.stream().map(Component::name).toList();
+  List<String> names(Encoding encoding) {
+    return components.stream().map(each -> each.name(encoding)).toList();
+  }
+
+  /** The names of those fields that no component is read from. */
+  List<String> undeclared(Map<String, Json> fields, Encoding encoding) {
+    var names = new ArrayList<>(fields.keySet());
+    components.forEach(each -> names.remove(each.nameIn(fields, encoding)));
+    return names;
   }
 
   Object construct(@Nullable Object[] values) {

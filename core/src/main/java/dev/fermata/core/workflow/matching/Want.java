@@ -8,8 +8,16 @@ import dev.fermata.core.schema.Pattern;
  * all copies, or their count, stands alone.
  *
  * @param alternative counts from 1
+ * @param digest of what the program asked, for the journal. It does not change with how that is
+ *     translated into {@code pattern}
  */
-public record Want(int alternative, Verb verb, Pattern pattern, boolean shared, long copies) {
+public record Want(
+    int alternative, Verb verb, Pattern pattern, boolean shared, long copies, int digest) {
+
+  public Want(int alternative, Verb verb, Pattern pattern, boolean shared, long copies) {
+    this(alternative, verb, pattern, shared, copies, digest(verb, pattern, copies));
+  }
+
   public enum Verb {
     TAKE,
     READ,
@@ -22,12 +30,17 @@ public record Want(int alternative, Verb verb, Pattern pattern, boolean shared, 
     return pattern.getChannel();
   }
 
-  boolean takes() {
+  /** The same want, which finds its tuples by another pattern. */
+  public Want translated(Pattern other) {
+    return new Want(alternative, verb, other, shared, copies, digest);
+  }
+
+  public boolean takes() {
     return verb == Verb.TAKE || verb == Verb.TAKE_ALL;
   }
 
   /** The same in every JVM, which a message's own hash code is not. */
-  public int digest() {
+  private static int digest(Verb verb, Pattern pattern, long copies) {
     return 31 * pattern.toByteString().hashCode() + 7 * Long.hashCode(copies) + verb.ordinal();
   }
 }

@@ -57,7 +57,7 @@ class BindingTest {
             Optional.empty());
     var json = Encoder.encode(value);
 
-    assertThat(Decoder.problemWith(Everything.class)).isEmpty();
+    assertThat(TypeCheck.problemReading(Everything.class)).isEmpty();
     assertThat(Json.canonical(json)).isEqualTo(json);
     assertThat(Decoder.INPUT.decode(json, Everything.class)).isEqualTo(value);
   }

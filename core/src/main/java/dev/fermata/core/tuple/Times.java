@@ -1,0 +1,81 @@
+package dev.fermata.core.tuple;
+
+import dev.fermata.core.schema.Range.Order;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import org.jspecify.annotations.Nullable;
+
+/** Orders times, which tuples hold as ISO 8601 strings that do not sort as the times do. */
+public final class Times {
+  private static final int NANOS_SCALE = 9;
+
+  private Times() {}
+
+  /** Unlike its {@code toString}, this can be parsed again for years after 9999. */
+  public static String text(YearMonth month) {
+    return (month.getYear() > 9_999 ? "+" : "") + month;
+  }
+
+  /**
+   * What a value is compared as in this order: itself, or for a time a number. Null if it is not
+   * such a time. No time-zone rules are used, so all nodes agree.
+   */
+  public static @Nullable Json sortKey(Json value, Order order) {
+    if (order == Order.NATURAL) {
+      return value;
+    }
+    try {
+      return value instanceof Json.Text(var text) ? new Json.Decimal(number(text, order)) : null;
+    } catch (DateTimeException | ArithmeticException _) {
+      return null;
+    }
+  }
+
+  private static BigDecimal number(String text, Order order) {
+    return switch (order) {
+      case INSTANT -> seconds(instant(text));
+      case DATE_TIME -> seconds(LocalDateTime.parse(text).toInstant(ZoneOffset.UTC));
+      case DURATION -> {
+        var duration = Duration.parse(text);
+        yield seconds(duration.toSeconds(), duration.toNanosPart());
+      }
+      case DATE -> BigDecimal.valueOf(LocalDate.parse(text).toEpochDay());
+      case TIME -> seconds(0, LocalTime.parse(text).toNanoOfDay());
+      case OFFSET_TIME -> {
+        var time = OffsetTime.parse(text);
+        yield seconds(-time.getOffset().getTotalSeconds(), time.toLocalTime().toNanoOfDay());
+      }
+      case YEAR_MONTH ->
+          BigDecimal.valueOf(YearMonth.parse(text).getLong(ChronoField.PROLEPTIC_MONTH));
+      case NATURAL, UNRECOGNIZED -> throw new IllegalArgumentException("an unknown order");
+    };
+  }
+
+  private static Instant instant(String text) {
+    int zone = text.indexOf('[');
+    var withOffset = zone < 0 ? text : text.substring(0, zone);
+    try {
+      return Instant.parse(withOffset);
+    } catch (DateTimeException _) {
+      return OffsetDateTime.parse(withOffset).toInstant(); // It may leave out the seconds.
+    }
+  }
+
+  private static BigDecimal seconds(Instant instant) {
+    return seconds(instant.getEpochSecond(), instant.getNano());
+  }
+
+  private static BigDecimal seconds(long seconds, long nanos) {
+    return BigDecimal.valueOf(seconds).add(BigDecimal.valueOf(nanos, NANOS_SCALE));
+  }
+}

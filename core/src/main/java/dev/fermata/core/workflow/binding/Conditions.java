@@ -1,0 +1,244 @@
+package dev.fermata.core.workflow.binding;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.api.Is;
+import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.Values;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.workflow.binding.JsonType.EnumOf;
+import dev.fermata.core.workflow.binding.JsonType.MapOf;
+import dev.fermata.core.workflow.binding.JsonType.OptionalOf;
+import dev.fermata.core.workflow.binding.JsonType.RecordOf;
+import dev.fermata.core.workflow.binding.JsonType.SealedOf;
+import dev.fermata.core.workflow.binding.JsonType.SetOf;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates a program's tests of fields into conditions that a shard can evaluate without the
+ * program. They compare as the field's Java type does: sets in any order, times as times, enums in
+ * the order of their constants. A test that could never pass is an {@link
+ * IllegalArgumentException}.
+ */
+public final class Conditions {
+  /** Beyond this many, a value is compared as a whole, so that a pattern stays small. */
+  private static final int MAX_CONDITIONS = 64;
+
+  private record Field(String title, List<String> path, JsonType type) {}
+
+  private final Encoding encoding;
+  private final List<Condition> conditions = new ArrayList<>();
+
+  private Conditions(Encoding encoding) {
+    this.encoding = encoding;
+  }
+
+  /** Conditions for the tuples that are equal to this one. Empty if only its own bytes are. */
+  public static List<Condition> exactly(Class<?> record, ByteString tuple, Encoding encoding) {
+    var json = Json.parse(tuple);
+    var all = new Conditions(encoding).equalTo(List.of(), JsonType.of(record), json);
+    return all.size() == 1 && all.getFirst().hasEqual() && !hasNumber(json) ? List.of() : all;
+  }
+
+  /** Conditions for the tuples whose field, named with dots from the tuple inwards, passes. */
+  public static List<Condition> where(Class<?> record, String name, Is test, Encoding encoding) {
+    var builder = new Conditions(encoding);
+    var field = builder.find(record, name);
+    return switch (test) {
+      case Is.Equal(var value) ->
+          builder.equalTo(field.path, field.type, builder.operand(field, value));
+      case Is.Within within ->
+          List.of(builder.within(field, within).addAllPath(field.path).build());
+    };
+  }
+
+  /** Refuses a path that leads through records to no component. */
+  public static void checkPath(Class<?> type, List<String> path) {
+    for (int i = 0; i < path.size() && type.isRecord(); i++) {
+      type = component(type, path.get(i)).field().getType();
+    }
+  }
+
+  private static Shape.Component component(Class<?> record, String name) {
+    var component = Shape.of(record).component(name);
+    if (component == null) {
+      throw new IllegalArgumentException(
+          "%s has no field \"%s\". It has %s."
+              .formatted(record.getSimpleName(), name, Shape.of(record).names(Encoding.V0)));
+    }
+    return component;
+  }
+
+  private Field find(Class<?> record, String name) {
+    var field = new Field(record.getSimpleName(), List.of(), JsonType.of(record));
+    for (var step : name.split("\\.", -1)) {
+      field = inside(field, step);
+    }
+    return field;
+  }
+
+  private Field inside(Field outer, String name) {
+    var title = outer.title + "." + name;
+    return switch (outer.type) {
+      case RecordOf record -> {
+        var component = component(record.type(), name);
+        var path = append(outer.path, component.name(encoding));
+        yield new Field(title, path, present(record.typeOf(component)));
+      }
+      case MapOf(_, var value) -> new Field(title, append(outer.path, name), present(value));
+      case SealedOf sealed when name.equals(sealed.discriminator()) ->
+          new Field(title, append(outer.path, name), JsonType.of(String.class));
+      case SealedOf sealed -> inVariants(outer, sealed, name);
+      case JsonType.Unsupported _ -> new Field(title, append(outer.path, name), JsonType.UNKNOWN);
+      default -> throw new IllegalArgumentException(outer.title + " has no fields.");
+    };
+  }
+
+  private Field inVariants(Field outer, SealedOf sealed, String name) {
+    var fields =
+        sealed.records().stream()
+            .filter(variant -> variant.shape().component(name) != null)
+            .map(variant -> inside(new Field(outer.title, outer.path, variant), name))
+            .distinct()
+            .toList();
+    if (fields.isEmpty()) {
+      throw new IllegalArgumentException(
+          "No variant of %s has a field \"%s\".".formatted(outer.title, name));
+    }
+    var first = fields.getFirst();
+    return fields.size() == 1 ? first : new Field(first.title, first.path, JsonType.UNKNOWN);
+  }
+
+  /** Any number may be compared with a number. Anything else must be a value of the field. */
+  private Json operand(Field field, @Nullable Object value) {
+    var json = Json.parse(Encoder.encode(value, field.type, encoding));
+    try {
+      if (field.type instanceof Scalar scalar && scalar.kind == Scalar.Kind.NUMBER) {
+        var _ = json == Json.Literal.NULL ? null : Scalar.number(json);
+      } else if (json != Json.Literal.NULL && !(field.type instanceof JsonType.Unsupported)) {
+        var _ = Decoder.TUPLE.decode(json, field.type, encoding);
+      }
+      return json;
+    } catch (Misfit misfit) {
+      throw new IllegalArgumentException(
+          "%s, so it can never match %.100s."
+              .formatted(misfit.describe(field.title), json.withScale().toStringUtf8()),
+          misfit);
+    }
+  }
+
+  private List<Condition> equalTo(List<String> path, JsonType type, Json value) {
+    addEqual(path, type, value);
+    return conditions.size() > MAX_CONDITIONS ? List.of(plain(path, value)) : conditions;
+  }
+
+  private void addEqual(List<String> path, JsonType declared, Json value) {
+    var type = present(declared);
+    var condition = Condition.newBuilder().addAllPath(path);
+    if (type instanceof SetOf && value instanceof Json.Items(var items)) {
+      var values = items.stream().map(Json::canonical).toList();
+      conditions.add(condition.setSameItems(Values.newBuilder().addAllValues(values)).build());
+    } else if (type instanceof Scalar scalar
+        && scalar.hasSeveralSpellings()
+        && value instanceof Json.Text) {
+      var range = Range.newBuilder().setLow(value.canonical()).setHigh(value.canonical());
+      conditions.add(condition.setRange(range.setOrder(orderOf(scalar, "it"))).build());
+    } else if (value instanceof Json.Fields(var fields)) {
+      int before = conditions.size();
+      var types = typesOf(value, type);
+      fields.forEach(
+          (name, field) ->
+              addEqual(append(path, name), types.getOrDefault(name, JsonType.UNKNOWN), field));
+      var parts = conditions.subList(before, conditions.size());
+      if (parts.stream().allMatch(Condition::hasEqual)) {
+        parts.clear();
+        conditions.add(plain(path, value));
+      } else {
+        conditions.add(condition.setFieldCount(fields.size()).build());
+      }
+    } else {
+      conditions.add(plain(path, value));
+    }
+  }
+
+  /** The type of each field of an object. */
+  private Map<String, JsonType> typesOf(Json object, JsonType type) {
+    var types = new LinkedHashMap<String, JsonType>();
+    if (type instanceof SealedOf sealed && object.at(List.of(sealed.discriminator())) != null) {
+      return typesOf(object, Decoder.variant(object, sealed));
+    } else if (type instanceof RecordOf record) {
+      record.shape().components.forEach(it -> types.put(it.name(encoding), record.typeOf(it)));
+    } else if (type instanceof MapOf(_, var value) && object instanceof Json.Fields(var fields)) {
+      fields.keySet().forEach(name -> types.put(name, value));
+    }
+    return types;
+  }
+
+  private Condition.Builder within(Field field, Is.Within within) {
+    var low = within.low() == null ? null : operand(field, within.low());
+    var high = within.high() == null ? null : operand(field, within.high());
+    if (field.type instanceof EnumOf constants) {
+      var names = constants.names(encoding);
+      int from = low == null ? 0 : ordinal(low, constants) + (within.lowExcluded() ? 1 : 0);
+      int to =
+          high == null ? names.size() : ordinal(high, constants) + (within.highExcluded() ? 0 : 1);
+      var values = Values.newBuilder();
+      for (int i = from; i < to; i++) {
+        values.addValues(new Json.Text(names.get(i)).canonical());
+      }
+      return Condition.newBuilder().setOneOf(values);
+    }
+    var bound = within.low() != null ? within.low() : within.high();
+    var type =
+        field.type instanceof JsonType.Unsupported && bound != null
+            ? JsonType.of(bound.getClass())
+            : field.type;
+    return Condition.newBuilder()
+        .setRange(
+            Range.newBuilder()
+                .setLow(low == null ? ByteString.EMPTY : low.canonical())
+                .setLowExcluded(within.lowExcluded())
+                .setHigh(high == null ? ByteString.EMPTY : high.canonical())
+                .setHighExcluded(within.highExcluded())
+                .setOrder(orderOf(type, field.title)));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is what the range asks about.
+  private int ordinal(Json constant, EnumOf type) {
+    return ((Enum<?>) Decoder.TUPLE.decode(constant, type, encoding)).ordinal();
+  }
+
+  private static Range.Order orderOf(JsonType type, String title) {
+    if (type instanceof Scalar scalar && scalar.order != null) {
+      return scalar.order;
+    }
+    throw new IllegalArgumentException(
+        title + " has no order. A range needs numbers, strings, times or enums.");
+  }
+
+  private static Condition plain(List<String> path, Json value) {
+    return Condition.newBuilder().addAllPath(path).setEqual(value.canonical()).build();
+  }
+
+  private static JsonType present(JsonType type) {
+    return type instanceof OptionalOf(var item) ? item : type;
+  }
+
+  private static boolean hasNumber(Json json) {
+    return switch (json) {
+      case Json.Fields(var fields) -> fields.values().stream().anyMatch(Conditions::hasNumber);
+      case Json.Items(var items) -> items.stream().anyMatch(Conditions::hasNumber);
+      default -> json instanceof Json.Decimal;
+    };
+  }
+
+  private static List<String> append(List<String> path, String name) {
+    var longer = new ArrayList<>(path);
+    longer.add(name);
+    return longer;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.fermata.core.workflow.binding;
+
+import dev.fermata.core.schema.Start;
+
+/**
+ * A version of the rules by which values become JSON. Call keys and journal digests are hashes of
+ * that JSON, so a workflow keeps the version that it started with, also when it is migrated.
+ */
+public enum Encoding {
+  /**
+   * Drops a decimal's trailing zeros, writes sets in iteration order, ignores annotations of JSON
+   * libraries, and does not name the variant of a sealed type.
+   */
+  V0,
+  /** Every supported value is decoded as a value equal to itself. */
+  V1;
+
+  public static final Encoding LATEST = V1;
+
+  public static Encoding of(Start start) {
+    return switch (start.getEncoding()) {
+      case 0 -> V0;
+      case 1 -> V1;
+      default -> throw new IllegalStateException("the workflow was started by a newer version");
+    };
+  }
+
+  /** What a {@link Start} records. */
+  public int number() {
+    return this == V0 ? 0 : 1;
+  }
+}

@@ -1,0 +1,286 @@
+package dev.fermata.core.workflow.binding;
+
+import dev.fermata.api.Retired;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.classfile.Annotation;
+import java.lang.classfile.AnnotationValue;
+import java.lang.classfile.AttributedElement;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.lang.constant.ClassDesc;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * What the annotations of Jackson, Gson and JSON-B say about one class. Those that only name things
+ * are obeyed, and the others are reported, so that none is ignored silently. They are read from the
+ * class file, because reflection hides annotations whose library is not in the program's JAR.
+ */
+final class JsonAnnotations {
+  private static final List<String> LIBRARIES =
+      List.of("com.fasterxml.jackson.", "tools.jackson.", "com.google.gson.", "jakarta.json.");
+
+  /** These change nothing about the JSON's content. */
+  private static final Set<String> HARMLESS =
+      Set.of("JsonPropertyOrder", "JsonPropertyDescription", "JsonClassDescription");
+
+  private static final ClassValue<JsonAnnotations> KNOWN =
+      new ClassValue<>() {
+        @Override
+        protected JsonAnnotations computeValue(Class<?> type) {
+          return new JsonAnnotations(type);
+        }
+      };
+
+  private final Class<?> type;
+  private final Map<String, String> names = new HashMap<>();
+  private final Map<String, Set<String>> aliases = new HashMap<>();
+  private final Map<ClassDesc, String> variantNames = new HashMap<>();
+  private final Set<String> retired = new LinkedHashSet<>();
+  private final Set<String> unsupported = new LinkedHashSet<>();
+  private UnaryOperator<String> naming = name -> name;
+  private String discriminator = "type";
+  private String typeName;
+
+  private JsonAnnotations(Class<?> type) {
+    this.type = type;
+    typeName = type.getSimpleName();
+    var own = type.getAnnotation(Retired.class);
+    if (own != null) {
+      retired.addAll(List.of(own.value()));
+    }
+    classFile(type).ifPresent(this::read);
+  }
+
+  static JsonAnnotations of(Class<?> type) {
+    return KNOWN.get(type);
+  }
+
+  /** The name in JSON of a record's component or an enum's constant. */
+  String jsonName(String member) {
+    var name = names.get(member);
+    return name != null ? name : naming.apply(member);
+  }
+
+  /** Other names under which a component is read. */
+  List<String> aliases(String member) {
+    return List.copyOf(aliases.getOrDefault(member, Set.of()));
+  }
+
+  /** Whether a field that the record does not have may be dropped. */
+  boolean isRetired(String field) {
+    return retired.contains(field);
+  }
+
+  List<String> retired() {
+    return List.copyOf(retired);
+  }
+
+  String discriminator() {
+    return discriminator;
+  }
+
+  String variantName(Class<?> variant) {
+    return variantNames.getOrDefault(
+        ClassDesc.ofDescriptor(variant.descriptorString()), of(variant).typeName);
+  }
+
+  /** The annotations that are not obeyed, each with the member that it is on. */
+  List<String> unsupported() {
+    return List.copyOf(unsupported);
+  }
+
+  private void read(ClassModel model) {
+    on(model).forEach(this::onClass);
+    for (var field : model.fields()) {
+      var name = field.fieldName().stringValue();
+      if (type.isEnum() ? isConstant(field.fieldTypeSymbol()) : components().contains(name)) {
+        on(field).forEach(annotation -> onMember(name, annotation));
+      } else {
+        on(field).forEach(annotation -> onOther(name, annotation));
+      }
+    }
+    model.methods().forEach(this::read);
+  }
+
+  private void read(MethodModel method) {
+    var name = method.methodName().stringValue();
+    var parameters = method.methodTypeSymbol().parameterList();
+    if (parameters.isEmpty() && components().contains(name)) {
+      on(method).forEach(annotation -> onMember(name, annotation));
+    } else if (name.equals("<init>") && type.isRecord() && parameters.equals(componentTypes())) {
+      var byParameter =
+          method.findAttribute(Attributes.runtimeVisibleParameterAnnotations()).stream()
+              .flatMap(attribute -> attribute.parameterAnnotations().stream())
+              .toList();
+      for (int i = 0; i < byParameter.size(); i++) {
+        var component = components().get(i);
+        ofLibraries(byParameter.get(i).stream()).forEach(each -> onMember(component, each));
+      }
+    } else {
+      on(method).forEach(annotation -> onOther(name, annotation));
+    }
+  }
+
+  private void onClass(Annotation annotation) {
+    switch (nameOf(annotation)) {
+      case "JsonIgnoreProperties" -> {
+        retired.addAll(strings(annotation, "value"));
+        if (components().stream().anyMatch(retired::contains)) {
+          refuse("", annotation);
+        }
+      }
+      case "JsonTypeName" -> strings(annotation, "value").forEach(name -> typeName = name);
+      case "JsonTypeInfo" -> onTypeInfo(annotation);
+      case "JsonSubTypes" -> values(annotation, "value").forEach(this::onSubType);
+      case "JsonNaming" -> onNaming(annotation);
+      default -> refuse("", annotation);
+    }
+  }
+
+  private void onTypeInfo(Annotation annotation) {
+    var use = strings(annotation, "use");
+    var include = strings(annotation, "include");
+    if (!type.isInterface()
+        || !List.of("NAME", "SIMPLE_NAME").containsAll(use)
+        || !List.of("PROPERTY").containsAll(include)) {
+      refuse("", annotation);
+    }
+    discriminator = strings(annotation, "property").stream().findFirst().orElse("@type");
+  }
+
+  private void onSubType(AnnotationValue value) {
+    if (value instanceof AnnotationValue.OfAnnotation nested) {
+      for (var variant : values(nested.annotation(), "value")) {
+        if (variant instanceof AnnotationValue.OfClass named) {
+          strings(nested.annotation(), "name")
+              .forEach(name -> variantNames.put(named.classSymbol(), name));
+        }
+      }
+    }
+  }
+
+  private void onNaming(Annotation annotation) {
+    var strategy = String.join("", strings(annotation, "value"));
+    if (type.isRecord() && strategy.endsWith("$SnakeCaseStrategy")) {
+      // As in Jackson, a run of capitals is one word: "userID" becomes "user_id".
+      naming = name -> name.replaceAll("(?<=[^A-Z_])(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
+    } else if (!strategy.endsWith("$LowerCamelCaseStrategy")) {
+      refuse("", annotation);
+    }
+  }
+
+  private void onMember(String member, Annotation annotation) {
+    switch (nameOf(annotation)) {
+      case "JsonProperty", "SerializedName", "JsonbProperty" -> {
+        strings(annotation, "value").forEach(name -> names.put(member, name));
+        addAliases(member, strings(annotation, "alternate"));
+        if (!List.of("AUTO", "READ_WRITE").containsAll(strings(annotation, "access"))) {
+          refuse("." + member, annotation);
+        }
+      }
+      case "JsonAlias" -> addAliases(member, strings(annotation, "value"));
+      default -> refuse("." + member, annotation);
+    }
+  }
+
+  /** Only components are written, so ignoring any other member is what happens anyway. */
+  private void onOther(String member, Annotation annotation) {
+    if (!nameOf(annotation).equals("JsonIgnore")) {
+      refuse("." + member, annotation);
+    }
+  }
+
+  private void addAliases(String member, List<String> more) {
+    aliases.computeIfAbsent(member, _ -> new LinkedHashSet<>()).addAll(more);
+  }
+
+  private void refuse(String member, Annotation annotation) {
+    if (!HARMLESS.contains(nameOf(annotation))) {
+      unsupported.add("@" + nameOf(annotation) + " on " + type.getSimpleName() + member);
+    }
+  }
+
+  private boolean isConstant(ClassDesc fieldType) {
+    return fieldType.descriptorString().equals(type.descriptorString());
+  }
+
+  private List<String> components() {
+    return type.isRecord()
+        ? Arrays.stream(type.getRecordComponents()).map(each -> each.getName()).toList()
+        : List.of();
+  }
+
+  private List<ClassDesc> componentTypes() {
+    return Arrays.stream(type.getRecordComponents())
+        .map(each -> ClassDesc.ofDescriptor(each.getType().descriptorString()))
+        .toList();
+  }
+
+  private static List<Annotation> on(AttributedElement element) {
+    return ofLibraries(
+        element.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+            .flatMap(attribute -> attribute.annotations().stream()));
+  }
+
+  private static List<Annotation> ofLibraries(Stream<Annotation> annotations) {
+    return annotations
+        .filter(
+            annotation ->
+                LIBRARIES.stream()
+                    .anyMatch((annotation.classSymbol().packageName() + ".")::startsWith))
+        .toList();
+  }
+
+  private static String nameOf(Annotation annotation) {
+    return annotation.classSymbol().displayName();
+  }
+
+  private static List<AnnotationValue> values(Annotation annotation, String element) {
+    return annotation.elements().stream()
+        .filter(each -> each.name().equalsString(element))
+        .flatMap(
+            each ->
+                each.value() instanceof AnnotationValue.OfArray array
+                    ? array.values().stream()
+                    : Stream.of(each.value()))
+        .toList();
+  }
+
+  /** An element's strings, enum constants and classes as text, less the empty ones. */
+  private static List<String> strings(Annotation annotation, String element) {
+    var strings = new ArrayList<String>();
+    for (var value : values(annotation, element)) {
+      switch (value) {
+        case AnnotationValue.OfString text -> strings.add(text.stringValue());
+        case AnnotationValue.OfEnum constant -> strings.add(constant.constantName().stringValue());
+        case AnnotationValue.OfClass named -> strings.add(named.classSymbol().displayName());
+        default -> {}
+      }
+    }
+    strings.removeIf(String::isEmpty);
+    return strings;
+  }
+
+  private static Optional<ClassModel> classFile(Class<?> type) {
+    var loader = type.getClassLoader();
+    var path = type.getName().replace('.', '/') + ".class";
+    try (var in = loader == null ? null : loader.getResourceAsStream(path)) {
+      return in == null ? Optional.empty() : Optional.of(ClassFile.of().parse(in.readAllBytes()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package dev.fermata.core.workflow.binding;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A declared Java type, with its type variables resolved, sorted by how it maps to JSON. */
+sealed interface JsonType
+    permits Scalar,
+        JsonType.EnumOf,
+        JsonType.RecordOf,
+        JsonType.SealedOf,
+        JsonType.ListOf,
+        JsonType.SetOf,
+        JsonType.MapOf,
+        JsonType.OptionalOf,
+        JsonType.Unsupported {
+
+  /** For a value whose declared type is not known. */
+  JsonType UNKNOWN = new Unsupported(Object.class);
+
+  /** A string: the constant's name. */
+  record EnumOf(Class<?> type) implements JsonType {
+    List<String> names(Encoding encoding) {
+      return Arrays.stream(type.getEnumConstants())
+          .map(constant -> name((Enum<?>) constant, encoding))
+          .toList();
+    }
+
+    static String name(Enum<?> constant, Encoding encoding) {
+      return encoding == Encoding.V0
+          ? constant.name()
+          : JsonAnnotations.of(constant.getDeclaringClass()).jsonName(constant.name());
+    }
+  }
+
+  /** An object with a field for each component. */
+  record RecordOf(Class<?> type, List<JsonType> arguments) implements JsonType {
+    Shape shape() {
+      return Shape.of(type);
+    }
+
+    JsonType typeOf(Shape.Component component) {
+      return arguments.isEmpty()
+          ? component.type()
+          : resolve(component.field().getGenericType(), type, arguments);
+    }
+  }
+
+  /** A sealed interface: the object of one of its records, with a field that says which. */
+  record SealedOf(Class<?> type, List<JsonType> arguments) implements JsonType {
+    /** The name of the field that names the variant. */
+    String discriminator() {
+      return JsonAnnotations.of(type).discriminator();
+    }
+
+    String nameOf(Class<?> variant) {
+      return JsonAnnotations.of(type).variantName(variant);
+    }
+
+    /** The permitted types, with nested sealed interfaces flattened. */
+    List<JsonType> variants() {
+      var variants = new ArrayList<JsonType>();
+      for (var permitted : type.getPermittedSubclasses()) {
+        var variant = of(permitted, argumentsOf(permitted));
+        var more = variant instanceof SealedOf nested ? nested.variants() : List.of(variant);
+        more.stream().filter(each -> !variants.contains(each)).forEach(variants::add);
+      }
+      return variants;
+    }
+
+    List<RecordOf> records() {
+      return variants().stream()
+          .filter(RecordOf.class::isInstance)
+          .map(RecordOf.class::cast)
+          .toList();
+    }
+
+    /** For {@code Ok<V> implements Result<V>}, V is whatever this Result's argument is. */
+    private List<JsonType> argumentsOf(Class<?> permitted) {
+      var variables = List.<Type>of(permitted.getTypeParameters());
+      var resolved = new ArrayList<>(Collections.nCopies(variables.size(), UNKNOWN));
+      for (var implemented : permitted.getGenericInterfaces()) {
+        if (implemented instanceof ParameterizedType generic && generic.getRawType() == type) {
+          for (int i = 0; i < arguments.size(); i++) {
+            int variable = variables.indexOf(generic.getActualTypeArguments()[i]);
+            if (variable >= 0) {
+              resolved.set(variable, arguments.get(i));
+            }
+          }
+        }
+      }
+      return resolved;
+    }
+  }
+
+  record ListOf(JsonType item) implements JsonType {}
+
+  /** An array in sorted order, so that equal sets have equal JSON. */
+  record SetOf(JsonType item) implements JsonType {}
+
+  /** An object whose field names are the keys as text. */
+  record MapOf(JsonType key, JsonType value) implements JsonType {}
+
+  /** The value, or null. */
+  record OptionalOf(JsonType item) implements JsonType {}
+
+  /** Cannot be decoded. A value is encoded all the same if its own class can be. */
+  record Unsupported(Type type) implements JsonType {
+    String why() {
+      return type.getTypeName()
+          + " cannot travel as JSON. Use strings, numbers, booleans, enums, java.time's types,"
+          + " records and sealed interfaces of records, or a List, Set, Map or Optional of those.";
+    }
+  }
+
+  static JsonType of(Type type) {
+    return resolve(type, null, List.of());
+  }
+
+  /** Resolves a type that is written inside {@code owner}, which has these type arguments. */
+  private static JsonType resolve(Type type, @Nullable Class<?> owner, List<JsonType> arguments) {
+    return switch (type) {
+      case Class<?> plain -> of(plain, List.of());
+      case ParameterizedType generic -> {
+        var own = Arrays.stream(generic.getActualTypeArguments());
+        var resolved =
+            of(
+                (Class<?>) generic.getRawType(),
+                own.map(each -> resolve(each, owner, arguments)).toList());
+        yield resolved instanceof Unsupported ? new Unsupported(type) : resolved;
+      }
+      case TypeVariable<?> variable when variable.getGenericDeclaration() == owner ->
+          arguments.get(
+              List.of(variable.getGenericDeclaration().getTypeParameters()).indexOf(type));
+      case WildcardType wildcard -> resolve(wildcard.getUpperBounds()[0], owner, arguments);
+      default -> new Unsupported(type);
+    };
+  }
+
+  private static JsonType of(Class<?> type, List<JsonType> arguments) {
+    var scalar = Scalar.of(type);
+    if (scalar != null) {
+      return scalar;
+    } else if (type.isRecord()) {
+      return new RecordOf(type, arguments);
+    } else if (type.isEnum()) {
+      return new EnumOf(type);
+    } else if (type.isInterface() && type.isSealed()) {
+      return new SealedOf(type, arguments);
+    } else if (arguments.isEmpty()) {
+      return new Unsupported(type);
+    } else if (type == List.class) {
+      return new ListOf(arguments.getFirst());
+    } else if (type == Set.class) {
+      return new SetOf(arguments.getFirst());
+    } else if (type == Optional.class) {
+      return new OptionalOf(arguments.getFirst());
+    } else if (type == Map.class) {
+      return new MapOf(arguments.getFirst(), arguments.getLast());
+    }
+    return new Unsupported(type);
+  }
+}
