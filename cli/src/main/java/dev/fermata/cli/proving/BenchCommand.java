@@ -3,6 +3,7 @@ package dev.fermata.cli.proving;
 import dev.fermata.proving.bench.Bench;
 import dev.fermata.proving.bench.Load;
 import dev.fermata.proving.bench.Scorecard;
+import dev.fermata.proving.chaos.nemesis.Sandbox;
 import dev.fermata.proving.driver.Example;
 import dev.fermata.proving.driver.Heap;
 import dev.fermata.proving.driver.Rig;
@@ -72,6 +73,13 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (scenario != null && Scenarios.named(scenario).needsSandbox() && !Sandbox.isInside()) {
+      var obstacle = Sandbox.whyNot();
+      if (obstacle.isPresent()) {
+        throw new IllegalStateException("This scenario needs Linux namespaces. " + obstacle.get());
+      }
+      return Sandbox.rerunInside();
+    }
     var duration = Optional.ofNullable(seconds).map(Duration::ofSeconds);
     var load =
         new Load(

@@ -45,6 +45,10 @@ final class Callbacks implements AutoCloseable {
     cluster.preferHomes();
   }
 
+  boolean lostConnectionFor(String workflow) {
+    return cluster.lostConnectionFor(workflow);
+  }
+
   int owed() {
     return owed.get();
   }

@@ -109,6 +109,11 @@ public final class Stubs implements AutoCloseable {
     callbacks.preferHomes();
   }
 
+  /** Whether an answer for this workflow had to be posted again because its connection was lost. */
+  public boolean lostConnectionFor(String workflow) {
+    return callbacks.lostConnectionFor(workflow);
+  }
+
   public void behave(Service service, Behaviour behaviour) {
     Objects.requireNonNull(desks.get(path(service))).behave(behaviour);
   }

@@ -75,6 +75,11 @@ public final class Driver implements AutoCloseable {
     nodes.preferHomes();
   }
 
+  /** Whether a request about this workflow had to be repeated because its connection was lost. */
+  public boolean lostConnectionFor(String workflow) {
+    return nodes.lostConnectionFor(workflow);
+  }
+
   public void record(Event event) {
     history.accept(event);
   }

@@ -5,6 +5,7 @@ import dev.fermata.node.local.Member;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.history.Event.Fault;
 import dev.fermata.stubs.Clock;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +59,30 @@ public final class Processes {
     cluster.resume(node);
     long since = Objects.requireNonNull(frozenSince.remove(node), "Only a frozen node can thaw.");
     history.accept(new Fault(Fault.Kind.FREEZE, "freeze " + node, since, Clock.LOCAL.now()));
+  }
+
+  /** Stops a node for a moment, and leaves no excuse for that in the history. */
+  public void pauseUnrecorded(String node, Duration time) {
+    long pid = cluster.member(node).pid();
+    Commands.run(
+        "sh", "-c", "kill -STOP %d; sleep %s; kill -CONT %d".formatted(pid, seconds(time), pid));
+  }
+
+  /** Stops and resumes a node by turns, as a quota of CPU does, until the result is closed. */
+  public Closeable throttle(String node, Duration stopped, Duration running) throws IOException {
+    long pid = cluster.member(node).pid();
+    var script =
+        "while kill -STOP %d; do sleep %s; kill -CONT %d; sleep %s; done"
+            .formatted(pid, seconds(stopped), pid, seconds(running));
+    var throttle = new ProcessBuilder("sh", "-c", script).start();
+    return () -> {
+      throttle.destroyForcibly().onExit().join();
+      cluster.resume(node);
+    };
+  }
+
+  private static double seconds(Duration time) {
+    return time.toMillis() / 1e3;
   }
 
   /** Adds this delay to each of the node's syncs, until the result is closed. */

@@ -3,9 +3,7 @@ package dev.fermata.proving.scenario;
 import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.bench.Latency;
 import dev.fermata.proving.bench.Scorecard;
-import dev.fermata.proving.driver.Example;
 import dev.fermata.proving.driver.Layout;
-import dev.fermata.proving.driver.Market;
 import dev.fermata.proving.driver.Patience;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.history.Event.Window;
@@ -14,7 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Under full load, a busy leader dies, again and again. A purchase counts as affected if its
@@ -30,7 +27,6 @@ final class DeathAtPeak implements Scenario {
   private static final Duration SILENCE = Duration.ofSeconds(6);
 
   private static final Duration RECOVERY = Duration.ofSeconds(12);
-  private static final Duration LOOK = Duration.ofMillis(250);
 
   private enum Variant {
     SILENT,
@@ -46,36 +42,28 @@ final class DeathAtPeak implements Scenario {
   }
 
   private void run(Variant variant, Terms terms, Scorecard card) throws IOException {
-    try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
-      var load = terms.load();
-      load.traffic().tune(rig.stubs());
-      var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
-      var calm = load.window(rig.now());
-      var trading = market.trade(load.rate(), new Window(rig.now(), Long.MAX_VALUE));
-      card.atMost("electionsWithoutFault", leaderChanges(rig, calm), 0);
-
+    try (var run = new FaultRun(terms.setup(), terms.load())) {
+      run.awaitCalmEnd();
       var outages = new ArrayList<Window>();
       for (int death = 0; death < terms.scaled(DEATHS); death++) {
-        var layout = Layout.of(rig.driver());
-        var group = death % 3 == 0 ? layout.sequencer() : busiestShard(rig, layout, market);
-        outages.add(die(rig, variant, group.leader().orElse(group.replicas().getFirst()), card));
+        outages.add(die(run.rig, variant, run.leader(death % 3 == 0), card));
       }
-      var stormy = new Window(calm.endedAt(), rig.now());
-      trading.complete(null);
-
-      var history = rig.endChapter(market.books());
+      var stormy = new Window(run.calm.endedAt(), run.rig.now());
+      var history = run.finish(card);
       var affected = affectedBy(outages, history);
-      var all = Figures.of(history, stormy);
-      card.note("calmMs", Figures.of(history, calm).answerToAck());
+      var all = run.figures(stormy);
       card.note("allMs", all.answerToAck());
       card.note("refused", all.refused());
-      for (int death = 0; death < outages.size(); death++) {
-        card.note("death" + (death + 1) + "Ms", affectedBy(List.of(outages.get(death)), history));
-      }
       card.note("affectedMs", affected);
       card.atMost("affectedP99Ms", affected.p99(), P99_MILLIS);
       card.atMost("worstMs", all.answerToAck().max(), WORST_MILLIS);
-      card.checked(rig.check(history, all.offered() / 2));
+      run.judgeDeaths(
+          outages.stream()
+              .map(
+                  outage ->
+                      new Window(outage.beganAt(), outage.beganAt() + Patience.micros(SILENCE)))
+              .toList(),
+          card);
     }
   }
 
@@ -102,27 +90,5 @@ final class DeathAtPeak implements Scenario {
     rig.processes().restart(node);
     Patience.sleep(RECOVERY);
     return outage;
-  }
-
-  private static Layout.Group busiestShard(Rig rig, Layout layout, Market market) {
-    var place = Patience.join(rig.driver().get("/v1/placement?key=" + market.item(0)));
-    return layout.shard(place.path("shard").asInt());
-  }
-
-  private static long leaderChanges(Rig rig, Window time) {
-    rig.driver().clock().sleepUntil(time.beganAt());
-    long changes = 0;
-    for (var last = Layout.of(rig.driver()).groups(); rig.now() < time.endedAt(); ) {
-      Patience.sleep(LOOK);
-      var before = last;
-      var now = Layout.of(rig.driver()).groups();
-      changes +=
-          IntStream.range(0, now.size())
-              .filter(n -> now.get(n).leader().isPresent())
-              .filter(n -> !now.get(n).leader().equals(before.get(n).leader()))
-              .count();
-      last = now;
-    }
-    return changes;
   }
 }

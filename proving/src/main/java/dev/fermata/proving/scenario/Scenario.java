@@ -15,6 +15,11 @@ public interface Scenario {
 
   void run(Terms terms, Scorecard card) throws IOException;
 
+  /** Whether it must run in a network namespace of its own. */
+  default boolean needsSandbox() {
+    return false;
+  }
+
   /**
    * What the user asked for.
    *

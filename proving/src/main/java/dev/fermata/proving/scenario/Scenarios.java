@@ -20,6 +20,11 @@ public final class Scenarios implements Iterable<String> {
               entry("lost-coordinator", new LostCoordinator()),
               entry("sleepers", new Sleepers()),
               entry("death-at-peak", new DeathAtPeak()),
+              entry("sick-node", new SickNode()),
+              entry("pauses", new Pauses()),
+              entry("coming-and-going", new ComingAndGoing()),
+              entry("zones", new Zones()),
+              entry("outside-faults", new OutsideFaults()),
               entry("overload", new Overload()),
               entry("soak", new Soak())));
 

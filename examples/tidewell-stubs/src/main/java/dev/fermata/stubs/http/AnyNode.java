@@ -12,11 +12,15 @@ import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,11 +33,17 @@ public final class AnyNode implements AutoCloseable {
   private static final int SENDERS_AT_A_TIME = 32;
 
   private static final long MILLIS_BETWEEN_LAYOUTS = 5000;
+  private static final int MAX_INTERRUPTED = 1_000_000;
+  private static final long PROBE_MILLIS = 250;
+
+  /** In a large cluster each node is probed less often, so that the cost stays the same. */
+  private static final int PROBES_AT_A_TIME = 8;
 
   private final Vertx vertx;
   private final List<URI> nodes;
   private final Pass pass;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+  private final Set<String> interrupted = ConcurrentHashMap.newKeySet();
   private final String deployment;
   private volatile Homes homes = Homes.UNKNOWN;
   private volatile boolean closed;
@@ -60,6 +70,11 @@ public final class AnyNode implements AutoCloseable {
                   homes = Homes.of(layout, nodes);
                   vertx.setTimer(MILLIS_BETWEEN_LAYOUTS, _ -> preferHomes());
                 });
+  }
+
+  /** Whether a request about this workflow had to be repeated because its connection was lost. */
+  public boolean lostConnectionFor(String workflow) {
+    return interrupted.contains(workflow);
   }
 
   /** Sends a request until some node gives a definite answer other than "overloaded". */
@@ -116,6 +131,7 @@ public final class AnyNode implements AutoCloseable {
     private final Context context;
     private final List<Link> links;
     private int turn;
+    private int probed;
 
     Lane(Context context, List<URI> nodes, Dialect dialect) {
       this.context = context;
@@ -123,6 +139,16 @@ public final class AnyNode implements AutoCloseable {
       this.links =
           nodes.stream().map(node -> new Link(client, node, dialect, pass.token())).toList();
       vertx.setPeriodic(Link.TICK_MILLIS, _ -> links.forEach(Link::tick));
+      if (dialect == Dialect.FERMATA && links.size() > 1) {
+        vertx.setPeriodic(PROBE_MILLIS, _ -> probeSome());
+      }
+    }
+
+    private void probeSome() {
+      for (int n = 0; n < Math.min(PROBES_AT_A_TIME, links.size()); n++) {
+        probed = (probed + 1) % links.size();
+        links.get(probed).probeReadiness();
+      }
     }
 
     void interleave(Queue<Runnable> senders) {
@@ -143,6 +169,11 @@ public final class AnyNode implements AutoCloseable {
           .send(
               request,
               response -> {
+                if (Link.isLoss(response)
+                    && request.workflow() != null
+                    && interrupted.size() < MAX_INTERRUPTED) {
+                  interrupted.add(request.workflow());
+                }
                 if (!response.isUnknown() && !(insist && response.isOverloaded())) {
                   answer.complete(response);
                 } else if (!closed) {
@@ -157,20 +188,27 @@ public final class AnyNode implements AutoCloseable {
     private Link bestLink(Request request) {
       var home =
           request.workflow() == null ? OptionalInt.empty() : homes.nodeFor(request.workflow());
-      return home.isEmpty() || links.get(home.getAsInt()).isSuspect()
+      return home.isEmpty() || !links.get(home.getAsInt()).isReady()
           ? nextLink()
           : links.get(home.getAsInt());
     }
 
+    /** A node that is ready; failing that, one that answers; failing that, any. */
     private Link nextLink() {
+      return next(Link::isReady)
+          .or(() -> next(link -> !link.isSuspect()))
+          .or(() -> next(_ -> true))
+          .orElseThrow();
+    }
+
+    private Optional<Link> next(Predicate<Link> suitable) {
       for (int tried = 0; tried < links.size(); tried++) {
         turn = (turn + 1) % links.size();
-        if (!links.get(turn).isSuspect()) {
-          return links.get(turn);
+        if (suitable.test(links.get(turn))) {
+          return Optional.of(links.get(turn));
         }
       }
-      turn = (turn + 1) % links.size();
-      return links.get(turn);
+      return Optional.empty();
     }
 
     private HttpClientAgent newClient() {

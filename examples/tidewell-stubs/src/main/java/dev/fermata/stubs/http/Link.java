@@ -29,6 +29,10 @@ final class Link {
   private static final int REQUESTS_A_TICK = 1000;
 
   private static final double GRACE_FADE = 0.1;
+
+  /** One failed probe may only have met an election. */
+  private static final int PROBES_UNTIL_UNREADY = 2;
+
   private static final Response LOST = new Response(599, "The connection was lost.");
 
   private final HttpClientAgent client;
@@ -39,6 +43,8 @@ final class Link {
   private @Nullable Future<HttpClientConnection> connection;
   private boolean suspect;
   private int silentTicks;
+  private int failedProbes;
+  private boolean probing;
 
   /** A node that is given up again and again is only slow: its time doubles, and then fades. */
   private double graceTicks;
@@ -55,6 +61,28 @@ final class Link {
   /** Whether the node was lost and has not been heard from since. */
   boolean isSuspect() {
     return suspect;
+  }
+
+  /** Whether it answers, and has not lately said that it is unready. */
+  boolean isReady() {
+    return !suspect && failedProbes < PROBES_UNTIL_UNREADY;
+  }
+
+  void probeReadiness() {
+    if (!probing) {
+      probing = true;
+      send(
+          Request.get("/health/ready"),
+          response -> {
+            probing = false;
+            failedProbes =
+                response.isUnknown() ? Math.min(failedProbes + 1, PROBES_UNTIL_UNREADY) : 0;
+          });
+    }
+  }
+
+  static boolean isLoss(Response response) {
+    return response.status() == LOST.status();
   }
 
   /** Calls back exactly once, with a 5xx if the connection is lost. */

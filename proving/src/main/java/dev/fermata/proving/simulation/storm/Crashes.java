@@ -80,6 +80,17 @@ final class Crashes {
     return blow.victim.isUp() && pause(blow, List.of(blow.dice.pick(blow.victim.loops())));
   }
 
+  static boolean throttle(Blow blow) {
+    var loops = blow.victim.loops();
+    var scheduler = blow.fleet.world.scheduler;
+    for (long at = 0; at < blow.millis; at += 100) {
+      blow.atEnd(scheduler.after(at, () -> loops.forEach(MemoryLoop::pause))::cancel);
+      blow.atEnd(scheduler.after(at + 80, () -> loops.forEach(MemoryLoop::resume))::cancel);
+    }
+    blow.atEnd(() -> loops.forEach(MemoryLoop::resume));
+    return !loops.isEmpty();
+  }
+
   static boolean overload(Blow blow) {
     for (var loop : blow.victim.loops()) {
       loop.setLagMillis(OVERLOADED_LAG_MILLIS);

@@ -95,6 +95,16 @@ final class Cuts {
     return sometimes(blow, _ -> LOST);
   }
 
+  static boolean delay(Blow blow) {
+    long micros = blow.dice.scale(30_000, 300_000);
+    return impose(
+        blow,
+        (from, _, _, delays) ->
+            from.equals(blow.victim.id)
+                ? later(delays, Math.min(micros, blow.microsLeft()))
+                : delays);
+  }
+
   static boolean duplicate(Blow blow) {
     return sometimes(
         blow, delays -> delays.length == 1 ? new long[] {delays[0], someTime(blow)} : delays);

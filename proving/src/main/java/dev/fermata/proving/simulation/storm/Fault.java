@@ -13,6 +13,8 @@ public enum Fault {
   PAUSE,
   /** One lane of the process stands still. */
   STALL,
+  /** The process runs for a fifth of the time. */
+  THROTTLE,
   OVERLOAD,
   CLOCK_JUMP,
   ISOLATION,
@@ -27,6 +29,8 @@ public enum Fault {
   /** A leader sleeps through its replacement, and wakes where its followers cannot tell it. */
   ZOMBIE,
   LOSS,
+  /** All that one node sends arrives late, but in order. */
+  DELAY,
   DUPLICATION,
   REORDERING,
   RESET,

@@ -134,6 +134,7 @@ public final class Storm {
       case RESTART -> Crashes.restart(blow);
       case PAUSE -> Crashes.pause(blow, victim.loops());
       case STALL -> Crashes.stall(blow);
+      case THROTTLE -> Crashes.throttle(blow);
       case OVERLOAD -> Crashes.overload(blow);
       case CLOCK_JUMP -> Crashes.jumpClock(blow);
       case ISOLATION -> Cuts.isolate(blow, List.of(victim));
@@ -144,6 +145,7 @@ public final class Storm {
       case MUTINY -> Cuts.mutiny(blow);
       case ZOMBIE -> Crashes.zombie(blow);
       case LOSS -> Cuts.lose(blow);
+      case DELAY -> Cuts.delay(blow);
       case DUPLICATION -> Cuts.duplicate(blow);
       case REORDERING -> Cuts.reorder(blow);
       case RESET -> Cuts.reset(blow);
@@ -167,7 +169,8 @@ public final class Storm {
       case OVERLOAD, CLOCK_JUMP, DUPLICATION, ADDITION, DRAIN -> null;
       case CRASH, POWER_CUT, BLACKOUT, OUTAGE, RESTART, FAILED_SYNC -> Event.Fault.Kind.CRASH;
       case WIPE, ROLLBACK, CORRUPTION, STATE_ROT, LOG_ROT, REPLACEMENT -> Event.Fault.Kind.CRASH;
-      case PAUSE, STALL, SLOW_DISK, TRAP, MUTINY, ZOMBIE -> Event.Fault.Kind.FREEZE;
+      case PAUSE, STALL, THROTTLE, DELAY, SLOW_DISK, TRAP, MUTINY, ZOMBIE ->
+          Event.Fault.Kind.FREEZE;
       case ISOLATION, SPLIT, ONE_WAY, PARTIAL, HOLE, LOSS, REORDERING, RESET ->
           Event.Fault.Kind.FREEZE;
     };
