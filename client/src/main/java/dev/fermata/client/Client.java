@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call whose outcome is unknown is repeated on another node, which is safe because the caller
  * chooses the ids. It ends in an answer, a {@link RefusedException} or, once its patience has run
- * out, an {@link UnknownOutcomeException}.
+ * out, an {@link UnknownOutcomeException}. While it is in use, the client leaves a node that fails
+ * its readiness probe for one that passes.
  *
  * {@snippet :
  * try (var client = Client.of(List.of("http://127.0.0.1:7100", "http://127.0.0.1:7102"))) {

@@ -14,6 +14,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -29,6 +30,7 @@ final class Nodes implements AutoCloseable {
   private static final Duration UNTIL_DELAYED = Duration.ofSeconds(2);
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final int MOST_DOUBLINGS = 6;
+  private static final Duration BETWEEN_PROBES = Duration.ofMillis(500);
 
   /**
    * One request.
@@ -42,9 +44,11 @@ final class Nodes implements AutoCloseable {
   private final Credentials credentials;
   private final HttpClient http;
 
-  /** The node that answered last. */
+  /** The node that answered last, unless it has since said that it is not ready. */
   private final AtomicInteger current = new AtomicInteger();
 
+  private final AtomicBoolean probing = new AtomicBoolean();
+  private volatile long probedAtNanos = System.nanoTime();
   private volatile Consumer<String> delayListener = _ -> {};
 
   Nodes(List<String> urls, Duration patience, Credentials credentials) {
@@ -83,6 +87,7 @@ final class Nodes implements AutoCloseable {
   private byte[] persist(Request request) throws InterruptedException {
     long began = System.nanoTime();
     boolean told = false;
+    probeIfDue();
     for (int tries = 1; ; tries++) {
       int node = current.get();
       long pauseMillis = pauseAfter(tries);
@@ -115,6 +120,35 @@ final class Nodes implements AutoCloseable {
       }
       Thread.sleep(pauseMillis);
     }
+  }
+
+  /** Asks in the background whether the current node is ready, and moves on to one that is. */
+  private void probeIfDue() {
+    if (urls.size() > 1
+        && System.nanoTime() - probedAtNanos > BETWEEN_PROBES.toNanos()
+        && probing.compareAndSet(false, true)) {
+      probe(current.get(), 0);
+    }
+  }
+
+  private void probe(int first, int tried) {
+    int node = (first + tried) % urls.size();
+    var request = HttpRequest.newBuilder(URI.create(urls.get(node) + "/health/ready"));
+    var _ =
+        http.sendAsync(request.timeout(TO_CONNECT).build(), BodyHandlers.discarding())
+            .whenComplete(
+                (response, _) -> {
+                  boolean ready = response != null && response.statusCode() == 200;
+                  if (ready) {
+                    current.compareAndSet(first, node);
+                  }
+                  if (ready || tried + 1 == urls.size()) {
+                    probedAtNanos = System.nanoTime();
+                    probing.set(false);
+                  } else {
+                    probe(first, tried + 1);
+                  }
+                });
   }
 
   private static String explain(IOException failure) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ClientTest {
   private static final String RUNNING = "{\"id\": \"a/b c\", \"state\": \"running\"}";
@@ -25,7 +26,17 @@ class ClientTest {
   private final List<String> queries = new CopyOnWriteArrayList<>();
 
   private String node(int status, String body) throws IOException {
+    return node(status, body, true);
+  }
+
+  private String node(int status, String body, boolean ready) throws IOException {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/health/ready",
+        exchange -> {
+          exchange.sendResponseHeaders(ready ? 200 : 503, -1);
+          exchange.close();
+        });
     server.createContext(
         "/",
         exchange -> {
@@ -59,6 +70,19 @@ class ClientTest {
 
       client.status("a/b c");
       assertThat(requests).as("it stays with the node that answered").hasSize(4);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aNodeThatAnswersButIsNotReadyIsLeftForOneThatIs() throws Exception {
+    var ended = RUNNING.replace("running", "committed");
+    var urls = List.of(node(200, RUNNING, false), node(200, RUNNING, false), node(200, ended));
+    try (var client = Client.of(urls)) {
+      while (client.status("a").running()) {
+        Thread.sleep(20);
+      }
+      assertThat(client.status("a").committed()).isTrue();
     }
   }
 
