@@ -51,8 +51,9 @@ class StubsTest implements Witness {
                         .body()
                         .onSuccess(
                             body -> {
-                              boolean unknown = unknownsLeft.getAndDecrement() > 0;
-                              if (!unknown) {
+                              boolean probe = request.path().equals("/health/ready");
+                              boolean unknown = !probe && unknownsLeft.getAndDecrement() > 0;
+                              if (!probe && !unknown) {
                                 recorded.add(request.path() + " " + body);
                               }
                               request.response().setStatusCode(unknown ? 503 : 200).end();

@@ -1,5 +1,6 @@
 package dev.fermata.proving.chaos.nemesis;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.stubs.Clock;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,8 +10,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -21,7 +20,7 @@ final class DelayProxy implements AutoCloseable {
   private static final int MAX_CHUNKS = 4_096;
 
   /** No bytes mean the end of the stream. */
-  private record Chunk(ByteBuffer bytes, long dueAtMicros) {}
+  private record Chunk(ByteString bytes, long dueAtMicros) {}
 
   private interface Work {
     void run() throws IOException, InterruptedException;
@@ -70,15 +69,15 @@ final class DelayProxy implements AutoCloseable {
               n > 0;
               n = from.getInputStream().read(buffer)) {
             long dueAt = Clock.LOCAL.now() + 1_000L * delayMillis.getAsInt();
-            chunks.put(new Chunk(ByteBuffer.wrap(Arrays.copyOf(buffer, n)), dueAt));
+            chunks.put(new Chunk(ByteString.copyFrom(buffer, 0, n), dueAt));
           }
         },
-        () -> chunks.add(new Chunk(ByteBuffer.allocate(0), 0)));
+        () -> chunks.add(new Chunk(ByteString.EMPTY, 0)));
     inBackground(
         () -> {
-          for (var chunk = chunks.take(); chunk.bytes.hasRemaining(); chunk = chunks.take()) {
+          for (var chunk = chunks.take(); !chunk.bytes.isEmpty(); chunk = chunks.take()) {
             TimeUnit.MICROSECONDS.sleep(chunk.dueAtMicros - Clock.LOCAL.now());
-            to.getOutputStream().write(chunk.bytes.array());
+            chunk.bytes.writeTo(to.getOutputStream());
           }
         },
         to);
