@@ -2,11 +2,11 @@ package dev.fermata.core.backup;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import dev.fermata.core.journal.Workflows;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.StoreEntry;
 import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -21,11 +21,14 @@ public final class Restoration {
     this.store = store;
   }
 
-  /** If it is this piece's turn, writes its entries and leaves the rest to the shard. */
-  public void load(Piece piece, Consumer<Piece> shard) {
+  /**
+   * If it is this piece's turn, writes its entries and leaves the rest to the shard. Each value is
+   * shown to {@code written} once it is whole.
+   */
+  public void load(Piece piece, BiConsumer<byte[], byte[]> written, Consumer<Piece> shard) {
     if (piece.getNumber() == loaded()) {
       for (var entry : piece.getEntriesList()) {
-        put(entry);
+        put(entry, written);
       }
       shard.accept(piece);
       long loaded = piece.getLast() ? Long.MAX_VALUE : piece.getNumber() + 1;
@@ -33,19 +36,20 @@ public final class Restoration {
     }
   }
 
-  private void put(StoreEntry entry) {
+  private void put(StoreEntry entry, BiConsumer<byte[], byte[]> written) {
     var key = entry.getKey().toByteArray();
-    if (entry.getOffset() == 0) {
-      store.put(key, entry.getValue().toByteArray());
-      return;
+    var value = entry.getValue();
+    if (entry.getOffset() > 0) {
+      var earlier = store.get(key);
+      if (earlier == null || earlier.length != entry.getOffset()) {
+        return; // Not from a backup. A command must never stop the replicas that apply it.
+      }
+      value = unsafeWrap(earlier).concat(value);
     }
-    var earlier = store.get(key);
-    if (earlier == null || earlier.length != entry.getOffset()) {
-      return; // Not from a backup. A command must never stop the replicas that apply it.
-    }
-    store.put(key, unsafeWrap(earlier).concat(entry.getValue()).toByteArray());
+    var bytes = value.toByteArray();
+    store.put(key, bytes);
     if (!entry.getPartial()) {
-      Workflows.split(store, key);
+      written.accept(key, bytes);
     }
   }
 

@@ -24,7 +24,6 @@ import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.schema.StoreEntry;
 import dev.fermata.core.schema.Verdict;
 import java.util.List;
 import java.util.function.Function;
@@ -95,8 +94,8 @@ public final class Home {
   }
 
   /** Is shown each entry of a backup straight after it was put in the store. */
-  public void restored(StoreEntry entry) {
-    workflows.restored(entry);
+  public void restored(byte[] key, byte[] value) {
+    workflows.restored(key, value);
   }
 
   public List<AttemptId> undecided() {

@@ -5,7 +5,6 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.schema.StoreEntry;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +26,9 @@ public final class Workflows {
 
   /** Longer than the gaps within a burst of commands, such as a start and its first answers. */
   private static final long REST_MILLIS = 50;
+
+  /** No record that this version writes is as large. */
+  private static final int MAX_RECORD_BYTES = 1 << 20;
 
   private final Store store;
   private final Sleepers sleepers;
@@ -109,11 +111,15 @@ public final class Workflows {
    * Indexes a record that has just been restored, since a backup from before these indexes lacks
    * them. A later backup has the same entries, and its own count follows and replaces this one.
    */
-  public void restored(StoreEntry entry) {
-    if (entry.getKey().byteAt(0) != Table.RECORDS.first()[0]) {
+  public void restored(byte[] key, byte[] value) {
+    if (!Table.RECORDS.has(key)) {
       return;
     }
-    var record = Stored.parse(WorkflowRecord.parser(), entry.getValue().toByteArray());
+    var record = Stored.parse(WorkflowRecord.parser(), value);
+    if (value.length > MAX_RECORD_BYTES) {
+      // It is from before there were pages, and so can be read without the keys that follow.
+      store.put(key, new Workflow(store, record).write().toByteArray());
+    }
     var id = record.getStatus().getWorkflow();
     if (record.hasAgenda()) {
       sleepers.moveDue(id, null, record.getAgenda());
@@ -137,15 +143,6 @@ public final class Workflows {
     var oldestFirst = inMemory.values().iterator();
     while (oldestFirst.hasNext() && saves - oldestFirst.next().usedAt > SAVES_IN_MEMORY) {
       oldestFirst.remove();
-    }
-  }
-
-  /** If a very large entry of a backup is a workflow's record, stores that in pages instead. */
-  public static void split(Store store, byte[] key) {
-    if (Table.RECORDS.has(key)) {
-      var record = Stored.parse(WorkflowRecord.parser(), store.get(key));
-      // Only a record from before there were pages can be large, and it can be read alone.
-      store.put(key, new Workflow(store, record).write().toByteArray());
     }
   }
 

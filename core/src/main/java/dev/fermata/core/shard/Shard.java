@@ -102,7 +102,7 @@ public final class Shard implements Machine<Command, Object> {
         yield NOTHING;
       }
       case RESTORE -> {
-        restoration.load(command.getRestore(), this::restore);
+        restoration.load(command.getRestore(), home::restored, this::restore);
         yield NOTHING;
       }
       case KIND_NOT_SET -> NOTHING;
@@ -113,7 +113,6 @@ public final class Shard implements Machine<Command, Object> {
   private void restore(Piece piece) {
     clock.advanceTo(piece.getTime());
     if (piece.getEntriesCount() > 0) {
-      piece.getEntriesList().forEach(home::restored);
       return;
     }
     save();
