@@ -37,7 +37,7 @@ class ArchitectureTest {
     "replication,   core.port",
     "prelude,       api core memory replication",
     "http,          ''",
-    "node,          core replication prelude http",
+    "node,          continuations core replication prelude http",
     "client,        ''",
     "testkit,       api continuations core memory",
     "examples,      api",

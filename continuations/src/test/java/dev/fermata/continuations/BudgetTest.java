@@ -20,33 +20,39 @@ class BudgetTest {
       List.of(
           "while (true) {}",
           "while (true) { try { while (true) {} } catch (Throwable t) {} finally { continue; } }",
-          "while (true) { try { throw new IllegalStateException(); } catch (Exception e) {} }",
-          "while (true) { String.format(\"%d\", 5); }",
-          "while (true) { Stream.of(1, 2).map(x -> x + 1).toList(); }",
-          "while (true) { desk.fork(List.of(1)); }",
-          "var all = new ArrayList<Object>(); while (true) { all.add(new Object()); }",
-          "var all = new HashMap<Long, Long>(); for (long i = 0; ; i++) { all.put(i, i); }",
-          "var all = new ArrayList<Long>(); for (long i = 0; ; i++) { if (!all.contains(i)) all.add(i); }",
-          "var all = new ArrayList<>(List.of(1)); while (true) { all.addAll(all); }",
-          "var all = new ArrayList<Integer>(); while (true) { all.add(0, 1); }",
-          "var all = new long[1 << 20]; while (true) { System.arraycopy(all, 0, all, 1, 1 << 19); }",
-          "var text = \"x\"; while (true) { text += text; }",
-          "var text = new StringBuilder(); while (true) { text.append(\"x\".repeat(1000)); }",
-          "var n = BigInteger.TEN; while (true) { n = n.multiply(n); }",
-          "return BigInteger.TEN.pow(100_000_000);",
+          "long sum = 0; for (int i = 0; ; i++) { sum += Math.abs(i); }");
+
+  static final List<String> HUGE_ALLOCATIONS =
+      List.of(
           "return \"xx\".repeat(1_000_000_000);",
-          "return \"a\".repeat(60).matches(\"(.*a){30}b\");",
           "return new long[Integer.MAX_VALUE];",
           "return new byte[100_000][100_000];",
           "return new ArrayList<>(2_000_000_000);",
-          "return Stream.iterate(0, UnaryOperator.identity()).count();",
-          "return LongStream.range(0, Long.MAX_VALUE).sum();");
+          "return new ArrayList<>(Collections.nCopies(2_000_000_000, 1));",
+          "return Arrays.copyOf(new int[1], 2_000_000_000);");
 
+  /** Time spent inside the JDK is not counted here. A node's watchdog bounds that. */
   @ParameterizedTest
   @FieldSource("RUNAWAYS")
   void aRunawayHalts(String body) {
     assertThat(haltOf(Source.start("", body)))
         .hasMessageStartingWith("Sample.java:4: the program computed");
+  }
+
+  @ParameterizedTest
+  @FieldSource("HUGE_ALLOCATIONS")
+  void aHugeAllocationHalts(String body) {
+    assertThat(haltOf(Source.start("", body))).hasMessageStartingWith("Sample.java:4: one array");
+  }
+
+  @Test
+  void scanningALongTextFits() {
+    var run =
+        Source.start(
+            "",
+            "var text = \"a,\".repeat(35_000); int n = 0;"
+                + " for (int at = 0; (at = text.indexOf(',', at) + 1) > 0; ) n++; return n;");
+    assertThat(run.finish()).isEqualTo(new Step.Returned(35_000));
   }
 
   @Test
@@ -80,7 +86,7 @@ class BudgetTest {
             RECURSION
                 + " static void fail(int n) { if (n == 0) throw new IllegalStateException(); fail(n - 1); }",
             "long sum = 0; for (int i = 0; i < 50; i++) { desk.take();"
-                + " for (int j = 0; j < 1_000_000; j++) sum += j;"
+                + " for (int j = 0; j < 10_000_000; j++) sum += j;"
                 + " try { fail(900); } catch (IllegalStateException e) {} } return down(900);");
     assertThat(run.finish()).isEqualTo(new Step.Returned(900));
   }

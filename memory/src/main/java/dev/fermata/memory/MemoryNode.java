@@ -8,6 +8,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.port.Records;
 import dev.fermata.core.program.ProgramCache;
+import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.util.ArrayList;
@@ -31,13 +32,33 @@ public final class MemoryNode {
       Records records,
       Function<? super MemoryLoop, Logs> logs,
       Function<Loop, Outside> outside) {
+    this(scheduler, network, settings, records, logs, outside, _ -> Isolation.NONE);
+  }
+
+  /** The same, with a guard and a sandbox for its programs. */
+  public MemoryNode(
+      Scheduler scheduler,
+      MemoryNetwork network,
+      Settings settings,
+      Records records,
+      Function<? super MemoryLoop, Logs> logs,
+      Function<Loop, Outside> outside,
+      Function<Loop, Isolation> isolation) {
     var self = settings.self();
     commons = new Commons(settings, scheduler.newRandom().nextLong(), records, new Listener());
     socket =
         network.plugIn(self.getId(), self.getPeer(), settings.lanes(), () -> view().getCluster());
     for (int index = 0; index < settings.lanes().count(); index++) {
       var loop = scheduler.newLoop();
-      var lane = new Lane(commons, index, loop, socket, logs.apply(loop), outside.apply(loop));
+      var lane =
+          new Lane(
+              commons,
+              index,
+              loop,
+              socket,
+              logs.apply(loop),
+              outside.apply(loop),
+              isolation.apply(loop));
       socket.listen(index, loop, lane);
       loops.add(loop);
       lanes.add(lane);

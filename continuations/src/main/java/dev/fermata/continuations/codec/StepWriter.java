@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Spells steps as bytes. Numbers are zigzag varints, and a shape's name is written only once. */
 final class StepWriter implements Steps {
+  private static final int MAX_BYTES = 16 << 20;
+
   private final Map<String, Integer> shapeNumbers = new HashMap<>();
   private byte[] bytes;
   private int size;
@@ -123,6 +125,11 @@ final class StepWriter implements Steps {
 
   private void put(int value) {
     if (size == bytes.length) {
+      if (size >= MAX_BYTES) {
+        throw new UnsavableException(
+            "No checkpoint was taken, since the branches hold over %d bytes. Keep less across waits."
+                .formatted(MAX_BYTES));
+      }
       bytes = Arrays.copyOf(bytes, size * 2);
     }
     bytes[size++] = (byte) value;

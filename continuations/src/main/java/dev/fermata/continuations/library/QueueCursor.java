@@ -18,7 +18,6 @@ public final class QueueCursor<E> implements Iterator<E> {
   private boolean removable;
 
   QueueCursor(Queue<E> queue) {
-    Weights.traversed(queue);
     this.queue = queue;
     snapshot = queue.toArray();
   }

@@ -65,7 +65,7 @@ public final class Loader {
     stopIfRefused();
 
     eachClass(this::takeNotes);
-    eachClass(type -> type.methods.forEach(method -> new Scales(known, method).apply()));
+    eachClass(type -> type.methods.forEach(method -> new AllocationChecks(method).apply()));
     eachClass(new Substitutions(known)::apply);
     var waits = new WaysToWait(known);
     Map<String, byte[]> rewritten = new HashMap<>();

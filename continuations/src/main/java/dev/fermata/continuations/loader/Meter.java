@@ -39,11 +39,10 @@ final class Meter {
   // Prices, in units of about one instruction.
   private static final long TURN = 4;
   private static final int ENTRY = 10;
-  private static final int BOXING = 15;
-  private static final int INSERTION = 80;
   private static final int ALLOCATION = 40;
+
+  /** Whatever the JDK then does. The host bounds that by time, as no count could. */
   private static final int OUTSIDE_CALL = 25;
-  private static final int SLOW_CALL = 500;
 
   /** The local that holds the thread's {@link Frames}. */
   final Slot frames;
@@ -128,30 +127,13 @@ final class Meter {
   private int costOf(AbstractInsnNode instruction) {
     return switch (instruction) {
       case MethodInsnNode call when known.own.containsKey(call.owner) -> 1;
-      case MethodInsnNode call -> costOfOutside(call);
-      case InvokeDynamicInsnNode _ -> OUTSIDE_CALL;
+      case MethodInsnNode _, InvokeDynamicInsnNode _ -> OUTSIDE_CALL;
       default ->
           switch (instruction.getOpcode()) {
             case NEW, NEWARRAY, ANEWARRAY -> ALLOCATION;
             default -> instruction.getOpcode() < 0 ? 0 : 1;
           };
     };
-  }
-
-  private int costOfOutside(MethodInsnNode call) {
-    if (isSlow(call)) {
-      return SLOW_CALL;
-    }
-    if (call.owner.matches("java/lang/(Integer|Long|Double|Boolean|Character)")) {
-      return call.name.endsWith("Value") ? 1 : BOXING;
-    }
-    return call.name.matches("(add|put|offer|push|merge|compute).*") ? INSERTION : OUTSIDE_CALL;
-  }
-
-  private boolean isSlow(MethodInsnNode call) {
-    return known.isHosts(call.owner)
-        || call.owner.matches("java/(util/(stream|regex)|time/format)/.*|.*(Exception|Error)")
-        || call.name.matches("format(ted)?|parse|split|matches|replaceAll");
   }
 
   private static boolean mayRunLong(AbstractInsnNode instruction) {

@@ -19,16 +19,15 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP;
 
+import dev.fermata.continuations.library.Allocations;
 import dev.fermata.continuations.library.FrozenMap;
 import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Hashes;
 import dev.fermata.continuations.library.Linker;
 import dev.fermata.continuations.library.Ordered;
 import dev.fermata.continuations.library.Recipe;
-import dev.fermata.continuations.library.Regexes;
 import dev.fermata.continuations.library.StandsIn;
 import dev.fermata.continuations.library.Text;
-import dev.fermata.continuations.library.Weights;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -60,7 +59,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  */
 final class Substitutions {
   private static final List<Method> STAND_INS =
-      Stream.of(Ordered.class, Hashes.class, Text.class, Regexes.class, Weights.class)
+      Stream.of(Ordered.class, Hashes.class, Text.class, Allocations.class)
           .flatMap(type -> Arrays.stream(type.getMethods()))
           .filter(method -> method.isAnnotationPresent(StandsIn.class))
           .toList();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Frames {
   /** The work allowed between two waits. A unit is about one bytecode instruction. */
-  public static final long FUEL = 200_000_000;
+  public static final long FUEL = 2_000_000_000;
 
   /** How deep a program's methods may nest. It fits a thread's default stack with room to spare. */
   public static final int MAX_DEPTH = 1_000;
@@ -70,6 +70,11 @@ public final class Frames {
     } finally {
       frames.close();
     }
+  }
+
+  /** Discards this thread's state, after a run was stopped at an arbitrary instruction. */
+  public static void reset() {
+    CURRENT.remove();
   }
 
   static Frames open() {
@@ -131,7 +136,7 @@ public final class Frames {
   private void runDry() {
     if (outer != null) {
       throw Halt.here(
-          "the program computed or allocated too much without waiting. Look for an endless loop,"
+          "the program computed too much without waiting. Look for an endless loop,"
               + " or move heavy work to a service.");
     }
     refuel();

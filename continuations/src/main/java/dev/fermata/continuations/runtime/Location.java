@@ -19,7 +19,12 @@ public record Location(String file, int line) {
 
   /** The innermost line of a program that was running when {@code thrown} was created. */
   public static Location of(Throwable thrown) {
-    return innermost(Arrays.stream(thrown.getStackTrace()));
+    return of(thrown.getStackTrace());
+  }
+
+  /** The innermost line of a program in this stack trace. */
+  public static Location of(StackTraceElement[] stack) {
+    return innermost(Arrays.stream(stack));
   }
 
   private static Location innermost(Stream<StackTraceElement> stack) {

@@ -11,6 +11,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
@@ -44,6 +45,7 @@ public final class Desk {
   private final Loop loop;
   private final Admission admission;
   private final BiConsumer<ByteString, Consumer<Program>> library;
+  private final Supervisor supervisor;
   private final Snapshots snapshots;
   private final Consumer<Runnable> refreshView;
 
@@ -52,12 +54,14 @@ public final class Desk {
       Loop loop,
       Admission admission,
       BiConsumer<ByteString, Consumer<Program>> library,
+      Supervisor supervisor,
       Snapshots snapshots,
       Consumer<Runnable> refreshView) {
     this.router = router;
     this.loop = loop;
     this.admission = admission;
     this.library = library;
+    this.supervisor = supervisor;
     this.snapshots = snapshots;
     this.refreshView = refreshView;
   }
@@ -194,7 +198,7 @@ public final class Desk {
       errand.refuseForOverload();
       return;
     }
-    var problem = program.problemWith(start.getType(), start.getInput());
+    var problem = supervisor.problemWith(program, start);
     if (problem.isPresent()) {
       errand.refuse(Why.INVALID, problem.get());
       return;

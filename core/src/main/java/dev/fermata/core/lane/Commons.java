@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Records;
 import dev.fermata.core.program.ProgramCache;
+import dev.fermata.core.sandbox.Suspects;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.View;
@@ -38,6 +39,7 @@ public final class Commons {
   private final Records records;
   private final Listener listener;
   private final ProgramCache programs;
+  private final Suspects suspects = new Suspects();
   private volatile NodeRecord saved;
   private volatile boolean inTouch;
   private volatile boolean stopping;
@@ -95,6 +97,10 @@ public final class Commons {
 
   Owner self() {
     return self;
+  }
+
+  Suspects suspects() {
+    return suspects;
   }
 
   public ProgramCache programs() {

@@ -51,7 +51,13 @@ final class Deployment {
         "the control group or the shards that keep this program did not answer. Deploy again.");
   }
 
+  /** Loading runs the program's static initializers, so a sandbox does it first. */
   void start() {
+    errands.supervisor.tryLoading(
+        jar, problem -> problem.ifPresentOrElse(why -> refuse(List.of(why)), this::load));
+  }
+
+  private void load() {
     errands.loop.offload(() -> errands.commons.programs().open(jar), this::onLoaded);
   }
 

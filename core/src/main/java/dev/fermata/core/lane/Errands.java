@@ -2,6 +2,7 @@ package dev.fermata.core.lane;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Packet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,9 +58,11 @@ final class Errands {
   final int lane;
   final Router router;
   final Loop loop;
+  final Supervisor supervisor;
   private final Map<Long, BiConsumer<String, Packet>> listeners = new HashMap<>();
 
-  Errands(Commons commons, int lane, Router router, Loop loop) {
+  Errands(Commons commons, int lane, Router router, Loop loop, Supervisor supervisor) {
+    this.supervisor = supervisor;
     this.commons = commons;
     this.lane = lane;
     this.router = router;

@@ -14,9 +14,13 @@ import dev.fermata.core.port.Outside;
 import dev.fermata.core.program.Library;
 import dev.fermata.core.route.Detours;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.sandbox.Isolation;
+import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.Worker;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,11 @@ public final class Lane implements Network.Receiver {
   /** Followers have nothing to say to each other until their leader dies, and then it is urgent. */
   private static final long KEEP_OPEN_MILLIS = 5_000;
 
+  private static final long ANNOUNCE_EVERY_MILLIS = 100;
+  private static final long ANNOUNCE_FOR_MILLIS = 30_000;
+
+  private final Loop loop;
+  private final Supervisor supervisor;
   private final Commons commons;
   private final Customs customs;
   private final Logs logs;
@@ -45,7 +54,16 @@ public final class Lane implements Network.Receiver {
 
   private long followedVersion;
 
-  public Lane(Commons commons, int index, Loop loop, Network network, Logs logs, Outside outside) {
+  public Lane(
+      Commons commons,
+      int index,
+      Loop loop,
+      Network network,
+      Logs logs,
+      Outside outside,
+      Isolation isolation) {
+    this.loop = loop;
+    this.supervisor = new Supervisor(isolation, commons.suspects(), loop);
     this.commons = commons;
     this.customs = new Customs(loop);
     this.logs = logs;
@@ -59,10 +77,23 @@ public final class Lane implements Network.Receiver {
     this.residents = new Residents(commons, index, loop, admission, router, logs, positions);
     this.worker =
         new Worker(
-            router, loop, outside, library::load, snapshots, commons.settings().hunchAfter());
+            router,
+            loop,
+            outside,
+            library::load,
+            supervisor,
+            snapshots,
+            commons.settings().hunchAfter());
     this.desk =
-        new Desk(router, loop, admission, library::load, snapshots, new Refresher(router)::refresh);
-    this.errands = new Errands(commons, index, router, loop);
+        new Desk(
+            router,
+            loop,
+            admission,
+            library::load,
+            supervisor,
+            snapshots,
+            new Refresher(router)::refresh);
+    this.errands = new Errands(commons, index, router, loop, supervisor);
     this.admin = new Admin(errands, library);
     this.inspector = new Inspector(router, loop, library);
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
@@ -83,6 +114,22 @@ public final class Lane implements Network.Receiver {
         network.send(node, packet);
       }
     };
+  }
+
+  /**
+   * Tells every node that these workflows were holding up a lane when this node last died, so that
+   * they take no other node down. A wake may be lost, so it is repeated for a while.
+   */
+  public void announceSuspects(List<String> workflows) {
+    for (var workflow : workflows) {
+      supervisor.suspect(workflow);
+      var wake = Wake.newBuilder().setWorkflow(workflow).setSuspect(true);
+      var packet = Packet.newBuilder().setLane(0).setWake(wake).build();
+      Runnable tell =
+          () -> router.view().getNodesList().forEach(node -> router.send(node.getId(), packet));
+      tell.run();
+      loop.after(ANNOUNCE_FOR_MILLIS, loop.every(ANNOUNCE_EVERY_MILLIS, tell)::cancel);
+    }
   }
 
   public Router router() {
@@ -161,12 +208,20 @@ public final class Lane implements Network.Receiver {
   private void dispatch(String node, Packet packet) {
     switch (packet.getBodyCase()) {
       case REPLICATION -> logs.receive(node, packet.getGroup(), packet.getReplication());
-      case WAKE -> worker.wake(packet.getWake());
+      case WAKE -> onWake(packet.getWake());
       case VIEW_SAVED -> followView();
       case PROBE -> residents.onProbe(node, packet);
       case REPORT -> errands.onAnswer(node, packet);
       case GOSSIP -> onGossip(node, packet);
       default -> {} // A newer version's, which this one can do without.
+    }
+  }
+
+  private void onWake(Wake wake) {
+    if (wake.getSuspect()) {
+      supervisor.suspect(wake.getWorkflow());
+    } else {
+      worker.wake(wake);
     }
   }
 

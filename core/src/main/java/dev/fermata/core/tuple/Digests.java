@@ -18,7 +18,9 @@ public final class Digests {
 
   /** This thread's own digest. Finish with it before anything else can ask for it. */
   public static MessageDigest sha256() {
-    return SHA_256.get();
+    var digest = SHA_256.get();
+    digest.reset(); // Its last user may have been stopped halfway.
+    return digest;
   }
 
   private static MessageDigest newSha256() {

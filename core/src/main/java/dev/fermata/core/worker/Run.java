@@ -1,5 +1,7 @@
 package dev.fermata.core.worker;
 
+import dev.fermata.core.sandbox.ExecutionHandle;
+import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Blocked;
@@ -32,6 +34,7 @@ final class Run {
 
   final String id;
   final Inbox inbox = new Inbox();
+  final Supervision supervision;
   boolean scheduled;
   boolean yielded;
   boolean parkNow;
@@ -41,12 +44,16 @@ final class Run {
   private final Looks looks;
 
   private Draft draft = new Draft();
-  private @Nullable Execution execution;
+  private @Nullable ExecutionHandle execution;
   private String trace = "";
   private long revision;
   private boolean busy;
   private boolean stopped;
   private boolean committing;
+  private boolean betweenOtherWork;
+
+  /** Loads what the last load did, but from an earlier checkpoint. */
+  private Consumer<Execution.DamagedCheckpoint> skipCheckpoint = _ -> {};
 
   /** The home knows that every branch waits. */
   private boolean parked;
@@ -57,6 +64,7 @@ final class Run {
   Run(String id, Worker worker) {
     this.id = id;
     this.worker = worker;
+    this.supervision = worker.supervisor.supervise(id);
     this.contest = new Contest(id, worker.router);
     this.looks = new Looks(worker.router, worker.hunches);
   }
@@ -65,6 +73,7 @@ final class Run {
     stopped = true;
     contest.leave();
     looks.stop();
+    drop();
   }
 
   void advance() {
@@ -72,6 +81,19 @@ final class Run {
     yielded = false;
     if (!busy && !stopped) {
       guarded(this::step);
+    }
+  }
+
+  void advanceBetweenOtherWork() {
+    betweenOtherWork = true;
+    advance();
+    betweenOtherWork = false;
+  }
+
+  private void drop() {
+    if (execution != null) {
+      execution.close();
+      execution = null;
     }
   }
 
@@ -95,7 +117,7 @@ final class Run {
     }
   }
 
-  private void feed(Execution execution) {
+  private void feed(ExecutionHandle execution) {
     parked &= !inbox.takeWoken();
     for (var answer : inbox.takeAnswers()) {
       draft.saw(answer);
@@ -107,12 +129,22 @@ final class Run {
     }
   }
 
-  private void proceed(Execution execution) {
+  private void proceed(ExecutionHandle execution) {
     if (parked) {
       worker.rest(this);
       return;
     }
+    if (!betweenOtherWork && supervision.isLikelyToOverrun()) {
+      yieldLane();
+      return;
+    }
+    if (!execution.isReady()) {
+      Consumer<Boolean> ready = then(_ -> skippingDamage(() -> proceed(execution)));
+      execution.prepare(worker.loop.wallMillis(), () -> ready.accept(true));
+      return;
+    }
     switch (execution.run(worker.loop.wallMillis())) {
+      case Pause.Preempted() -> yieldLane();
       case Pause.Looking(var find) -> look(execution, find);
       case Pause.Yielded() -> {
         yielded = true;
@@ -124,7 +156,12 @@ final class Run {
     }
   }
 
-  private void look(Execution execution, Find find) {
+  private void yieldLane() {
+    yielded = true;
+    worker.schedule(this);
+  }
+
+  private void look(ExecutionHandle execution, Find find) {
     var hunch = looks.guess(find);
     if (hunch == null) {
       looks.ask(find, then(execution::found));
@@ -134,7 +171,7 @@ final class Run {
     }
   }
 
-  private void await(Execution execution, List<Claim> blockedOn) {
+  private void await(ExecutionHandle execution, List<Claim> blockedOn) {
     contest.leave();
     if (!blockedOn.isEmpty()) {
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
@@ -149,7 +186,7 @@ final class Run {
     }
   }
 
-  private void commit(Execution execution, Pause.Returned returned) {
+  private void commit(ExecutionHandle execution, Pause.Returned returned) {
     if (returned.deltas().isEmpty()) {
       check(execution, position -> end(execution, Endings.at(position, returned.ending())));
       return;
@@ -178,7 +215,7 @@ final class Run {
   }
 
   /** What the shard has already found false needs no check, which would keep its line waiting. */
-  private void takeTurn(Execution execution, List<Claim> stale) {
+  private void takeTurn(ExecutionHandle execution, List<Claim> stale) {
     if (stale.isEmpty()) {
       verify(execution, () -> {});
     } else {
@@ -186,7 +223,7 @@ final class Run {
     }
   }
 
-  private void abort(Execution execution, Ending ending) {
+  private void abort(ExecutionHandle execution, Ending ending) {
     if (execution.claims().isEmpty()) {
       end(execution, ending);
     } else {
@@ -194,16 +231,17 @@ final class Run {
     }
   }
 
-  private void end(Execution execution, Ending ending) {
+  private void end(ExecutionHandle execution, Ending ending) {
     end(execution, ending, Append.newBuilder());
   }
 
-  private void end(Execution execution, Ending ending, Append.Builder attempt) {
+  private void end(ExecutionHandle execution, Ending ending, Append.Builder attempt) {
     contest.leave();
+    supervision.ended();
     append(attempt.setProgress(execution.drain()).setEnding(ending));
   }
 
-  private void checkAndAppend(Execution execution, boolean always, Append.Builder how) {
+  private void checkAndAppend(ExecutionHandle execution, boolean always, Append.Builder how) {
     Runnable append = () -> append(how.setProgress(execution.drain()));
     if (always || execution.needsCheck() || looks.restOnHunch()) {
       verify(execution, append);
@@ -213,12 +251,12 @@ final class Run {
   }
 
   /** Checks every claim against one snapshot, and rewinds if any is false. */
-  private void verify(Execution execution, Runnable ifTrue) {
+  private void verify(ExecutionHandle execution, Runnable ifTrue) {
     worker.snapshots.verify(execution.claims(), then(stale -> judge(execution, stale, ifTrue)));
   }
 
   /** The same, for an ending that needs the snapshot's position. */
-  private void check(Execution execution, Consumer<Position> ifTrue) {
+  private void check(ExecutionHandle execution, Consumer<Position> ifTrue) {
     Consumer<Runnable> resume = then(Runnable::run);
     worker.snapshots.check(
         execution.claims(),
@@ -226,7 +264,7 @@ final class Run {
             resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))));
   }
 
-  private void judge(Execution execution, List<Claim> stale, Runnable ifTrue) {
+  private void judge(ExecutionHandle execution, List<Claim> stale, Runnable ifTrue) {
     doubtful = false;
     if (stale.isEmpty()) {
       looks.confirmed();
@@ -238,7 +276,7 @@ final class Run {
   }
 
   /** A hunch that was wrong is no conflict: the workflow never saw what it is giving up. */
-  private void rewind(Execution from, List<Claim> stale) {
+  private void rewind(ExecutionHandle from, List<Claim> stale) {
     long event = from.firstEventBehind(stale);
     if (!looks.refuted(stale)) {
       draft.rewound();
@@ -265,7 +303,7 @@ final class Run {
 
   private void onAppended(Append append, Appended appended) {
     if (!appended.getAccepted()) {
-      execution = null;
+      drop();
     } else if (append.hasEnding() && append.getPartsCount() == 0) {
       worker.forget(this);
     } else {
@@ -276,7 +314,7 @@ final class Run {
   }
 
   private void load(Load.Builder load) {
-    execution = null;
+    drop();
     // The history has every answer that stood before this point.
     inbox.takeAnswers();
     inbox.takeWoken();
@@ -339,21 +377,31 @@ final class Run {
   private void open(History history, Load.@Nullable Builder load) {
     trace = history.getStart().getTrace();
     parked = false;
+    long at = history.getCheckpoint().getAt();
+    skipCheckpoint =
+        damage -> {
+          LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, damage);
+          load((load == null ? Load.newBuilder() : load).setCheckpointBefore(at));
+        };
     worker.library.accept(
         history.getStart().getProgram(),
         then(
-            program -> {
-              try {
-                execution = Execution.resume(program, history);
-                if (load != null) {
-                  draft.resumed(execution.replayed());
-                }
-              } catch (Execution.DamagedCheckpoint e) {
-                long at = history.getCheckpoint().getAt();
-                LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, e);
-                load((load == null ? Load.newBuilder() : load).setCheckpointBefore(at));
-              }
-            }));
+            program ->
+                skippingDamage(
+                    () -> {
+                      execution = supervision.open(program, history);
+                      if (load != null) {
+                        draft.resumed(execution.replayed());
+                      }
+                    })));
+  }
+
+  private void skippingDamage(Runnable restoring) {
+    try {
+      restoring.run();
+    } catch (Execution.DamagedCheckpoint damage) {
+      skipCheckpoint.accept(damage);
+    }
   }
 
   /** Makes the run busy until the returned callback is called, and has it go on after that. */
@@ -374,6 +422,11 @@ final class Run {
   private void guarded(Runnable step) {
     try {
       step.run();
+    } catch (ExecutionHandle.Lost _) {
+      drop();
+      worker.schedule(this);
+    } catch (ExecutionHandle.Runaway runaway) {
+      giveUp(Endings.ofRunaway(runaway));
     } catch (RuntimeException e) {
       LOG.error("{}: the interpreter failed", id, e);
       giveUp(Endings.ofBug(e));

@@ -5,6 +5,7 @@ import dev.fermata.core.calls.Caller;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.workflow.Program;
@@ -35,6 +36,7 @@ public final class Worker {
   final Loop loop;
   final Caller caller;
   final BiConsumer<ByteString, Consumer<Program>> library;
+  final Supervisor supervisor;
   final Snapshots snapshots;
   final Hunches hunches;
 
@@ -49,6 +51,7 @@ public final class Worker {
   /** Runs that have nothing that their home lacks. */
   private final SequencedMap<Run, Long> resting = new LinkedHashMap<>();
 
+  private boolean lengthyIsDue;
   private boolean leaving;
 
   public Worker(
@@ -56,12 +59,14 @@ public final class Worker {
       Loop loop,
       Outside outside,
       BiConsumer<ByteString, Consumer<Program>> library,
+      Supervisor supervisor,
       Snapshots snapshots,
       int hunchAfter) {
     this.router = router;
     this.loop = loop;
     this.caller = new Caller(router, loop, outside);
     this.library = library;
+    this.supervisor = supervisor;
     this.snapshots = snapshots;
     this.hunches = new Hunches(hunchAfter);
     loop.every(TICK_MILLIS, this::tick);
@@ -110,7 +115,8 @@ public final class Worker {
     run.scheduled = true;
     if (!run.yielded) {
       loop.soon(run::advance);
-    } else if (lengthy.add(run) && lengthy.size() == 1) {
+    } else if (lengthy.add(run) && !lengthyIsDue) {
+      lengthyIsDue = true;
       loop.after(0, this::advanceLengthy);
     }
   }
@@ -136,10 +142,14 @@ public final class Worker {
 
   private void advanceLengthy() {
     var run = lengthy.remove();
-    if (!lengthy.isEmpty()) {
-      loop.after(0, this::advanceLengthy);
+    long began = loop.millis();
+    boolean risky = run.supervision.isLikelyToOverrun();
+    run.advanceBetweenOtherWork();
+    lengthyIsDue = !lengthy.isEmpty();
+    if (lengthyIsDue) {
+      // A crowd of runaways gets half of the lane at most.
+      loop.after(risky ? loop.millis() - began : 0, this::advanceLengthy);
     }
-    run.advance();
   }
 
   private void tick() {
@@ -147,6 +157,12 @@ public final class Worker {
       var run = unparked.pollFirstEntry().getKey();
       run.parkNow = true;
       schedule(run);
+    }
+    if (supervisor.isHeapLow()) {
+      resting.keySet().stream()
+          .filter(run -> run.supervision.isLarge())
+          .toList()
+          .forEach(this::forget);
     }
     while (resting.size() > MOST_RESTING || isOlder(resting, FORGET_AFTER_MILLIS)) {
       forget(resting.firstEntry().getKey());

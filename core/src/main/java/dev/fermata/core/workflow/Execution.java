@@ -18,6 +18,7 @@ import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.matching.Lookout;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ public final class Execution {
   public static final class DamagedCheckpoint extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    DamagedCheckpoint(RuntimeException cause) {
+    public DamagedCheckpoint(RuntimeException cause) {
       super(cause.getMessage(), cause);
     }
   }
@@ -52,6 +53,9 @@ public final class Execution {
   /** In terms of {@link #effort}. */
   private long checkpointDue;
 
+  private long sliceEnd;
+  private int sliceMoves;
+  private boolean preempted;
   private boolean started;
   private @Nullable Pause end;
 
@@ -91,13 +95,18 @@ public final class Execution {
     calls.answer(answer);
   }
 
-  /** Runs until it needs something, has used up a slice, or ends. A replay is never cut short. */
+  /** Runs until it needs something, has used up a slice, or ends. A slice includes any replay. */
   public Pause run(long wallMillis) {
+    return run(wallMillis, () -> false);
+  }
+
+  /** The same, but it also pauses after any move once {@code shouldYield} says so. */
+  public Pause run(long wallMillis, BooleanSupplier shouldYield) {
     if (end != null) {
       return end;
     }
     try {
-      return slice(wallMillis);
+      return slice(wallMillis, shouldYield);
     } catch (Halt halt) {
       end = Stop.of(halt).pause();
     } catch (IllegalArgumentException | ArithmeticException e) {
@@ -137,7 +146,10 @@ public final class Execution {
     return calls.hasUrgentNews() || effort() >= checkpointDue;
   }
 
-  /** What it has done since the last drain. May be called after any pause but a look. */
+  /**
+   * What it has done since the last drain. May be called after any pause but a look or a
+   * preemption.
+   */
   public Progress drain() {
     var progress = Progress.newBuilder();
     journal.drainInto(progress);
@@ -148,6 +160,29 @@ public final class Execution {
       }
     }
     return progress.build();
+  }
+
+  /** The line at which its oldest waiting branch waits. */
+  public Location location() {
+    return interpreter.tree().branches().stream()
+        .map(Branch::location)
+        .filter(location -> !location.equals(Location.UNKNOWN))
+        .findFirst()
+        .orElse(Location.UNKNOWN);
+  }
+
+  /** Makes the next drain take a checkpoint. */
+  public void checkpointSoon() {
+    checkpointDue = 0;
+  }
+
+  /**
+   * Replaces the program's objects by those of the checkpoint that the last drain took, so that
+   * they hold no more memory than that does.
+   */
+  public void reloadCheckpoint() {
+    calls = calls.detachedCopy();
+    interpreter = restore(interpreter.start());
   }
 
   /** The earliest event that any of these, from {@link #claims}, rests on. */
@@ -167,15 +202,19 @@ public final class Execution {
         program, interpreter.start(), checkpoint, journal.before(event), calls.detachedCopy());
   }
 
-  private Pause slice(long wallMillis) {
+  private Pause slice(long wallMillis, BooleanSupplier shouldYield) {
     if (!started) {
       started = true;
       interpreter.tree().fork(null, program.root(interpreter));
     }
-    // A worker that runs on without draining gets another whole slice.
-    long sliceEnd = effort() < checkpointDue ? checkpointDue : effort() + interval();
+    if (!preempted) {
+      // A worker that runs on without draining gets another whole slice.
+      sliceEnd = effort() < checkpointDue ? checkpointDue : effort() + interval();
+      sliceMoves = 0;
+    }
+    preempted = false;
     var moves = new Moves(interpreter, calls, journal);
-    for (int made = 0; ; made++) {
+    for (int first = sliceMoves; ; sliceMoves++) {
       var root = interpreter.returnedRoot();
       if (root != null) {
         end = returned(root, wallMillis);
@@ -185,8 +224,12 @@ public final class Execution {
       if (find != null) {
         return new Pause.Looking(find);
       }
-      if (journal.expected() == null && (effort() >= sliceEnd || made >= SLICE_MOVES)) {
+      if (journal.expected() == null && (effort() >= sliceEnd || sliceMoves >= SLICE_MOVES)) {
         return new Pause.Yielded();
+      }
+      if (sliceMoves > first && shouldYield.getAsBoolean()) {
+        preempted = true;
+        return new Pause.Preempted();
       }
       try {
         if (!moves.next(wallMillis)) {
@@ -259,8 +302,7 @@ public final class Execution {
     progress.setCheckpoint(checkpoint);
     journal.checkpointed();
     if (program.resumesAtEveryWait()) {
-      calls = calls.detachedCopy();
-      interpreter = restore(interpreter.start());
+      reloadCheckpoint();
     }
   }
 

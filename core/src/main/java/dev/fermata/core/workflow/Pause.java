@@ -14,6 +14,9 @@ public sealed interface Pause {
   /** Its slice is used up. It can go on once its progress is drained. */
   record Yielded() implements Pause {}
 
+  /** It was asked to let go of the thread in the middle of a slice. Just run it again. */
+  record Preempted() implements Pause {}
+
   /**
    * Every branch waits.
    *

@@ -39,7 +39,7 @@ public final class Program {
 
   /** Built in. Its one type takes the body of a transaction as its input. */
   public static final Program TRANSACTIONS =
-      new Program(ByteString.EMPTY, null, new TreeMap<>(), false);
+      new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false);
 
   private static final Host HOST =
       new Host(
@@ -65,6 +65,7 @@ public final class Program {
   }
 
   private final ByteString hash;
+  private final ByteString jar;
   private final @Nullable Suspendable code;
   private final SortedMap<String, Entry> workflows;
   private final Map<Class<?>, Entry> tasks = new HashMap<>();
@@ -72,10 +73,12 @@ public final class Program {
 
   private Program(
       ByteString hash,
+      ByteString jar,
       @Nullable Suspendable code,
       SortedMap<String, Entry> workflows,
       boolean resumesAtEveryWait) {
     this.hash = hash;
+    this.jar = jar;
     this.code = code;
     this.workflows = workflows;
     this.resumesAtEveryWait = resumesAtEveryWait;
@@ -101,7 +104,7 @@ public final class Program {
       var workflows = new TreeMap<String, Entry>();
       workflowsIn(code.classes())
           .forEach((type, method) -> workflows.put(type, code.entry(method)));
-      return new Program(Digests.sha256(jar), code, workflows, false);
+      return new Program(Digests.sha256(jar), jar, code, workflows, false);
     } catch (ProgramRefusedException e) {
       throw new Refused(e.problems().stream().map(Problem::toString).toList());
     } catch (LinkageError | TypeNotPresentException e) {
@@ -119,12 +122,17 @@ public final class Program {
    * go on from that. For tests: it finds what cannot be saved long before a real run would.
    */
   public Program resumingAtEveryWait() {
-    return new Program(hash, code, workflows, code != null);
+    return new Program(hash, jar, code, workflows, code != null);
   }
 
   /** The SHA-256 of its JAR. */
   public ByteString hash() {
     return hash;
+  }
+
+  /** Empty for a built-in program, which runs no user's code. */
+  public ByteString jar() {
+    return jar;
   }
 
   public Set<String> types() {

@@ -19,7 +19,7 @@ final class BackRoom {
   private static final int MOST_WAITING = 32;
   private static final Executor THREAD =
       new ThreadPoolExecutor(
-          0,
+          1,
           1,
           1,
           MINUTES,

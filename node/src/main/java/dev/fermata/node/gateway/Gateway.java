@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.joining;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.lane.Admin;
+import dev.fermata.core.sandbox.Guard;
 import dev.fermata.http.Request;
 import dev.fermata.http.Server;
 import dev.fermata.node.loop.LaneLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * One lane's share of the HTTP port. A connection stays on the lane that it was dealt to, so a
@@ -25,15 +27,24 @@ public final class Gateway implements Request.Handler {
   private final List<Route> routes = new ArrayList<>();
   private int openRequests;
 
+  /**
+   * @param guards gives the calling thread's guard, for replaying programs
+   */
   public Gateway(
-      LaneLoop loop, Door door, Desk desk, Admin admin, Inspector inspector, Meters meters) {
+      LaneLoop loop,
+      Door door,
+      Desk desk,
+      Admin admin,
+      Inspector inspector,
+      Meters meters,
+      Supplier<Guard> guards) {
     this.loop = loop;
     this.door = door;
     this.meters = meters;
     routes.addAll(new DeskRoutes(desk).routes());
     routes.addAll(new AdminRoutes(admin).routes());
     var backRoom = new BackRoom(loop);
-    routes.addAll(new InspectRoutes(inspector, backRoom).routes());
+    routes.addAll(new InspectRoutes(inspector, backRoom, guards).routes());
     routes.addAll(new ConsoleRoutes(backRoom).routes());
     routes.add(meters.route(loop));
   }

@@ -8,10 +8,12 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.route.Outcome;
+import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.schema.Browse;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the console and the commands ask in order to look inside. */
@@ -21,8 +23,10 @@ final class InspectRoutes {
 
   private final Inspector inspector;
   private final BackRoom backRoom;
+  private final Supplier<Guard> guards;
 
-  InspectRoutes(Inspector inspector, BackRoom backRoom) {
+  InspectRoutes(Inspector inspector, BackRoom backRoom, Supplier<Guard> guards) {
+    this.guards = guards;
     this.inspector = inspector;
     this.backRoom = backRoom;
   }
@@ -47,7 +51,9 @@ final class InspectRoutes {
   }
 
   private void inspect(Exchange exchange) {
-    inspector.inspect(exchange.subject(), answering(exchange, Reports::inspection));
+    inspector.inspect(
+        exchange.subject(),
+        answering(exchange, dossier -> Reports.inspection(dossier, guards.get())));
   }
 
   private void activity(Exchange exchange) {

@@ -8,6 +8,9 @@ import dev.fermata.core.inspect.Activity;
 import dev.fermata.core.inspect.Dossier;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.program.Jars;
+import dev.fermata.core.sandbox.Guard;
+import dev.fermata.core.sandbox.Overrun;
+import dev.fermata.core.sandbox.Usage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
 import java.io.IOException;
@@ -16,11 +19,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON of looking inside. Records are written by reflection, so this is not for a lane. */
 final class Reports {
   private static final ObjectMapper RECORDS = new ObjectMapper();
+
+  private static final Guard.Limits REPLAY_LIMITS =
+      new Guard.Limits(2_000, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8));
 
   private Reports() {}
 
@@ -49,7 +56,7 @@ final class Reports {
   }
 
   /** Fields are picked one by one, since a start also holds the workflow's secret. */
-  static ByteString inspection(Dossier dossier) {
+  static ByteString inspection(Dossier dossier, Guard guard) {
     var start =
         Objects.requireNonNullElse(dossier.history(), History.getDefaultInstance()).getStart();
     return Documents.object(
@@ -65,8 +72,20 @@ final class Reports {
             write(json, incident);
           }
           json.writeEndArray();
-          write(json, "portrait", dossier.portray());
+          writePortrait(json, dossier, guard);
         });
+  }
+
+  private static void writePortrait(JsonGenerator json, Dossier dossier, Guard guard)
+      throws IOException {
+    try {
+      var portrait =
+          guard.call(new Usage(""), REPLAY_LIMITS, () -> Optional.ofNullable(dossier.portray()));
+      write(json, "portrait", portrait.orElse(null));
+    } catch (Overrun overrun) {
+      json.writeNullField("portrait");
+      json.writeStringField("replayStopped", overrun.getMessage() + ".");
+    }
   }
 
   /** One whose event was later undone belongs just before the rewind that undid it. */

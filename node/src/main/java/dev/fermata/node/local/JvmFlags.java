@@ -1,6 +1,7 @@
 package dev.fermata.node.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.fermata.node.sandbox.WatchdogFlags;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,6 @@ public final class JvmFlags {
     var flags =
         new ArrayList<>(
             List.of(
-                "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:MaxRAMPercentage=" + percentOfMemory,
                 // Memory is dearest when first touched, so the heap should not shrink and grow.
@@ -56,8 +56,9 @@ public final class JvmFlags {
                 // compiled.
                 "-XX:-OmitStackTraceInFastThrow",
                 // Otherwise a pause can last as long as a write to a busy disk.
-                "-XX:+PerfDisableSharedMem",
-                "-XX:+ExitOnOutOfMemoryError"));
+                "-XX:+PerfDisableSharedMem"));
+    // No ExitOnOutOfMemoryError: a program that gets that error is only moved to a sandbox.
+    flags.addAll(WatchdogFlags.ALL);
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
       long heapBytes = memoryBytes() / 100 * percentOfMemory;
       boolean roomy =

@@ -17,6 +17,8 @@ import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.Pace;
 import dev.fermata.node.loop.Threads;
+import dev.fermata.node.sandbox.Containment;
+import dev.fermata.node.sandbox.Watchdog;
 import dev.fermata.node.storage.Storage;
 import dev.fermata.node.transport.Address;
 import dev.fermata.node.transport.Directory;
@@ -65,6 +67,7 @@ final class Node {
   private final Directory directory;
   private final Threads threads;
   private final ReplicaMetrics replicaMetrics;
+  private final Containment containment;
   private final List<Lane> lanes = new ArrayList<>();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
@@ -79,6 +82,7 @@ final class Node {
     var opening =
         supplyAsync(
             () -> Storage.open(options.data, pace::restAfterSync), Thread.ofPlatform()::start);
+    Thread.ofPlatform().start(Watchdog::prepare);
     var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
     threads = new Threads(options.lanes().count(), pace, Halt::because);
 
@@ -86,6 +90,8 @@ final class Node {
     var metrics = new Metrics(outcomeOf(metering).registry());
     replicaMetrics = new ReplicaMetrics(outcomeOf(metering).registry());
     StorageMetrics.register(outcomeOf(metering).registry(), storage);
+    containment =
+        new Containment(options.data, options.sandboxes(), outcomeOf(metering).registry());
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
     var commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
@@ -119,7 +125,11 @@ final class Node {
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), REPLICATION);
           logs.countWith(replicaMetrics);
           var outside = new HttpOutside(threads.vertx(), loop, serviceHeaders, shareOfSockets());
-          var lane = new Lane(commons, index, loop, network, logs, outside);
+          var lane =
+              new Lane(commons, index, loop, network, logs, outside, containment.forLane(loop));
+          if (index == 0) {
+            lane.announceSuspects(containment.suspects());
+          }
           network.deliverTo(lane);
           started.complete(lane);
         });
@@ -132,7 +142,15 @@ final class Node {
       var loop = threads.loops().get(index);
       var lane = lanes.get(index);
       meters.watch(index, loop);
-      var gateway = new Gateway(loop, door, lane.desk(), lane.admin(), lane.inspector(), meters);
+      var gateway =
+          new Gateway(
+              loop,
+              door,
+              lane.desk(),
+              lane.admin(),
+              lane.inspector(),
+              meters,
+              containment.watchdog()::guard);
       servers.add(gateway.server(shareOfSockets()));
     }
     try {

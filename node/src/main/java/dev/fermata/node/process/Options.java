@@ -5,6 +5,7 @@ import dev.fermata.core.lane.Settings;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.node.sandbox.SandboxPool;
 import dev.fermata.node.transport.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -134,6 +135,21 @@ final class Options {
       })
   @Nullable Boolean prelude;
 
+  @Option(
+      names = "--sandbox-cpu",
+      paramLabel = "TIME",
+      converter = Times.class,
+      description =
+          "The CPU time that a heavy workflow gets in a child process, before it is paused.")
+  Duration sandboxCpu = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--sandbox-heap",
+      paramLabel = "MIB",
+      description =
+          "The heap of such a process. Default: a quarter of the node's, from 256 to 1024.")
+  @Nullable Integer sandboxHeap;
+
   @Mixin Locks locks = new Locks();
 
   @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
@@ -182,6 +198,16 @@ final class Options {
       throw new IllegalArgumentException("--scrub-rate must be at least 1.");
     }
     return (long) scrubMib << 20;
+  }
+
+  /** At least two processes, so that one runaway keeps no honest workflow waiting. */
+  SandboxPool.Limits sandboxes() {
+    int usual = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 4, 256, 1024);
+    int heap = sandboxHeap == null ? usual : sandboxHeap;
+    if (heap < 64 || sandboxCpu.toSeconds() < 1) {
+      throw new IllegalArgumentException("A sandbox needs at least 64 MiB of heap and 1s of CPU.");
+    }
+    return new SandboxPool.Limits(Math.clamp(cores() / 4, 2, 4), heap, sandboxCpu);
   }
 
   boolean playsPrelude() {

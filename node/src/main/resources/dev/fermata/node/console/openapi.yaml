@@ -523,6 +523,9 @@ components:
                   undone: { type: integer }
                   worker: { type: string }
             portrait: { $ref: '#/components/schemas/Portrait' }
+            replayStopped:
+              type: string
+              description: Why there is no portrait, if replaying the program took too much time or memory.
 
     Portrait:
       description: Null once the journal is purged. Long lists and texts are cut short.

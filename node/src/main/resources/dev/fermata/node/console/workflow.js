@@ -47,8 +47,9 @@ function summary(workflow, cancel) {
     [workflow.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)));
 }
 
-function details({ portrait, state, events, incidents, input, result }) {
+function details({ portrait, replayStopped, state, events, incidents, input, result }) {
   const json = (title, value) => value !== null && card(title, h('pre', {}, JSON.stringify(value, null, 2)));
+  if (replayStopped) return [note(`It is too heavy to replay here. ${replayStopped}`), json('Input', input)];
   if (!portrait) return [note('Its journal has been purged.'), json('Result', result)];
   const isPart = portrait.from > 0 || portrait.until < events;
   return [

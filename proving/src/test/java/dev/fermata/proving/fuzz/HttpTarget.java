@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.fermata.core.sandbox.Guard;
 import dev.fermata.http.Port;
 import dev.fermata.memory.SoloCluster;
 import dev.fermata.node.gateway.Door;
@@ -191,7 +192,9 @@ final class HttpTarget implements Target {
     var lane = cluster.lane();
     shop.open(cluster.scheduler(), lane);
     var door = new Door.Loopback("127.0.0.1");
-    var gateway = new Gateway(loop(), door, lane.desk(), lane.admin(), lane.inspector(), METERS);
+    var gateway =
+        new Gateway(
+            loop(), door, lane.desk(), lane.admin(), lane.inspector(), METERS, () -> Guard.NONE);
     try {
       var anyPort = new InetSocketAddress("127.0.0.1", 0);
       address = Port.open(threads.vertx(), anyPort, List.of(gateway.server(99)));

@@ -3,6 +3,7 @@ package dev.fermata.proving.simulation.world;
 import dev.fermata.core.lane.Lane;
 import dev.fermata.core.lane.Settings;
 import dev.fermata.core.port.Logs;
+import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.shard.Shard;
@@ -72,7 +73,9 @@ public final class Computer {
             settings,
             records,
             loop -> replicasOn(loop, originMillis),
-            fleet.outside);
+            fleet.outside,
+            loop ->
+                shape.stopsPrograms() ? SimulatedIsolation.on(loop, fleet::load) : Isolation.NONE);
     fleet.onStarted(this);
   }
 

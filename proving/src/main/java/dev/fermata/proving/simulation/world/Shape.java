@@ -50,6 +50,11 @@ public record Shape(
     return List.of(0, 1, Settings.HUNCH_AFTER).get((shards + stores) % 3);
   }
 
+  /** In a third of the runs, programs are stopped at random and go on in sandboxes. */
+  boolean stopsPrograms() {
+    return (shards + workers + mostLanes) % 3 == 0;
+  }
+
   Lanes lanes(Dice dice) {
     int count = dice.between(1, mostLanes);
     return new Lanes(count, dice.between(1, count), dice.between(1, count));

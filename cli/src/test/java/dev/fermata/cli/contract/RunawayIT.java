@@ -1,0 +1,126 @@
+package dev.fermata.cli.contract;
+
+import static dev.fermata.cli.contract.Cli.fermata;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.node.local.LocalCluster;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No code of a user's can stop a node, or the other work on it. */
+class RunawayIT {
+  private static final List<String> PAUSED =
+      List.of(
+          "leak",
+          "leakInsideTheJdk",
+          "hugeText",
+          "removeAll",
+          "backtrack",
+          "search",
+          "scale",
+          "nestedHash",
+          "steady",
+          "slowInput",
+          "slowKey",
+          "slowMessage");
+
+  private static final List<String> HALTED = List.of("hugeArray", "recursion");
+
+  @TempDir static Path dir;
+  private static LocalCluster cluster;
+  private static Http http;
+
+  private final AtomicInteger bystanders = new AtomicInteger();
+
+  @BeforeAll
+  static void start() throws IOException {
+    fermata(
+            "up",
+            "--dir",
+            dir.resolve("cluster"),
+            "--port",
+            0,
+            "--shards",
+            3,
+            "--node-flag=--sandbox-cpu=2s",
+            "--node-flag=--sandbox-heap=256")
+        .succeeds();
+    cluster = LocalCluster.open(dir.resolve("cluster"));
+    http = new Http(cluster.urls(), HttpClient.Version.HTTP_1_1);
+    deploy(Culprits.class).succeeds();
+  }
+
+  @AfterAll
+  static void stop() {
+    try (var running = cluster) {
+      assertThat(running.members()).allMatch(member -> running.isRunning(member.id()));
+    }
+  }
+
+  private static Cli deploy(Class<?> program) throws IOException {
+    var jar = Files.write(dir.resolve("program.jar"), Program.pack(List.of(program)).toByteArray());
+    return fermata("deploy", jar, "--cluster", cluster.urls().getFirst());
+  }
+
+  private static void start(String id, String type) {
+    var input = type.equals("slowInput") ? "{'n': 1}" : "{}";
+    http.put("/v1/workflows/" + id, "{'type': '%s', 'input': %s}".formatted(type, input)).is(202);
+  }
+
+  /** Its status once it has ended or is paused. Other work must commit meanwhile. */
+  private JsonNode fateOf(String id) {
+    while (true) {
+      var other = "by-" + id + bystanders.incrementAndGet();
+      var put = "{'put': [{'channel': 'other', 'key': '" + other + "', 'tuple': {}}]}";
+      assertThat(http.transact(other, put).path("state").asText()).isEqualTo("committed");
+      var status = http.get("/v1/workflows/" + id + "?wait=100ms").is(200);
+      if (status.hasNonNull("paused") || !status.path("state").asText().equals("running")) {
+        return status;
+      }
+    }
+  }
+
+  @Test
+  void everyRunawayIsStoppedAtItsLine() {
+    PAUSED.forEach(type -> start(type, type));
+    HALTED.forEach(type -> start(type, type));
+
+    for (var id : PAUSED) {
+      var status = fateOf(id);
+      assertThat(status.toString()).containsPattern("Culprits.java:\\d+: the code used more");
+    }
+    for (var id : HALTED) {
+      assertThat(fateOf(id).path("detail").asText()).as(id).containsPattern("Culprits.java:\\d+");
+    }
+    assertThat(http.get("/v1/inspections/backtrack").is(200).path("replayStopped").asText())
+        .containsPattern("Culprits.java:\\d+");
+  }
+
+  @Test
+  void heavyButHonestWorkCommits() {
+    start("scan", "scan");
+    start("heavy", "heavy");
+    http.transact("in", "{'put': [{'channel': 'counts', 'key': 'in', 'tuple': {'n': 5}}]}");
+
+    assertThat(fateOf("scan").path("result").asInt()).isEqualTo(12_000);
+    assertThat(fateOf("heavy").path("result").asInt()).isEqualTo((20 << 20) + 6);
+    assertThat(http.read("{'channel': 'counts'}").at("/results/0").findValuesAsText("key"))
+        .containsExactly("out");
+  }
+
+  @Test
+  void aProgramThatNeverFinishesLoadingIsRefused() throws IOException {
+    assertThat(deploy(SlowConstant.class).fails())
+        .containsPattern("SlowConstant.java:\\d+: loading the program took more than");
+  }
+}

@@ -1,0 +1,71 @@
+package dev.fermata.core.sandbox;
+
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Pause;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link Execution}, on the lane or in a sandbox. Its methods mean what they mean there. Those
+ * that run the program may throw {@link Lost} or {@link Runaway}, which both end the handle.
+ */
+public interface ExecutionHandle {
+  /** The execution is gone. Load the workflow again. */
+  final class Lost extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Lost() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** The workflow cannot run even in a sandbox. The message says where and why, for its author. */
+  final class Runaway extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Runaway(String detail) {
+      super(detail, null, false, false);
+    }
+  }
+
+  /** Whether {@link #run} can be called. If not, call {@link #prepare} first. */
+  default boolean isReady() {
+    return true;
+  }
+
+  /** Calls back when it is ready. Tell it nothing between that and the call of {@link #run}. */
+  default void prepare(long wallMillis, Runnable then) {
+    then.run();
+  }
+
+  Pause run(long wallMillis);
+
+  void answer(Answer answer);
+
+  void found(Found found);
+
+  void lookAgain();
+
+  List<Claim> claims();
+
+  boolean needsCheck();
+
+  void checked();
+
+  boolean mustAppend();
+
+  Progress drain();
+
+  long firstEventBehind(List<Claim> stale);
+
+  @Nullable ExecutionHandle rewind(long event);
+
+  int replayed();
+
+  /** Lets go of the sandbox, if it has one. */
+  default void close() {}
+}

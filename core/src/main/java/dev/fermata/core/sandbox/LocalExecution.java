@@ -1,0 +1,86 @@
+package dev.fermata.core.sandbox;
+
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Pause;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An execution on the lane. Whatever may call the user's code is guarded. */
+record LocalExecution(Execution execution, Supervision supervision) implements ExecutionHandle {
+  @Override
+  public Pause run(long wallMillis) {
+    return supervision.guarded(() -> execution.run(wallMillis, supervision::shouldYield));
+  }
+
+  @Override
+  public Progress drain() {
+    var progress = supervision.guarded(execution::drain);
+    // Allocation counts garbage too. After a reload from a checkpoint the count can start afresh.
+    if (progress.hasCheckpoint() && supervision.shouldShedGarbage()) {
+      supervision.usage.clearBytes();
+      supervision.guarded(
+          () -> {
+            execution.reloadCheckpoint();
+            return execution;
+          });
+    }
+    return progress;
+  }
+
+  @Override
+  public @Nullable ExecutionHandle rewind(long event) {
+    supervision.usage.clearBytes();
+    var rewound = supervision.guarded(() -> Optional.ofNullable(execution.rewind(event)));
+    return rewound.map(earlier -> new LocalExecution(earlier, supervision)).orElse(null);
+  }
+
+  @Override
+  public void answer(Answer answer) {
+    execution.answer(answer);
+  }
+
+  @Override
+  public void found(Found found) {
+    execution.found(found);
+  }
+
+  @Override
+  public void lookAgain() {
+    execution.lookAgain();
+  }
+
+  @Override
+  public List<Claim> claims() {
+    return execution.claims();
+  }
+
+  @Override
+  public boolean needsCheck() {
+    return execution.needsCheck();
+  }
+
+  @Override
+  public void checked() {
+    execution.checked();
+  }
+
+  @Override
+  public boolean mustAppend() {
+    return execution.mustAppend();
+  }
+
+  @Override
+  public long firstEventBehind(List<Claim> stale) {
+    return execution.firstEventBehind(stale);
+  }
+
+  @Override
+  public int replayed() {
+    return execution.replayed();
+  }
+}

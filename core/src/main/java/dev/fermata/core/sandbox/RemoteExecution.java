@@ -1,0 +1,173 @@
+package dev.fermata.core.sandbox;
+
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.journal.SavedChannels.Grounded;
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Pause;
+import dev.fermata.core.workflow.Program;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An execution in a sandbox. What it is told is sent with the next request, and each response holds
+ * all that the worker may ask until the one after. It gives the sandbox back as soon as the
+ * workflow waits or ends, so after a wait it is {@linkplain Lost lost} and must be loaded again.
+ */
+final class RemoteExecution implements ExecutionHandle {
+  private final Sandbox sandbox;
+  private final Supervision supervision;
+  private final int replayed;
+
+  private SandboxRequest.Builder next;
+  private Sandbox.@Nullable Session session;
+  private boolean closed;
+
+  /** The last response, and whether {@link #run} has yet to return it. */
+  private SandboxResponse response = SandboxResponse.getDefaultInstance();
+
+  private boolean fresh;
+  private Progress undrained = Progress.getDefaultInstance();
+
+  RemoteExecution(Sandbox sandbox, Supervision supervision, Program program, History history) {
+    this.sandbox = sandbox;
+    this.supervision = supervision;
+    replayed = (int) (history.getUntil() - history.getCheckpoint().getAt());
+    next = SandboxRequest.newBuilder().setJar(program.jar()).setHistory(history);
+  }
+
+  @Override
+  public boolean isReady() {
+    return fresh || closed;
+  }
+
+  @Override
+  public void prepare(long wallMillis, Runnable then) {
+    var request = next.setWallMillis(wallMillis).setUsedMillis(supervision.usedMillis()).build();
+    next = SandboxRequest.newBuilder();
+    if (session == null) {
+      session = sandbox.open(false);
+    }
+    session.ask(
+        request,
+        answer -> {
+          response = answer;
+          fresh = true;
+          undrained = answer.getProgress();
+          supervision.usage.add(answer.getUsedMillis(), 0);
+          if (!answer.hasLooking() && !answer.hasYielded()) {
+            close();
+          }
+          then.run();
+        });
+  }
+
+  @Override
+  public Pause run(long wallMillis) {
+    if (!fresh && !response.hasReturned() && !response.hasAborted()) {
+      throw new Lost();
+    }
+    fresh = false;
+    return switch (response.getOutcomeCase()) {
+      case LOOKING -> new Pause.Looking(response.getLooking());
+      case YIELDED -> new Pause.Yielded();
+      case WAITING -> new Pause.Waiting(response.getWaiting().getBlockedOnList());
+      case RETURNED ->
+          new Pause.Returned(
+              response.getReturned().getEnding(), response.getReturned().getDeltasList());
+      case ABORTED -> new Pause.Aborted(response.getAborted());
+      case OVERRUN -> throw supervision.overranSandbox(response.getOverrun());
+      case CRASHED -> throw supervision.crashedSandbox(response.getCrashed());
+      case REVOKED -> throw new Lost();
+      case DAMAGED ->
+          throw new Execution.DamagedCheckpoint(new IllegalStateException(response.getDamaged()));
+      case BUG, LOADED, OUTCOME_NOT_SET -> throw new IllegalStateException(response.getBug());
+    };
+  }
+
+  @Override
+  public void answer(Answer answer) {
+    next.addAnswers(answer);
+  }
+
+  @Override
+  public void found(Found found) {
+    next.setFound(found);
+  }
+
+  @Override
+  public void lookAgain() {
+    next.setLookAgain(true);
+  }
+
+  @Override
+  public void checked() {
+    next.setChecked(true);
+  }
+
+  @Override
+  public List<Claim> claims() {
+    return response.getClaimsList().stream().map(Grounded::getClaim).toList();
+  }
+
+  @Override
+  public boolean needsCheck() {
+    return response.getNeedsCheck();
+  }
+
+  /** The sandbox has drained its progress already, and keeps no copy. */
+  @Override
+  public boolean mustAppend() {
+    return true;
+  }
+
+  /** A workflow that has ended is drained once for each attempt to commit it. */
+  @Override
+  public Progress drain() {
+    var drained = undrained;
+    long end = drained.getSegment().getFrom() + drained.getSegment().getCount();
+    undrained = Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(end)).build();
+    return drained;
+  }
+
+  @Override
+  public long firstEventBehind(List<Claim> stale) {
+    var firstEvents = new HashMap<Pattern, Long>();
+    for (var grounded : response.getClaimsList()) {
+      firstEvents.put(grounded.getClaim().getPattern(), grounded.getFirstEvent());
+    }
+    return stale.stream()
+        .mapToLong(claim -> Objects.requireNonNullElse(firstEvents.get(claim.getPattern()), 0L))
+        .min()
+        .orElse(0);
+  }
+
+  @Override
+  public @Nullable ExecutionHandle rewind(long event) {
+    close();
+    return null;
+  }
+
+  @Override
+  public int replayed() {
+    return replayed;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.fermata.core.sandbox;
+
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import java.util.function.Consumer;
+
+/**
+ * One lane's access to child processes that each run a {@link SandboxServer}. A process serves one
+ * session at a time, so whatever happens to it is that session's doing.
+ */
+public interface Sandbox {
+  /** A sequence of requests to one process. One that is idle while others wait is revoked. */
+  interface Session {
+    /** The answer comes later, on the lane, exactly once. One request is open at a time. */
+    void ask(SandboxRequest request, Consumer<SandboxResponse> then);
+
+    void close();
+  }
+
+  /** The session waits its turn for a process. An urgent one goes first. */
+  Session open(boolean urgent);
+}

@@ -1,0 +1,140 @@
+package dev.fermata.core.sandbox;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.program.Loading;
+import dev.fermata.core.schema.journal.SavedChannels.Grounded;
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Pause;
+import dev.fermata.core.workflow.Program;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What runs inside a sandbox: one program and one execution at a time. */
+public final class SandboxServer {
+  /** A workflow gets this fraction of its time at a line where another has just run away. */
+  private static final int RUNAWAY_LINE_DIVISOR = 30;
+
+  private final Guard guard;
+  private final Function<ByteString, Loading> loader;
+  private final long maxCpuMillis;
+
+  private ByteString jar = ByteString.EMPTY;
+  private @Nullable Program program;
+  private @Nullable Execution execution;
+
+  public SandboxServer(Guard guard, Function<ByteString, Loading> loader, long maxCpuMillis) {
+    this.guard = guard;
+    this.loader = loader;
+    this.maxCpuMillis = maxCpuMillis;
+  }
+
+  public SandboxResponse serve(SandboxRequest request) {
+    var usage = new Usage(request.getHistory().getStart().getWorkflow());
+    var response = SandboxResponse.newBuilder();
+    if (!request.getJar().isEmpty()) {
+      jar = request.getJar();
+      program = null;
+    }
+    if (request.hasHistory() || request.getLoadOnly()) {
+      execution = null;
+    }
+    try {
+      if (program == null) {
+        var limits = new Guard.Limits(maxCpuMillis, Long.MAX_VALUE);
+        program = guard.call(new Usage(usage.workflow()), limits, this::load).orElse(null);
+      }
+      if (request.getLoadOnly()) {
+        response.setLoaded(true); // A node finds for itself what the loader refuses.
+      } else {
+        response = guard.call(usage, limitsFor(request), () -> run(request));
+      }
+    } catch (Overrun overrun) {
+      response
+          .getOverrunBuilder()
+          .setMemory(overrun.isMemory())
+          .setLocation(locationOf(overrun))
+          .setLimit(overrun.isMemory() ? overrun.limit() : cpuLimitInWords(request, usage));
+    } catch (Execution.DamagedCheckpoint damage) {
+      response.setDamaged(String.valueOf(damage.getMessage()));
+    } catch (RuntimeException bug) {
+      response.setBug(bug.toString());
+    }
+    if (!response.hasLooking() && !response.hasYielded()) {
+      execution = null;
+    }
+    return response.setUsedMillis(usage.cpuMillis()).build();
+  }
+
+  /** It may have been stopped between two steps, with no line of the program on the stack. */
+  private String locationOf(Overrun overrun) {
+    return execution != null && overrun.location().equals(Overrun.NOWHERE)
+        ? execution.location().toString()
+        : overrun.location();
+  }
+
+  private Optional<Program> load() {
+    return loader.apply(jar) instanceof Loading.Accepted(var accepted)
+        ? Optional.of(accepted)
+        : Optional.empty();
+  }
+
+  private Guard.Limits limitsFor(SandboxRequest request) {
+    return new Guard.Limits(
+        maxCpuMillis - request.getUsedMillis(),
+        Long.MAX_VALUE,
+        Set.copyOf(request.getRunawayLinesList()),
+        maxCpuMillis / RUNAWAY_LINE_DIVISOR - request.getUsedMillis());
+  }
+
+  private String cpuLimitInWords(SandboxRequest request, Usage usage) {
+    boolean early = program != null && request.getUsedMillis() + usage.cpuMillis() < maxCpuMillis;
+    return early
+        ? "%d ms of CPU time, at a line where another workflow has just used %d ms"
+            .formatted(maxCpuMillis / RUNAWAY_LINE_DIVISOR, maxCpuMillis)
+        : maxCpuMillis + " ms of CPU time";
+  }
+
+  private SandboxResponse.Builder run(SandboxRequest request) {
+    if (request.hasHistory()) {
+      var loaded = Objects.requireNonNull(program, "a deployed program was refused");
+      execution = Execution.resume(loaded, request.getHistory());
+    }
+    var running = Objects.requireNonNull(execution, "the sandbox has no execution");
+    if (request.getChecked()) {
+      running.checked();
+    }
+    if (request.hasFound()) {
+      running.found(request.getFound());
+    }
+    request.getAnswersList().forEach(running::answer);
+    if (request.getLookAgain()) {
+      running.lookAgain();
+    }
+    var response = SandboxResponse.newBuilder();
+    switch (running.run(request.getWallMillis())) {
+      case Pause.Looking(var find) -> {
+        return response.setLooking(find);
+      }
+      case Pause.Yielded _ -> response.setYielded(true);
+      case Pause.Waiting(var blockedOn) -> {
+        response.getWaitingBuilder().addAllBlockedOn(blockedOn);
+        running.checkpointSoon(); // Or the next load would repeat the heavy work.
+      }
+      case Pause.Returned(var ending, var deltas) ->
+          response.getReturnedBuilder().setEnding(ending).addAllDeltas(deltas);
+      case Pause.Aborted(var ending) -> response.setAborted(ending);
+      case Pause.Preempted _ -> throw new IllegalStateException("nobody asked it to yield");
+    }
+    for (var claim : running.claims()) {
+      long event = running.firstEventBehind(List.of(claim));
+      response.addClaims(Grounded.newBuilder().setClaim(claim).setFirstEvent(event));
+    }
+    return response.setNeedsCheck(running.needsCheck()).setProgress(running.drain());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.fermata.core.sandbox;
+
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Program;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides where one workflow runs, for as long as a worker has it in memory. */
+public final class Supervision {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervision.class);
+
+  /** A workflow that yields when asked, but keeps the lane this busy, moves to a sandbox too. */
+  private static final long MAX_LANE_MILLIS = 2_000;
+
+  /** While the heap is low, a workflow that has allocated more than this leaves the lane. */
+  private static final long SMALL_BYTES = 1 << 20;
+
+  /** One crash may be somebody else's doing, such as the kernel's when it is short of memory. */
+  private static final int MAX_CRASHES = 3;
+
+  final Usage usage;
+
+  private final Supervisor supervisor;
+  private final Guard guard;
+  private String type = "";
+  private boolean builtIn;
+  private boolean sandboxed;
+  private int crashes;
+  private String lastLocation = "";
+
+  Supervision(String workflow, Supervisor supervisor) {
+    this.supervisor = supervisor;
+    guard = supervisor.isolation.guard();
+    usage = new Usage(workflow);
+  }
+
+  /** See {@link Execution#resume}. Throws {@link ExecutionHandle.Lost} if restoring overruns. */
+  public ExecutionHandle open(Program program, History history) {
+    type = history.getStart().getType();
+    builtIn = program.jar().isEmpty();
+    usage.clearBytes();
+    sandboxed |= supervisor.suspects.contains(usage.workflow());
+    var sandbox = supervisor.isolation.sandbox();
+    if (sandboxed && !builtIn && sandbox != null) {
+      return new RemoteExecution(sandbox, this, program, history);
+    }
+    return new LocalExecution(guarded(() -> Execution.resume(program, history)), this);
+  }
+
+  /** Whether its type has lately overrun, so that it should run only between other work. */
+  public boolean isLikelyToOverrun() {
+    return !sandboxed && supervisor.hasStrikes(type);
+  }
+
+  /** Whether dropping its execution would help a heap that is low. */
+  public boolean isLarge() {
+    return usage.bytes() > SMALL_BYTES;
+  }
+
+  /** The workflow has reached its end. */
+  public void ended() {
+    if (!sandboxed) {
+      supervisor.removeStrike(type);
+    }
+  }
+
+  <T> T guarded(Supplier<T> code) {
+    if (builtIn) {
+      return code.get();
+    }
+    long cpuMillis = Math.min(supervisor.cpuLimit(type), MAX_LANE_MILLIS - usedMillis());
+    long maxBytes = guard.isHeapLow() ? SMALL_BYTES : supervisor.isolation.maxBytes();
+    try {
+      return guard.call(usage, new Guard.Limits(cpuMillis, maxBytes - usage.bytes()), code);
+    } catch (Overrun overrun) {
+      LOG.warn("{}: moves to a sandbox. {}.", usage.workflow(), overrun.getMessage());
+      lastLocation = overrun.location();
+      sandboxed = true;
+      usage.clearBytes();
+      supervisor.addStrike(type);
+      throw new ExecutionHandle.Lost();
+    }
+  }
+
+  boolean shouldYield() {
+    return guard.shouldYield();
+  }
+
+  boolean shouldShedGarbage() {
+    return usage.bytes() > supervisor.isolation.maxBytes() / 4;
+  }
+
+  long usedMillis() {
+    usage.forgive(supervisor.loop.millis());
+    return usage.cpuMillis();
+  }
+
+  RuntimeException overranSandbox(SandboxResponse.Overrun overrun) {
+    var advice =
+        overrun.getMemory()
+            ? "Look for a collection that only grows, or raise --sandbox-heap."
+            : "Look for an endless or quadratic computation, or raise --sandbox-cpu.";
+    var location = overrun.getLocation().equals(Overrun.NOWHERE) ? "" : overrun.getLocation();
+    return runaway(location, "the code used more than " + overrun.getLimit() + ". " + advice);
+  }
+
+  RuntimeException crashedSandbox(String why) {
+    LOG.warn("{}: its sandbox failed: {}", usage.workflow(), why);
+    return ++crashes < MAX_CRASHES
+        ? new ExecutionHandle.Lost()
+        : runaway("", "its sandbox failed " + crashes + " times: " + why + ".");
+  }
+
+  private RuntimeException runaway(String location, String what) {
+    var where = location.isEmpty() ? lastLocation : location;
+    var detail = where.isEmpty() ? what : where + ": " + what;
+    LOG.warn("{}: is a runaway, and will be paused. {}", usage.workflow(), detail);
+    return new ExecutionHandle.Runaway(detail);
+  }
+}

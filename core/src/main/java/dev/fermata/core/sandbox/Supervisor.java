@@ -1,0 +1,141 @@
+package dev.fermata.core.sandbox;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.StartOrBuilder;
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.workflow.Program;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one way by which a lane calls a user's code.
+ *
+ * <p>Runaways come in crowds, since one bug is in every workflow of its type. So each overrun is a
+ * <em>strike</em> against the type, and halves the time that its workflows get on the lane. A
+ * workflow that ends there takes one strike away, and so does each second without an overrun.
+ */
+public final class Supervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+
+  /** From one wait to the next. It is well below the silence after which a leader is replaced. */
+  private static final long MAX_STEP_MILLIS = 80;
+
+  private static final int MAX_STRIKES = 4;
+  private static final long STRIKE_MILLIS = 1_000;
+
+  final Isolation isolation;
+  final Suspects suspects;
+  final Loop loop;
+
+  private record Strikes(int count, long lastAt) {}
+
+  /** By the name of a deployed type. */
+  private final Map<String, Strikes> strikes = new HashMap<>();
+
+  public Supervisor(Isolation isolation, Suspects suspects, Loop loop) {
+    this.isolation = isolation;
+    this.suspects = suspects;
+    this.loop = loop;
+  }
+
+  public Supervision supervise(String workflow) {
+    return new Supervision(workflow, this);
+  }
+
+  /** The workflow was holding up a lane when its node died. */
+  public void suspect(String workflow) {
+    if (suspects.add(workflow)) {
+      LOG.warn("{}: was running when a node died, so it will run in a sandbox", workflow);
+    }
+  }
+
+  public boolean isHeapLow() {
+    return isolation.guard().isHeapLow();
+  }
+
+  /**
+   * See {@link Program#problemWith}, which runs the constructors of the input's records. If those
+   * overrun, or are likely to, it finds no problem, and leaves the input to the workflow's worker.
+   */
+  public Optional<String> problemWith(Program program, StartOrBuilder start) {
+    var type = start.getType();
+    if (program.jar().isEmpty()) {
+      return program.problemWith(type, start.getInput());
+    }
+    if (strikesOf(type) == MAX_STRIKES || suspects.contains(start.getWorkflow())) {
+      return Optional.empty();
+    }
+    try {
+      return isolation
+          .guard()
+          .call(
+              new Usage(start.getWorkflow()),
+              new Guard.Limits(cpuLimit(type), isolation.maxBytes()),
+              () -> program.problemWith(type, start.getInput()));
+    } catch (Overrun overrun) {
+      LOG.warn("{}: its input is not checked. {}.", start.getWorkflow(), overrun.getMessage());
+      addStrike(type);
+      return Optional.empty();
+    }
+  }
+
+  /** Loads a JAR in a sandbox, and tells why it is unsafe to load in a node, if it is. */
+  public void tryLoading(ByteString jar, Consumer<Optional<String>> then) {
+    var sandbox = isolation.sandbox();
+    if (sandbox == null) {
+      then.accept(Optional.empty());
+      return;
+    }
+    var session = sandbox.open(true);
+    session.ask(
+        SandboxRequest.newBuilder().setJar(jar).setLoadOnly(true).build(),
+        response -> {
+          session.close();
+          var overrun = response.getOverrun();
+          then.accept(
+              switch (response.getOutcomeCase()) {
+                case OVERRUN ->
+                    Optional.of(
+                        "%s: loading the program took more than %s. Compute less in static fields."
+                            .formatted(overrun.getLocation(), overrun.getLimit()));
+                case CRASHED ->
+                    Optional.of(
+                        "The process that tries a program failed: " + response.getCrashed());
+                default -> Optional.empty();
+              });
+        });
+  }
+
+  long cpuLimit(String type) {
+    return MAX_STEP_MILLIS >> strikesOf(type);
+  }
+
+  boolean hasStrikes(String type) {
+    return strikesOf(type) > 0;
+  }
+
+  void addStrike(String type) {
+    strikes.put(type, new Strikes(Math.min(strikesOf(type) + 1, MAX_STRIKES), loop.millis()));
+  }
+
+  void removeStrike(String type) {
+    strikes.computeIfPresent(type, (_, old) -> new Strikes(old.count - 1, old.lastAt));
+  }
+
+  private int strikesOf(String type) {
+    var record = strikes.isEmpty() ? null : strikes.get(type);
+    if (record == null) {
+      return 0;
+    }
+    long left = record.count - (loop.millis() - record.lastAt) / STRIKE_MILLIS;
+    if (left <= 0) {
+      strikes.remove(type);
+    }
+    return (int) Math.max(0, left);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.fermata.node.sandbox;
+
+import dev.fermata.core.program.Loading;
+import dev.fermata.core.sandbox.SandboxServer;
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+
+/** A sandbox process. It answers requests on its standard input, and ends with its node. */
+public final class SandboxMain {
+  /** Every node keeps a program's constants for as long as it keeps the program. */
+  private static final long MAX_PROGRAM_BYTES = 64 << 20;
+
+  private SandboxMain() {}
+
+  /** The argument is a workflow's limit, in milliseconds of CPU time. */
+  public static void main(String[] arguments) throws IOException {
+    // Standard input tells too, but is not read while a program runs.
+    var _ = ProcessHandle.current().parent().map(node -> node.onExit().thenRun(SandboxMain::halt));
+    var watchdog = new Watchdog((_, _) -> halt());
+    var server = new SandboxServer(watchdog.guard(), Loading::of, Long.parseLong(arguments[0]));
+    var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
+    for (SandboxRequest request;
+        (request = SandboxRequest.parseDelimitedFrom(System.in)) != null; ) {
+      var response = server.serve(request);
+      (response.hasLoaded() ? weighed(response) : response).writeDelimitedTo(out);
+      out.flush();
+    }
+  }
+
+  private static SandboxResponse weighed(SandboxResponse loaded) {
+    System.gc();
+    var runtime = Runtime.getRuntime();
+    if (runtime.totalMemory() - runtime.freeMemory() <= MAX_PROGRAM_BYTES) {
+      return loaded;
+    }
+    var overrun =
+        SandboxResponse.Overrun.newBuilder()
+            .setMemory(true)
+            .setLocation("its static fields")
+            .setLimit((MAX_PROGRAM_BYTES >> 20) + " MiB");
+    return SandboxResponse.newBuilder().setOverrun(overrun).build();
+  }
+
+  private static void halt() {
+    Runtime.getRuntime().halt(1);
+  }
+}

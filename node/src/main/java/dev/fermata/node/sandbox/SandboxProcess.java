@@ -1,0 +1,112 @@
+package dev.fermata.node.sandbox;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One child JVM, started when it is first needed and again after it has ended. */
+final class SandboxProcess {
+  /** The child stops a program by itself. Beyond this much more CPU time it has failed to. */
+  private static final Duration GRACE = Duration.ofSeconds(15);
+
+  private final SandboxPool.Limits limits;
+  private volatile @Nullable Process process;
+
+  /** The child's CPU time at which it is killed. Null between requests. */
+  private volatile @Nullable Duration killAt;
+
+  private ByteString loadedJar = ByteString.EMPTY;
+
+  SandboxProcess(SandboxPool.Limits limits) {
+    this.limits = limits;
+  }
+
+  /** Blocks until the child answers or ends. */
+  SandboxResponse ask(SandboxRequest request) {
+    try {
+      var child = process;
+      if (child == null || !child.isAlive()) {
+        loadedJar = ByteString.EMPTY;
+        process = child = start();
+      }
+      killAt = cpuOf(child).plus(limits.cpu()).plus(GRACE);
+      withoutKnownJar(request).writeDelimitedTo(child.getOutputStream());
+      child.getOutputStream().flush();
+      var response = SandboxResponse.parseDelimitedFrom(child.getInputStream());
+      return response == null ? crashed("the process ended without an answer") : response;
+    } catch (IOException e) {
+      return crashed(String.valueOf(e.getMessage()));
+    } finally {
+      killAt = null;
+    }
+  }
+
+  /** Any thread may call this. */
+  void killIfOverdue() {
+    var child = process;
+    var limit = killAt;
+    if (child != null && limit != null && cpuOf(child).compareTo(limit) > 0) {
+      child.destroyForcibly();
+    }
+  }
+
+  void stop() {
+    var child = process;
+    process = null;
+    if (child != null) {
+      child.destroyForcibly();
+    }
+  }
+
+  private SandboxRequest withoutKnownJar(SandboxRequest request) {
+    if (request.getJar().equals(loadedJar)) {
+      return request.toBuilder().clearJar().build();
+    }
+    if (!request.getJar().isEmpty()) {
+      loadedJar = request.getJar();
+    }
+    return request;
+  }
+
+  private SandboxResponse crashed(String why) {
+    stop();
+    return SandboxResponse.newBuilder().setCrashed(why).build();
+  }
+
+  private Process start() throws IOException {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(WatchdogFlags.ALL);
+    command.addAll(
+        List.of(
+            "-Xmx" + limits.heapMebibytes() + "m",
+            "-XX:+UseSerialGC",
+            // With that collector, a long loop would otherwise have no safepoint.
+            "-XX:+UseCountedLoopSafepoints",
+            "-XX:LoopStripMiningIter=1000",
+            "-XX:ActiveProcessorCount=1",
+            "-XX:-OmitStackTraceInFastThrow",
+            "-XX:-UsePerfData",
+            "--sun-misc-unsafe-memory-access=allow",
+            // Standard output carries the answers.
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable",
+            "-cp",
+            System.getProperty("java.class.path"),
+            SandboxMain.class.getName(),
+            Long.toString(limits.cpu().toMillis())));
+    var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().keySet().removeIf(name -> name.matches(".*JAVA.*_OPTIONS"));
+    return builder.start();
+  }
+
+  private static Duration cpuOf(Process child) {
+    return child.info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.fermata.node.sandbox;
+
+import dev.fermata.continuations.runtime.Location;
+
+/** What a guarded thread is doing, judged by its stack. The order is that of caution. */
+enum StackSample {
+  /** It touches only what belongs to the call, which is discarded if the call is stopped. */
+  STOPPABLE,
+
+  /** It may be changing something that outlives the call, such as a cache. That is soon over. */
+  SHARED_STATE,
+
+  /**
+   * The JVM is loading, linking or initializing. An error there would break that class for good,
+   * and the time is a cost of starting, not the program's.
+   */
+  LOADING;
+
+  private static final String[] LOADING_CLASSES = {
+    "java.lang.ClassLoader",
+    "java.lang.invoke.MethodHandleNatives",
+    "java.lang.invoke.InvokerBytecodeGenerator",
+    "java.lang.invoke.ClassSpecializer",
+    "java.lang.reflect.Proxy$ProxyBuilder",
+    "jdk.internal.classfile.",
+    "jdk.internal.reflect.ReflectionFactory",
+    "sun.util.locale.provider.",
+    "sun.util.resources.",
+  };
+
+  private static final String[] SHARED_CLASSES = {
+    "java.lang.ClassValue",
+    "java.lang.ThreadLocal",
+    "java.lang.invoke.MethodType",
+    "java.lang.ref.",
+    "java.util.concurrent.",
+    "jdk.internal.util.Referenced",
+    "com.fasterxml.",
+    "ch.qos.logback.",
+  };
+
+  /** Plain loops, since this runs while a thread is suspended and must not need linking. */
+  static StackSample of(StackTraceElement[] stack) {
+    var verdict = STOPPABLE;
+    for (var frame : stack) {
+      var type = frame.getClassName();
+      if (type.equals(ThreadGuard.class.getName())) {
+        break;
+      }
+      boolean programs = Location.LOADER_NAME.equals(frame.getClassLoaderName());
+      if (frame.getMethodName().equals("<clinit>")) {
+        // A program that is stopped while it initializes is discarded with its class loader.
+        return programs ? verdict : LOADING;
+      } else if (startsWithAny(type, LOADING_CLASSES)) {
+        return LOADING;
+      } else if (startsWithAny(type, SHARED_CLASSES)) {
+        verdict = SHARED_STATE;
+      }
+    }
+    return verdict;
+  }
+
+  private static boolean startsWithAny(String name, String[] prefixes) {
+    for (var prefix : prefixes) {
+      if (name.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

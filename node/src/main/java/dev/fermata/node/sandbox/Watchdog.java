@@ -1,0 +1,236 @@
+package dev.fermata.node.sandbox;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.fermata.core.sandbox.Guard;
+import dev.fermata.core.sandbox.Overrun;
+import dev.fermata.node.sandbox.ThreadGuard.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A thread that preempts a user's code, in two steps like Go's scheduler. A call that it sees at
+ * two ticks in a row is asked to yield. One that goes on past its limits is stopped, wherever it
+ * is, the JDK's own loops included. Limits are in CPU time, so a busy or frozen machine stops
+ * nothing.
+ */
+public final class Watchdog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
+  /** For a second after an overrun, since more are likely, and their limits are then low. */
+  private static final long ALERT_TICK_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final long ALERT_NANOS = SECONDS.toNanos(1);
+
+  /** A call that has lasted this long is reported, in case that the process dies of it. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(50);
+
+  /** CPU time beyond its limit, after which a call is taken to be unstoppable. */
+  private static final long STUCK_MILLIS = 10_000;
+
+  /** What the process around a watchdog hears from it. */
+  public interface Listener {
+    /** The workflows whose calls are slow right now. Told on every change. */
+    default void slow(List<String> workflows) {}
+
+    /** A call has ended at a limit. Told on the thread that made the call. */
+    default void overran(Overrun overrun) {}
+
+    /** A call is far beyond its limit and cannot be stopped. Only ending the process helps. */
+    void stuck(String workflow, String location);
+  }
+
+  private final Listener listener;
+  private final @Nullable Jvmti jvmti = Shared.JVMTI;
+
+  private final List<ThreadGuard> guards = new CopyOnWriteArrayList<>();
+  private final ThreadLocal<ThreadGuard> own = ThreadLocal.withInitial(this::register);
+  private volatile long alertUntilNanos = System.nanoTime();
+  private volatile boolean closed;
+  private List<String> slow = List.of();
+
+  public Watchdog(Listener listener) {
+    this.listener = listener;
+    Thread.ofPlatform().daemon().name("watchdog").start(this::watch);
+  }
+
+  /** Does the slow part of starting a watchdog, so that a process can do it ahead, in parallel. */
+  public static void prepare() {
+    var _ = Shared.JVMTI;
+  }
+
+  /** What all watchdogs of a JVM share. Only one user may have the right to suspend threads. */
+  private static final class Shared {
+    static final HeapGauge HEAP = new HeapGauge();
+    static final @Nullable Jvmti JVMTI = connect();
+
+    private static @Nullable Jvmti connect() {
+      try {
+        var jvmti = new Jvmti();
+        stopOneThread(jvmti);
+        return jvmti;
+      } catch (RuntimeException | LinkageError e) {
+        LOG.warn("This JVM cannot stop a thread, so a runaway workflow will end the process", e);
+        return null;
+      }
+    }
+  }
+
+  /**
+   * Shows that stopping works, and links all the code that runs while a thread is suspended. That
+   * thread may hold a lock which linking needs.
+   */
+  private static void stopOneThread(Jvmti jvmti) {
+    var handle = new CompletableFuture<Long>();
+    var stopped = new CompletableFuture<Boolean>();
+    var ready = new AtomicBoolean();
+    Runnable victim =
+        () -> {
+          try {
+            handle.complete(jvmti.currentThread());
+            while (true) {
+              ready.set(true);
+              LockSupport.park();
+            }
+          } catch (RuntimeException e) {
+            handle.completeExceptionally(e);
+          } catch (UnknownError _) {
+            stopped.complete(true);
+          }
+        };
+    var thread = Thread.ofPlatform().daemon().start(victim);
+    long target = handle.join();
+    while (!ready.get()) {
+      LockSupport.parkNanos(ALERT_TICK_NANOS);
+    }
+    if (!jvmti.suspend(target)) {
+      throw new IllegalStateException("a thread could not be suspended");
+    }
+    var _ = StackSample.of(thread.getStackTrace());
+    jvmti.stop(target);
+    jvmti.resume(target);
+    stopped.join();
+  }
+
+  /** The calling thread's guard. The thread should last as long as the process. */
+  public Guard guard() {
+    return own.get();
+  }
+
+  private ThreadGuard register() {
+    var guard = new ThreadGuard(this, jvmti == null ? 0 : jvmti.currentThread());
+    guards.add(guard);
+    return guard;
+  }
+
+  boolean isHeapLow() {
+    return Shared.HEAP.isLow();
+  }
+
+  void overran(Overrun overrun) {
+    alertUntilNanos = System.nanoTime() + ALERT_NANOS;
+    listener.overran(overrun);
+  }
+
+  private void watch() {
+    while (!closed) {
+      LockSupport.parkNanos(
+          alertUntilNanos - System.nanoTime() > 0 ? ALERT_TICK_NANOS : TICK_NANOS);
+      try {
+        tick();
+      } catch (OutOfMemoryError _) {
+        // A program has filled the heap. It is about to get the same error, which frees it.
+      }
+    }
+  }
+
+  private void tick() {
+    long now = System.nanoTime();
+    var slowNow = new ArrayList<String>(0);
+    for (var guard : guards) {
+      var call = guard.current;
+      if (call != null && call != guard.seen) {
+        call.firstSeenAtNanos = now;
+        call.firstCpuNanos = call.lastCpuNanos = guard.cpuNanos();
+      } else if (call != null && now - call.firstSeenAtNanos > SLOW_NANOS) {
+        slowNow.add(call.workflow);
+      }
+    }
+    // Before a stack is sampled, which waits for as long as its thread is inside the JVM.
+    if (!slowNow.equals(slow)) {
+      slow = slowNow;
+      listener.slow(slowNow);
+    }
+    for (var guard : guards) {
+      var call = guard.current;
+      if (call != null && call == guard.seen) {
+        sample(guard, call);
+      }
+      guard.seen = call != null && call.firstSeenAtNanos != 0 ? call : null;
+    }
+  }
+
+  private void sample(ThreadGuard guard, Call call) {
+    call.shouldYield = true;
+    var stack = guard.thread.getStackTrace();
+    long cpuNanos = guard.cpuNanos();
+    long bytes = guard.allocatedBytes() - call.bytesBefore;
+    if (guard.current != call) {
+      return;
+    }
+    if (StackSample.of(stack) != StackSample.LOADING) {
+      long charged = call.chargedNanos; // No other thread writes it.
+      call.chargedNanos = charged + cpuNanos - call.lastCpuNanos;
+    }
+    call.lastCpuNanos = cpuNanos;
+    call.location = Overrun.locationIn(stack, call.location);
+
+    var limits = call.limits;
+    long maxMillis =
+        limits.runawayLines().contains(call.location)
+            ? limits.runawayCpuMillis()
+            : limits.cpuMillis();
+    if (NANOSECONDS.toMillis(cpuNanos - call.firstCpuNanos) - limits.cpuMillis() > STUCK_MILLIS) {
+      listener.stuck(call.workflow, call.location);
+    } else if (bytes > limits.bytes()) {
+      stop(guard, call, ThreadGuard.tooManyBytes(call));
+    } else if (NANOSECONDS.toMillis(call.chargedNanos) >= maxMillis) {
+      var limit = Math.max(0, maxMillis) + " ms of CPU time without waiting";
+      stop(guard, call, new Overrun(false, call.location, limit));
+    }
+  }
+
+  /** Does nothing if this is a bad moment. The next tick tries again. */
+  private void stop(ThreadGuard guard, Call call, Overrun why) {
+    alertUntilNanos = System.nanoTime() + ALERT_NANOS;
+    if (jvmti == null || call.stopped || !jvmti.suspend(guard.handle)) {
+      return;
+    }
+    try {
+      if (guard.current == call
+          && StackSample.of(guard.thread.getStackTrace()) == StackSample.STOPPABLE) {
+        call.overrun = why;
+        call.stopped = true;
+        jvmti.stop(guard.handle);
+      }
+    } finally {
+      jvmti.resume(guard.handle);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}
