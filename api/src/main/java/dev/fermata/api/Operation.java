@@ -4,13 +4,34 @@ import java.time.Duration;
 
 /**
  * Something that an outside service does: {@code POST BASE_URL/name}, where the deploy gives the
- * service's base URL. A recorded answer is never fetched again.
+ * service's base URL. Any 2xx is a success, and a recorded answer is never fetched again.
+ *
+ * <p>Each method that returns a changed operation may narrow the type of its request, so that a
+ * chain of them can be assigned to a typed constant without type arguments.
  *
  * @param resent whether it is a keyed call, rather than a once call
  * @param timeout zero for none
  */
 public record Operation<Q extends Record, A extends Record>(
-    String service, String name, Class<A> answer, boolean resent, Duration timeout) {
+    String service,
+    String name,
+    Class<A> answer,
+    boolean resent,
+    Duration timeout,
+    Options options) {
+
+  /**
+   * What most operations leave as it is.
+   *
+   * @param onCancel empty for none
+   */
+  public record Options(Retry retry, String onCancel) {
+    private static final Options STANDARD = new Options(Retry.standard(), "");
+  }
+
+  public Operation(String service, String name, Class<A> answer, boolean resent, Duration timeout) {
+    this(service, name, answer, resent, timeout, Options.STANDARD);
+  }
 
   /** A once call: never sent twice, and so {@link CallFailed.Kind#LOST} if its sender dies. */
   public static <Q extends Record, A extends Record> Operation<Q, A> of(
@@ -18,22 +39,52 @@ public record Operation<Q extends Record, A extends Record>(
     return new Operation<>(service, name, answer, false, Duration.ZERO);
   }
 
-  /** For a service that honours {@code Idempotency-Key}: sent again after a loss, under one key. */
-  public Operation<Q, A> keyed() {
-    return new Operation<>(service, name, answer, true, timeout);
+  /**
+   * For a service that honours {@code Idempotency-Key}. The call is sent again under one key after
+   * a loss, and after a status that its {@link Retry} policy names.
+   */
+  public <R extends Q> Operation<R, A> keyed() {
+    return new Operation<>(service, name, answer, true, timeout, options);
   }
 
-  /** Fails as {@link CallFailed.Kind#TIMED_OUT} unless it is answered in this time. */
-  public Operation<Q, A> within(Duration timeout) {
+  /** Fails as {@link CallFailed.Kind#TIMED_OUT} unless some attempt is answered in this time. */
+  public <R extends Q> Operation<R, A> within(Duration timeout) {
     if (!timeout.isPositive()) {
       throw new IllegalArgumentException("A timeout must be positive, but is " + timeout + ".");
     }
-    return new Operation<>(service, name, answer, resent, timeout);
+    return new Operation<>(service, name, answer, resent, timeout, options);
+  }
+
+  /** Gives a keyed operation another policy than {@link Retry#standard}. */
+  public <R extends Q> Operation<R, A> retrying(Retry retry) {
+    if (!resent) {
+      throw new IllegalArgumentException(
+          "A once call is never sent again. If '%s' honours Idempotency-Key, call keyed() first."
+              .formatted(service));
+    }
+    return with(new Options(retry, options.onCancel));
+  }
+
+  /**
+   * Tells the service when nobody waits any more for a call that it has accepted with a 202: the
+   * call timed out, its branch was cancelled, or the workflow ended. The notice is {@code POST
+   * BASE_URL/operation} with the body {@code {}} and that call's {@code Idempotency-Key}, and is
+   * delivered like an after-commit call.
+   */
+  public <R extends Q> Operation<R, A> onCancel(String operation) {
+    if (operation.isEmpty()) {
+      throw new IllegalArgumentException("Name the operation that is told of a cancellation.");
+    }
+    return with(new Options(options.retry, operation));
   }
 
   /** Leaves out the class, whose hash code differs between JVMs. */
   @Override
   public int hashCode() {
     return 31 * service.hashCode() + name.hashCode();
+  }
+
+  private <R extends Q> Operation<R, A> with(Options changed) {
+    return new Operation<>(service, name, answer, resent, timeout, changed);
   }
 }

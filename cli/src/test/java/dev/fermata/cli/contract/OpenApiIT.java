@@ -48,6 +48,9 @@ class OpenApiIT {
     liveAndDie();
     ask(200, "GET /v1/cluster", "");
     ask(200, "GET /v1/activity", "");
+    ask(200, "GET /v1/calls", "?state=failed");
+    ask(404, "POST /v1/admin/calls/{id}", "described");
+    ask(404, "DELETE /v1/admin/calls/{id}", "described");
     ask(200, "GET /v1/placement", "?key=i7");
     ask(400, "GET /v1/placement", "");
     ask(200, "GET /health/live", "");

@@ -8,25 +8,26 @@ import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
+import dev.fermata.core.schema.FailedAttempt;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.Retries;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sends the calls that a home has given to this process. It never decides to send one itself: each
  * send follows a log entry that names this process, and so none follows a recorded answer.
  */
 public final class Caller {
-  private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
-
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
   private static final int NOT_IMPLEMENTED = 501;
@@ -34,8 +35,14 @@ public final class Caller {
   /** The home times the call out first, so that the program hears "timed out" and not "lost". */
   private static final long EXTRA_PATIENCE_MILLIS = 5_000;
 
-  private static final long FIRST_BACKOFF_MILLIS = 20;
-  private static final int MOST_DOUBLINGS = 8;
+  /** For one attempt at a detached call, if its operation has no timeout. */
+  private static final long DETACHED_TIMEOUT_MILLIS = 60_000;
+
+  /** Each failed attempt is logged, so a service's error pages must not fill the log. */
+  private static final int MAX_RETRIED_BODY_BYTES = 16 << 10;
+
+  /** One call that the request with this nonce has given to this process. */
+  private record Grant(String workflow, String trace, Intent intent, long nonce, boolean repeat) {}
 
   /** These two keep a request of several answers far below the largest command. */
   private static final int MOST_TOGETHER = 64;
@@ -70,17 +77,44 @@ public final class Caller {
               var given = new HashSet<>(response.getAppended().getCallsList());
               for (var intent : append.getProgress().getIntentsList()) {
                 if (given.remove(intent.getCall())) {
-                  send(append.getWorkflow(), trace, intent);
+                  send(new Grant(append.getWorkflow(), trace, intent, append.getNonce(), false));
                 }
               }
               then.accept(response.getAppended());
             }));
   }
 
+  /** Takes over the calls of a process that is gone. */
+  public void inherit(String workflow, Owner lost, int handovers) {
+    if (!lost.equals(router.self())) {
+      reclaim(Reclaim.newBuilder().setWorkflow(workflow).setLost(lost).setHandovers(handovers));
+    }
+  }
+
+  /** Asks for calls that are due in their home's queue. */
+  public void claim(String workflow, List<QueuedCall> due) {
+    reclaim(Reclaim.newBuilder().setWorkflow(workflow).addAllDue(due));
+  }
+
+  private void reclaim(Reclaim.Builder reclaim) {
+    var workflow = reclaim.getWorkflow();
+    long nonce = loop.random().nextLong() | 1;
+    router.askHome(
+        workflow,
+        HomeRequest.newBuilder().setReclaim(reclaim.setHeir(router.self()).setNonce(nonce)),
+        response -> {
+          var sends = response.getSends();
+          for (var intent : sends.getIntentsList()) {
+            boolean repeat = intent.getKind() != Intent.Kind.ONCE;
+            send(new Grant(workflow, sends.getTrace(), intent, nonce, repeat));
+          }
+        });
+  }
+
   /** This node's view may be older than the deploy that named the service. */
-  private void send(String workflow, String trace, Intent intent) {
-    if (router.view().containsServices(intent.getService())) {
-      sendOrFail(workflow, trace, intent);
+  private void send(Grant grant) {
+    if (router.view().containsServices(grant.intent.getService())) {
+      sendOrFail(grant);
       return;
     }
     debts++;
@@ -89,28 +123,23 @@ public final class Caller {
     refresher.refresh(
         () -> {
           debts--;
-          sendOrFail(workflow, trace, intent);
+          sendOrFail(grant);
         });
   }
 
-  private void sendOrFail(String workflow, String trace, Intent intent) {
-    if (router.view().containsServices(intent.getService())) {
-      lastFirstSendAt = loop.millis();
-      post(workflow, trace, intent, 0, false);
-      return;
-    }
-    var service = intent.getService();
-    var body =
-        ByteString.copyFromUtf8(
-            "No address is known for '%s'. Deploy with --service %s=URL, or in a test stub it."
-                .formatted(service, service));
-    deliver(workflow, answerOf(intent, new Outside.Responded(NOT_IMPLEMENTED, body)));
-  }
-
-  /** Takes over the calls of a process that is gone. */
-  public void inherit(String workflow, Owner lost, int handovers) {
-    if (!lost.equals(router.self())) {
-      reclaim(Reclaim.newBuilder().setWorkflow(workflow).setLost(lost).setHandovers(handovers), 0);
+  private void sendOrFail(Grant grant) {
+    var service = grant.intent.getService();
+    var baseUrl = router.view().getServicesMap().get(service);
+    if (baseUrl != null) {
+      post(grant, baseUrl);
+    } else if (grant.intent.getDetached()) {
+      deliver(grant.workflow, answerOf(grant, new Outside.Broken("it has no address", true)));
+    } else {
+      var body =
+          ByteString.copyFromUtf8(
+              "No address is known for '%s'. Deploy with --service %s=URL, or in a test stub it."
+                  .formatted(service, service));
+      deliver(grant.workflow, answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
     }
   }
 
@@ -130,61 +159,40 @@ public final class Caller {
         && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
   }
 
-  private void post(String workflow, String trace, Intent intent, int failures, boolean again) {
-    var baseUrl = router.view().getServicesMap().get(intent.getService());
-    if (baseUrl == null) {
-      onBroken(workflow, intent, failures, "no address is known for the service");
-      return;
-    }
-    var token = new ReplyToken(workflow, intent.getCall());
-    long timeout = intent.getTimeoutMillis();
+  private void post(Grant grant, String baseUrl) {
+    var intent = grant.intent;
+    var token = new ReplyToken(grant.workflow, IdempotencyKeys.subjectOf(intent));
     var post =
         new Outside.Post(
             intent.getService(),
             baseUrl,
             intent.getOperation(),
-            workflow,
+            grant.workflow,
             token.idempotencyKey(),
             token.text(),
-            trace,
+            grant.trace,
             intent.getRequest(),
-            timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_PATIENCE_MILLIS));
+            patienceMillis(intent));
     inFlight++;
     Consumer<Outside.Result> then =
         result -> {
           inFlight--;
-          switch (result) {
-            case Outside.Responded response -> deliver(workflow, answerOf(intent, response));
-            case Outside.Broken(var why) -> onBroken(workflow, intent, failures, why);
-          }
+          deliver(grant.workflow, answerOf(grant, result));
         };
-    if (again) {
+    if (grant.repeat) {
       outside.repeat(post, then);
     } else {
+      lastFirstSendAt = loop.millis();
       outside.send(post, then);
     }
   }
 
-  private void onBroken(String workflow, Intent intent, int failures, String why) {
-    LOG.debug("{}: {} {} broke: {}", workflow, intent.getService(), intent.getOperation(), why);
-    var reclaim = Reclaim.newBuilder().setWorkflow(workflow).setCall(intent.getCall());
-    long backoff = FIRST_BACKOFF_MILLIS << Math.min(failures, MOST_DOUBLINGS);
-    long wait = intent.getKind() == Intent.Kind.ONCE ? 0 : loop.random().nextLong(backoff) + 1;
-    loop.after(wait, () -> reclaim(reclaim, failures + 1));
-  }
-
-  private void reclaim(Reclaim.Builder reclaim, int failures) {
-    var workflow = reclaim.getWorkflow();
-    reclaim.setHeir(router.self()).setNonce(loop.random().nextLong() | 1);
-    router.askHome(
-        workflow,
-        HomeRequest.newBuilder().setReclaim(reclaim),
-        response -> {
-          var sends = response.getSends();
-          for (var call : sends.getIntentsList()) {
-            post(workflow, sends.getTrace(), call, failures, call.getKind() != Intent.Kind.ONCE);
-          }
-        });
+  private static long patienceMillis(Intent intent) {
+    long timeout = intent.getTimeoutMillis();
+    if (intent.getDetached()) {
+      return timeout == 0 ? DETACHED_TIMEOUT_MILLIS : timeout;
+    }
+    return timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_PATIENCE_MILLIS);
   }
 
   /** Quotes that arrive in one turn share a request, a command and a wake. */
@@ -194,7 +202,7 @@ public final class Caller {
     }
     var input = arrived.computeIfAbsent(workflow, _ -> Input.newBuilder().setWorkflow(workflow));
     input.addAnswers(answer).setArrivedWallMillis(loop.arrivalWallMillis());
-    if (answer.getBody().size() > SHARED_BYTES || input.getAnswersCount() == MOST_TOGETHER) {
+    if (answer.getSerializedSize() > SHARED_BYTES || input.getAnswersCount() == MOST_TOGETHER) {
       arrived.remove(workflow);
       deliver(input);
     }
@@ -209,15 +217,43 @@ public final class Caller {
     router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), owing(_ -> {}));
   }
 
-  private static Answer answerOf(Intent intent, Outside.Responded response) {
-    return response.status() == ACCEPTED
-        ? Answer.newBuilder().setCall(intent.getCall()).setKind(Answer.Kind.ACCEPTED).build()
-        : answer(intent.getCall(), response.status(), response.body());
+  /** What to tell the home. It alone decides whether a failed attempt is followed by another. */
+  private Answer answerOf(Grant grant, Outside.Result result) {
+    return switch (result) {
+      case Outside.Responded response -> answerOf(grant, response);
+      case Outside.Broken(var why, boolean unsent) ->
+          Answer.newBuilder()
+              .setCall(grant.intent.getCall())
+              .setKind(Answer.Kind.LOST)
+              .setAttempt(
+                  FailedAttempt.newBuilder().setNonce(grant.nonce).setError(why).setUnsent(unsent))
+              .build();
+    };
+  }
+
+  private Answer answerOf(Grant grant, Outside.Responded response) {
+    var call = grant.intent.getCall();
+    int status = response.status();
+    if (status == ACCEPTED) {
+      return Answer.newBuilder().setCall(call).setKind(Answer.Kind.ACCEPTED).build();
+    }
+    if (Retries.isSuccess(status)) {
+      return answer(call, status, grant.intent.getDetached() ? ByteString.EMPTY : response.body());
+    }
+    var body = response.body();
+    var failure = answer(call, status, body).toBuilder().addAllHeaders(response.headers());
+    if (Retries.retries(grant.intent, status)) {
+      long retryAfter = Retries.retryAfterMillis(response.headers(), loop.wallMillis());
+      failure.setBody(body.substring(0, Math.min(body.size(), MAX_RETRIED_BODY_BYTES)));
+      failure.getAttemptBuilder().setNonce(grant.nonce).setRetryAfterMillis(retryAfter);
+    }
+    return failure.build();
   }
 
   /** What a service has said, in a response or in a reply of its own. */
   public static Answer answer(ByteString call, int status, ByteString body) {
-    var answer = Answer.newBuilder().setCall(call).setBody(body);
-    return (status == OK ? answer : answer.setKind(Answer.Kind.FAILED).setStatus(status)).build();
+    var kind = Retries.isSuccess(status) ? Answer.Kind.VALUE : Answer.Kind.FAILED;
+    var answer = Answer.newBuilder().setCall(call).setKind(kind).setBody(body);
+    return answer.setStatus(status == OK ? 0 : status).build();
   }
 }

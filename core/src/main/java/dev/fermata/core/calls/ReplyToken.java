@@ -3,9 +3,8 @@ package dev.fermata.core.calls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.service.IdempotencyKeys;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
 
@@ -38,9 +37,7 @@ public record ReplyToken(String workflow, ByteString call) {
     return TEXT.encodeToString(bytes.put(name).array());
   }
 
-  /** Services log these, so one must not give the token away. */
   String idempotencyKey() {
-    return TEXT.encodeToString(
-        Arrays.copyOf(Digests.sha256().digest(call.toByteArray()), KEY_BYTES));
+    return IdempotencyKeys.of(call);
   }
 }

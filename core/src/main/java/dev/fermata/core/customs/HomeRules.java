@@ -30,7 +30,7 @@ final class HomeRules {
         require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
         check(request.getLoad().getCursor());
       }
-      case START, CHILD, RECLAIM, CANCEL, KIND_NOT_SET -> {}
+      case START, CHILD, RECLAIM, RESOLVE_CALLS, CANCEL, KIND_NOT_SET -> {}
     }
   }
 
@@ -50,8 +50,11 @@ final class HomeRules {
 
   private static void check(Append append, int shards) {
     require(!append.hasAttempt(), "only a home's leader names an attempt");
+    require(append.getHeldCallsCount() == 0, "only a home's leader holds calls back");
     check(append.getProgress());
-    checkIntents(append.getEnding().getSequel().getCallsList());
+    for (var intent : append.getEnding().getSequel().getCallsList()) {
+      require(intent.getKind() == Intent.Kind.KEYED, "an after-commit call is not keyed");
+    }
     SpaceRules.checkClaims(append.getBlocked().getUntilList());
     SpaceRules.checkClaims(append.getBlocked().getClaimsList());
     append.getPartsList().forEach(part -> SpaceRules.check(part, shards));
@@ -83,12 +86,16 @@ final class HomeRules {
   private static void checkIntents(List<Intent> intents) {
     for (var intent : intents) {
       require(intent.getKind() != Intent.Kind.UNRECOGNIZED, "an intent is of an unknown kind");
+      require(!intent.getDetached(), "only a home detaches a call");
     }
   }
 
   private static void checkAnswers(List<Answer> answers) {
     for (var answer : answers) {
       require(answer.getKind() != Answer.Kind.UNRECOGNIZED, "an answer is of an unknown kind");
+      boolean failure =
+          answer.getKind() == Answer.Kind.FAILED || answer.getKind() == Answer.Kind.LOST;
+      require(failure || !answer.hasAttempt(), "a failed attempt is no failure");
     }
   }
 }

@@ -18,6 +18,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
@@ -126,7 +127,20 @@ public final class Desk {
                 response -> onStatus(errand, id, response, errand::done)));
   }
 
-  /** Records a service's answer to a call. A status of 200 makes it a value. */
+  /** Resends or discards undelivered calls, and answers with their workflow's status. */
+  public void resolveCalls(ResolveCalls resolve, Consumer<Outcome<Status>> then) {
+    var id = resolve.getWorkflow();
+    begin(
+        id,
+        PATIENCE_MILLIS,
+        then,
+        errand ->
+            errand.ask(
+                HomeRequest.newBuilder().setResolveCalls(resolve),
+                response -> onStatus(errand, id, response, errand::done)));
+  }
+
+  /** Records a service's answer to a call. A status of 2xx makes it a value. */
   public void reply(String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
     var parsed = ReplyToken.parse(token);
     if (parsed.isEmpty()) {
@@ -227,6 +241,8 @@ public final class Desk {
           errand.refuse(
               Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
       case OVERLOADED -> errand.refuseForOverload();
+      case NO_UNDELIVERED_CALL ->
+          errand.refuse(Why.NOT_FOUND, "'" + id + "' has no such call that is pending or failed.");
       case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> found.accept(response.getStatus());
     }
   }

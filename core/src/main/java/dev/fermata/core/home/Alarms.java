@@ -108,7 +108,7 @@ final class Alarms implements Duty {
       return;
     }
     var workflow = workflows.find(entry.workflow());
-    if (workflow != null && !workflow.isFinished()) {
+    if (workflow != null && !workflow.isDormant()) {
       activate.accept(workflow);
     }
   }

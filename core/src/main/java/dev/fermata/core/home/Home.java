@@ -22,6 +22,7 @@ import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Verdict;
@@ -74,6 +75,9 @@ public final class Home {
       case CANCEL -> change(command.getCancel(), this::cancel);
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
+      case RESOLVE_CALLS ->
+          change(
+              command.getResolveCalls().getWorkflow(), w -> resolve(w, command.getResolveCalls()));
       case DECIDE -> decide(command.getDecide());
       case FORGET -> {
         command.getForget().getAttemptsList().forEach(attempts::forget);
@@ -151,6 +155,7 @@ public final class Home {
       return refusal(Refusal.NO_SUCH_WORKFLOW);
     }
     boolean wasFinished = workflow.isFinished();
+    boolean wasDormant = workflow.isDormant();
     boolean hadEnded = workflow.hasEnded();
     var waitedFor = workflow.blocked();
     long revision = workflow.revision();
@@ -160,13 +165,13 @@ public final class Home {
       workflows.sleepers().countRunning(-1);
       listener.ended(workflow);
     }
-    // Even a finished workflow changes when a call that its commit promised is answered after a
-    // 202.
     workflows.changed(workflow, time);
-    if (!wasFinished) {
-      if (workflow.isFinished()) {
+    if (!wasFinished && workflow.isFinished()) {
+      retention.finished(workflow, time);
+    }
+    if (!wasDormant || !workflow.isDormant()) {
+      if (workflow.isDormant()) {
         workflows.finished(workflow);
-        retention.finished(id, time);
       }
       listener.changed(workflow);
     }
@@ -200,10 +205,10 @@ public final class Home {
     return HomeResponse.newBuilder().setAppended(appended).build();
   }
 
-  private static HomeResponse record(Workflow workflow, Input input) {
+  private HomeResponse record(Workflow workflow, Input input) {
     var response = HomeResponse.newBuilder();
     for (var answer : input.getAnswersList()) {
-      response.setReceipt(workflow.record(answer));
+      response.setReceipt(workflow.record(answer, time));
       if (response.getReceipt() == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
         workflow.answeredAt(input.getArrivedWallMillis());
       }
@@ -211,12 +216,18 @@ public final class Home {
     return response.build();
   }
 
-  private static HomeResponse reclaim(Workflow workflow, Reclaim reclaim) {
+  private HomeResponse reclaim(Workflow workflow, Reclaim reclaim) {
     var sends =
         Sends.newBuilder()
             .setTrace(workflow.start().getTrace())
-            .addAllIntents(workflow.reclaim(reclaim));
+            .addAllIntents(workflow.reclaim(reclaim, time));
     return HomeResponse.newBuilder().setSends(sends).build();
+  }
+
+  private HomeResponse resolve(Workflow workflow, ResolveCalls resolve) {
+    return workflow.resolve(resolve, time)
+        ? statusOf(workflow)
+        : refusal(Refusal.NO_UNDELIVERED_CALL);
   }
 
   private HomeResponse expire(Workflow workflow) {

@@ -2,6 +2,7 @@ package dev.fermata.core.home;
 
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.journal.HistoryPages;
+import dev.fermata.core.journal.UndeliveredCalls;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
@@ -21,7 +22,10 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
+import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.ListedCalls;
 import dev.fermata.core.schema.Purge;
+import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Start;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,6 +46,7 @@ public final class HomeLeader implements Home.Listener {
   private final Vitals vitals;
   private final Crowds crowds;
   private final Inputs inputs;
+  private final Dispatcher dispatcher;
   private final List<Duty> duties;
 
   private boolean purging;
@@ -70,12 +75,15 @@ public final class HomeLeader implements Home.Listener {
     vitals = new Vitals(loop, monitor);
     crowds = new Crowds(loop);
     inputs = new Inputs(home.workflows, office, scheduler);
+    var callQueue = home.workflows.callQueue();
+    dispatcher = new Dispatcher(shard, callQueue, crew, office, router, loop, monitor);
     duties =
         List.of(
             audience,
             scheduler,
             alarms,
             vitals,
+            dispatcher,
             crowds,
             new Owners(home.workflows, crew, router.liveness(), loop),
             watches,
@@ -86,7 +94,7 @@ public final class HomeLeader implements Home.Listener {
   public void open() {
     home.listener = this;
     coordinator.inherit();
-    home.workflows.unwritten().stream().filter(it -> !it.isFinished()).forEach(this::changed);
+    home.workflows.unwritten().stream().filter(it -> !it.isDormant()).forEach(this::changed);
     alarms.tick();
     watches.inherit();
   }
@@ -113,6 +121,8 @@ public final class HomeLeader implements Home.Listener {
       case INPUT -> admit(request.getInput(), reply);
       case RECLAIM -> office.propose(command.setReclaim(request.getReclaim()).build(), reply);
       case CANCEL -> office.propose(command.setCancel(request.getCancel()).build(), reply);
+      case RESOLVE_CALLS ->
+          office.propose(command.setResolveCalls(request.getResolveCalls()).build(), reply);
       case AWAIT -> audience.await(request.getAwait(), reply);
       case LOAD ->
           reply.accept(
@@ -132,6 +142,8 @@ public final class HomeLeader implements Home.Listener {
       case EXTRACT ->
           office.confirm(
               () -> reply.accept(response.setExtracted(extract(request.getExtract())).build()));
+      case CALLS ->
+          office.confirm(() -> reply.accept(response.setCalls(list(request.getCalls())).build()));
       case PULSE -> reply.accept(response.setPulse(vitals.pulse(running())).build());
       case KIND_NOT_SET -> reply.accept(response.build());
     }
@@ -154,9 +166,13 @@ public final class HomeLeader implements Home.Listener {
     return scheduler.size();
   }
 
+  public List<ServiceCensus> services() {
+    return dispatcher.census();
+  }
+
   /** Whether it matters that shard time goes on. */
   public boolean hasDeadlines() {
-    return running() > 0;
+    return running() > 0 || dispatcher.hasQueued();
   }
 
   @Override
@@ -199,12 +215,13 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {
-    var append = asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked;
+    var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
     var applied = inputs.beware(append);
     office.propose(
         HomeCommand.newBuilder().setAppend(append).build(),
         response -> {
           applied.run();
+          dispatcher.applied(append);
           if (append.hasAttempt()) {
             coordinator.appended(append.getAttempt());
             vitals.attempted(append);
@@ -219,6 +236,10 @@ public final class HomeLeader implements Home.Listener {
 
   private Extracted extract(Extract extract) {
     return HistoryPages.extract(home.workflows.find(extract.getWorkflow()), extract);
+  }
+
+  private ListedCalls list(ListCalls asked) {
+    return UndeliveredCalls.page(home.workflows, asked, dispatcher::explain);
   }
 
   private void purgeIfDue() {

@@ -81,6 +81,7 @@ final class Inputs {
     if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
       for (var answer : input.getAnswersList()) {
         if (answer.getKind() != Answer.Kind.ACCEPTED
+            && !answer.hasAttempt()
             && workflow.calls().isOpen(answer.getCall())
             && workflow.calls().hasRoomFor(answer)) {
           likely.add(answer);

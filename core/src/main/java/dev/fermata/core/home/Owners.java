@@ -1,6 +1,5 @@
 package dev.fermata.core.home;
 
-import dev.fermata.core.journal.CallTable;
 import dev.fermata.core.journal.Workflow;
 import dev.fermata.core.journal.Workflows;
 import dev.fermata.core.port.Loop;
@@ -54,9 +53,6 @@ final class Owners implements Duty {
     before.forEach(owner -> chargeOf(owner).workflows.remove(id));
     owners.forEach(owner -> chargeOf(owner).workflows.add(id));
     byWorkflow.compute(id, (_, _) -> owners.isEmpty() ? null : owners);
-    if (owners.contains(CallTable.NOBODY)) {
-      reclaim(id, CallTable.NOBODY);
-    }
   }
 
   @Override
@@ -64,7 +60,8 @@ final class Owners implements Duty {
     charges.values().removeIf(charge -> charge.workflows.isEmpty());
     charges.forEach(
         (owner, charge) -> {
-          boolean gone = owner.equals(CallTable.NOBODY) || liveness.isGone(owner, charge.knownAt);
+          // An older backup may have after-commit calls whose owner is nobody.
+          boolean gone = owner.getNode().isEmpty() || liveness.isGone(owner, charge.knownAt);
           if (gone && loop.millis() >= charge.nextReclaimAt) {
             charge.nextReclaimAt = loop.millis() + REPEAT_AFTER_MILLIS;
             charge.workflows.forEach(workflow -> reclaim(workflow, owner));

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.InspectRequest;
+import dev.fermata.core.schema.ListCalls;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +38,12 @@ public final class Inspector {
   public void list(Browse browse, Consumer<Outcome<Page>> then) {
     var question = InspectRequest.newBuilder().setBrowse(browse);
     canvass(question, LIST_PATIENCE_MILLIS, result -> Page.of(result, browse.getLimit()), then);
+  }
+
+  /** After-commit calls and cancellation notices that are not delivered. */
+  public void calls(ListCalls list, Consumer<Outcome<CallList>> then) {
+    var question = InspectRequest.newBuilder().setCalls(list);
+    canvass(question, LIST_PATIENCE_MILLIS, result -> CallList.of(result, list.getLimit()), then);
   }
 
   public void activity(Consumer<Outcome<Activity>> then) {

@@ -28,6 +28,7 @@ public final class Answers {
     crc.update(answer.getStatus());
     crc.update(answer.getStatus() >>> 8);
     crc.update(answer.getBody().toByteArray());
+    answer.getHeadersList().forEach(header -> crc.update(header.toByteArray()));
     return (int) crc.getValue();
   }
 }

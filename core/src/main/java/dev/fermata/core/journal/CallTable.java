@@ -1,13 +1,18 @@
 package dev.fermata.core.journal;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Call;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Limits;
@@ -17,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,20 +31,15 @@ import org.jspecify.annotations.Nullable;
  * as it is. The first answer to a call stands for ever, and that is what keeps promise 4.
  */
 public final class CallTable {
-  /** The owner of a call that no process has taken on yet. */
-  public static final Owner NOBODY = Owner.getDefaultInstance();
-
   private static final class Entry {
     final int number;
     final ByteString call;
     final Intent.Kind kind;
     final long deadline;
 
-    /** Both are set while the call is some process's to send. */
-    @Nullable Intent intent;
+    /** Null for timers and memos, and for some calls that have their answer. */
+    @Nullable Delivery delivery;
 
-    @Nullable Owner owner;
-    long nonce;
     @Nullable Answer answer;
 
     /**
@@ -56,10 +58,12 @@ public final class CallTable {
       this.deadline = deadline;
     }
 
-    void release() {
-      intent = null;
-      owner = null;
-      nonce = 0;
+    Delivery delivery() {
+      return Objects.requireNonNull(delivery);
+    }
+
+    boolean isDetached() {
+      return delivery != null && delivery.isDetached();
     }
 
     Answer answer() {
@@ -74,10 +78,6 @@ public final class CallTable {
         // Before there were pages, the calls were stored in the order of their answers.
         entry.answeredAs = call.getAnsweredAs() == 0 ? number + 1 : call.getAnsweredAs();
         entry.seen = call.getSeen();
-      } else if (call.hasIntent()) {
-        entry.intent = call.getIntent().toBuilder().setCall(entry.call).build();
-        entry.owner = call.getOwner();
-        entry.nonce = call.getNonce();
       }
       return entry;
     }
@@ -88,14 +88,17 @@ public final class CallTable {
         var keyless = answer.toBuilder().clearCall();
         stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
         stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs).setSeen(seen);
-      } else if (intent != null && owner != null) {
-        stored.setIntent(intent.toBuilder().clearCall()).setOwner(owner).setNonce(nonce);
+      }
+      if (delivery != null) {
+        delivery.write(stored);
       }
       return stored;
     }
   }
 
   private final CallPages pages;
+  private final CallQueue queue;
+  private final String workflow;
   private final List<Entry> numbered = new ArrayList<>();
   private final Map<ByteString, Entry> entries = new HashMap<>();
   private final List<Entry> open = new ArrayList<>();
@@ -103,13 +106,19 @@ public final class CallTable {
   private final List<Entry> unseen = new ArrayList<>();
   private long answerBytes;
 
-  CallTable(CallPages pages, WorkflowRecord record) {
+  /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
+  private final List<Entry> detached = new ArrayList<>();
+
+  CallTable(CallPages pages, CallQueue queue, WorkflowRecord record) {
     this.pages = pages;
+    this.queue = queue;
+    this.workflow = record.getStatus().getWorkflow();
     for (var call : pages.read(record)) {
       var entry = Entry.fromStored(numbered.size(), call);
+      entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
       numbered.add(entry);
       entries.put(entry.call, entry);
-      (entry.answer == null ? open : answered).add(entry);
+      (entry.answer != null ? answered : entry.isDetached() ? detached : open).add(entry);
     }
     answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
     for (var entry : answered) {
@@ -127,9 +136,10 @@ public final class CallTable {
         || answerBytes + answer.getBody().size() <= Limits.MAX_ANSWER_BYTES;
   }
 
+  /** Whether a branch may be waiting for its answer. */
   public boolean isOpen(ByteString call) {
     var entry = entries.get(call);
-    return entry != null && entry.answer == null;
+    return entry != null && entry.answer == null && !entry.isDetached();
   }
 
   public boolean has(ByteString call) {
@@ -160,12 +170,13 @@ public final class CallTable {
     return earliest;
   }
 
-  /** The processes on which open calls depend. */
+  /** The processes that are sending its calls. */
   public List<Owner> owners() {
     var owners = new ArrayList<Owner>(1);
-    for (var entry : open) {
-      if (entry.owner != null && !owners.contains(entry.owner)) {
-        owners.add(entry.owner);
+    for (var entry : unanswered()) {
+      var owner = entry.delivery == null ? null : entry.delivery.owner();
+      if (owner != null && !owners.contains(owner)) {
+        owners.add(owner);
       }
     }
     return owners;
@@ -174,22 +185,88 @@ public final class CallTable {
   /** The calls that the request with this nonce gave to its sender, and that still need sending. */
   public List<Intent> givenBy(long nonce) {
     var intents = new ArrayList<Intent>();
-    for (var entry : open) {
-      if (entry.intent != null && entry.nonce == nonce) {
-        intents.add(entry.intent);
+    for (var entry : unanswered()) {
+      if (entry.delivery != null && entry.delivery.wasGivenBy(nonce)) {
+        intents.add(entry.delivery.intent());
       }
     }
     return intents;
   }
 
-  void intend(Intent intent, Owner owner, long nonce, long time) {
+  public @Nullable CallReport report(ByteString call) {
+    var entry = entries.get(call);
+    return entry == null || entry.delivery == null ? null : entry.delivery.report();
+  }
+
+  /** Its undelivered and open calls, and then those that had trouble, the latest first. */
+  public List<CallReport> reports(int most) {
+    return Stream.of(detached, open, answered.reversed())
+        .flatMap(List::stream)
+        .flatMap(entry -> Stream.ofNullable(entry.delivery))
+        .filter(it -> it.stage() != Stage.CLOSED || it.hasFailedAttempts())
+        .filter(Delivery::hasIntent)
+        .limit(most)
+        .map(Delivery::report)
+        .toList();
+  }
+
+  boolean hasDetached() {
+    return !detached.isEmpty();
+  }
+
+  boolean hasUndelivered() {
+    return hasDetached() && detached.stream().anyMatch(it -> it.delivery().isUndelivered());
+  }
+
+  /** Null if all its after-commit calls are delivered or discarded. */
+  @Nullable AfterCommit afterCommit() {
+    int pending = 0;
+    int failed = 0;
+    for (var entry : detached) {
+      var delivery = entry.delivery();
+      if (delivery.isUndelivered() && delivery.kind() == CallReport.Kind.AFTER_COMMIT) {
+        pending += delivery.stage() == Stage.FAILED ? 0 : 1;
+        failed += delivery.stage() == Stage.FAILED ? 1 : 0;
+      }
+    }
+    return pending + failed == 0
+        ? null
+        : AfterCommit.newBuilder().setPending(pending).setFailed(failed).build();
+  }
+
+  /**
+   * Enters the calls, timers and memos of an append. Its worker gets the calls that are not held.
+   */
+  void intend(Append append, long time) {
+    var held = Set.copyOf(append.getHeldCallsList());
+    for (var intent : append.getProgress().getIntentsList()) {
+      var delivery = enter(intent, time);
+      if (delivery != null && held.contains(intent.getCall())) {
+        delivery.waitUntil(time);
+      } else if (delivery != null) {
+        delivery.send(append.getWorker(), append.getNonce());
+      }
+    }
+  }
+
+  /** Enters a call that no branch waits for, and that is sent until its service takes it. */
+  void detach(@Nullable Intent intent, long time) {
+    var delivery =
+        intent == null ? null : enter(intent.toBuilder().setDetached(true).build(), time);
+    if (delivery != null) {
+      delivery.waitUntil(time);
+    }
+  }
+
+  /** Returns the delivery of a call that is new, or null for anything else. */
+  private @Nullable Delivery enter(Intent intent, long time) {
     var entry = entries.get(intent.getCall());
     if (entry != null) {
       reopenIfCancelledTimer(entry);
-      return;
+      return null;
     }
     long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
-    boolean timed = timeout > 0 || intent.getKind() == Intent.Kind.TIMER;
+    boolean timed = (timeout > 0 && !intent.getDetached()) || intent.getKind() == Intent.Kind.TIMER;
     entry =
         new Entry(
             numbered.size(),
@@ -202,39 +279,76 @@ public final class CallTable {
     if (entry.kind == Intent.Kind.MEMO) {
       entry.seen = true;
       file(entry, Answer.newBuilder().setCall(entry.call).setBody(intent.getRequest()).build());
-      return;
+      return null;
     }
-    open.add(entry);
     if (entry.kind != Intent.Kind.TIMER) {
-      entry.intent = intent;
-      entry.owner = owner;
-      entry.nonce = nonce;
+      entry.delivery = new Delivery(queue, workflow, intent);
     }
+    (entry.isDetached() ? detached : open).add(entry);
+    return entry.delivery;
   }
 
-  Receipt record(Answer answer) {
+  Receipt record(Answer answer, long time) {
     var entry = entries.get(answer.getCall());
     if (entry == null || entry.kind == Intent.Kind.TIMER || entry.kind == Intent.Kind.MEMO) {
       return Receipt.NO_SUCH_CALL;
     }
+    boolean accepted = answer.getKind() == Answer.Kind.ACCEPTED;
     if (entry.answer != null) {
-      return Answers.isFromService(entry.answer) ? Receipt.REPEATED : Receipt.TOO_LATE;
+      boolean fromService = Answers.isFromService(entry.answer);
+      if (accepted && !fromService && entry.delivery != null) {
+        // The call was given up while its 202 was on the way.
+        detach(entry.delivery.takeNotice(), time);
+        changed(entry);
+      }
+      return fromService ? Receipt.REPEATED : Receipt.TOO_LATE;
     }
-    if (answer.getKind() == Answer.Kind.ACCEPTED) {
-      entry.release();
-      changed(entry);
-    } else if (hasRoomFor(answer)) {
-      close(entry, answer);
-    } else {
-      close(entry, Answers.of(entry.call, Answer.Kind.OVER_LIMIT));
+    var delivery = entry.delivery();
+    // A failure that was posted is final, and must outlast a 202 that it has overtaken.
+    if (delivery.stage() == Stage.CLOSED || (accepted && delivery.stage() == Stage.FAILED)) {
+      return Receipt.REPEATED;
+    }
+    changed(entry);
+    var verdict = answer.hasAttempt() ? delivery.failAttempt(answer, time) : answer;
+    if (accepted) {
+      delivery.accept();
+    } else if (verdict != null && entry.isDetached()) {
+      var _ = delivery.close(verdict, time);
+    } else if (verdict != null && hasRoomFor(verdict)) {
+      close(entry, verdict, time);
+    } else if (verdict != null) {
+      close(entry, Answers.of(entry.call, Answer.Kind.OVER_LIMIT), time);
       return Receipt.TOO_LATE;
     }
     return Receipt.RECORDED;
   }
 
+  /**
+   * Resends or discards its undelivered calls: one, or all. Says whether there were any. A resend
+   * leaves a pending call alone, so that a repeated request cannot cut a {@code Retry-After} short.
+   */
+  boolean resolve(ResolveCalls resolve, long time) {
+    boolean found = false;
+    for (var entry : detached) {
+      var delivery = entry.delivery();
+      var key = resolve.getIdempotencyKey();
+      if (delivery.isUndelivered() && (key.isEmpty() || key.equals(delivery.idempotencyKey()))) {
+        found = true;
+        changed(entry);
+        if (resolve.getDiscard()) {
+          delivery.discard();
+        } else if (delivery.stage() == Stage.FAILED) {
+          delivery.waitUntil(time);
+        }
+      }
+    }
+    return found;
+  }
+
   boolean stands(Answer answer) {
     var entry = entries.get(answer.getCall());
-    return entry != null && entry.answer != null && answer.equals(answerOf(entry));
+    return entry != null
+        && (entry.isDetached() || (entry.answer != null && answer.equals(answerOf(entry))));
   }
 
   boolean stands(Seen seen) {
@@ -253,15 +367,15 @@ public final class CallTable {
     unseen.removeIf(entry -> entry.seen);
   }
 
-  void cancel(ByteString call) {
-    var entry = entries.get(call);
-    if (entry != null && entry.answer == null) {
-      close(entry, Answers.of(call, Answer.Kind.CANCELLED));
+  void cancel(ByteString call, long time) {
+    if (isOpen(call)) {
+      var entry = Objects.requireNonNull(entries.get(call));
+      close(entry, Answers.of(call, Answer.Kind.CANCELLED), time);
     }
   }
 
-  void cancelAll() {
-    List.copyOf(open).forEach(entry -> cancel(entry.call));
+  void cancelAll(long time) {
+    List.copyOf(open).forEach(entry -> cancel(entry.call, time));
   }
 
   void expire(long time) {
@@ -269,34 +383,52 @@ public final class CallTable {
         .filter(entry -> entry.deadline != 0 && entry.deadline <= time)
         .sorted((a, b) -> Long.compare(a.deadline, b.deadline))
         .toList()
-        .forEach(entry -> close(entry, Answers.of(entry.call, Answer.Kind.TIMED_OUT)));
+        .forEach(entry -> close(entry, Answers.of(entry.call, Answer.Kind.TIMED_OUT), time));
   }
 
-  void handOver(Reclaim reclaim) {
-    for (var entry : List.copyOf(open)) {
-      if (reclaim.getLost().equals(entry.owner) && survivesLoss(entry)) {
-        entry.owner = reclaim.getHeir();
-        entry.nonce = reclaim.getNonce();
-        changed(entry);
+  /** The calls of a lost owner pass to the heir, or are lost with it. */
+  void handOver(Reclaim reclaim, long time) {
+    for (var entry : List.copyOf(unanswered())) {
+      if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
+        handOver(entry, reclaim, time);
       }
     }
   }
 
-  /** A call's connection has broken. Returns the call, if this sender is to send it again. */
-  List<Intent> broke(ByteString call, Owner sender) {
-    var entry = entries.get(call);
-    return entry != null && sender.equals(entry.owner) && survivesLoss(entry)
-        ? List.of(Objects.requireNonNull(entry.intent))
-        : List.of();
+  /** Replays a broken connection from the log of an older backup. */
+  void handBack(Reclaim reclaim, long time) {
+    var entry = entries.get(reclaim.getCall());
+    if (entry != null
+        && entry.delivery != null
+        && reclaim.getHeir().equals(entry.delivery.owner())) {
+      handOver(entry, reclaim, time);
+    }
   }
 
-  /** Nobody can tell whether a lost request arrived, so only a keyed one may be sent again. */
-  private boolean survivesLoss(Entry entry) {
-    boolean survives = entry.kind == Intent.Kind.KEYED;
-    if (!survives) {
-      close(entry, Answers.of(entry.call, Answer.Kind.LOST));
+  private void handOver(Entry entry, Reclaim reclaim, long time) {
+    var lost = entry.delivery().handOver(reclaim.getHeir(), reclaim.getNonce());
+    changed(entry);
+    if (lost != null) {
+      close(entry, lost, time);
     }
-    return survives;
+  }
+
+  /** Gives the heir those of the named calls that still wait. Says whether there were any. */
+  boolean claim(Reclaim reclaim) {
+    boolean claimed = false;
+    for (var due : reclaim.getDueList()) {
+      var entry = entries.get(due.getCall());
+      if (entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
+        entry.delivery.send(reclaim.getHeir(), reclaim.getNonce());
+        changed(entry);
+        claimed = true;
+      }
+    }
+    return claimed;
+  }
+
+  private List<Entry> unanswered() {
+    return detached.isEmpty() ? open : Stream.concat(open.stream(), detached.stream()).toList();
   }
 
   int answerCount() {
@@ -319,7 +451,7 @@ public final class CallTable {
   void purge() {
     pages.delete();
     entries.clear();
-    List.of(numbered, open, answered, unseen).forEach(List::clear);
+    List.of(numbered, open, answered, unseen, detached).forEach(List::clear);
     answerBytes = 0;
   }
 
@@ -363,10 +495,12 @@ public final class CallTable {
     }
   }
 
-  private void close(Entry entry, Answer answer) {
+  private void close(Entry entry, Answer answer, long time) {
     open.remove(entry);
-    entry.release();
     file(entry, answer);
+    if (entry.delivery != null) {
+      detach(entry.delivery.close(answer, time), time);
+    }
   }
 
   private void file(Entry entry, Answer answer) {

@@ -34,7 +34,8 @@ public final class Retention {
     outcomes = cursors == null ? NONE : ByteBuffer.wrap(cursors).getLong(Long.BYTES);
   }
 
-  public void finished(String workflow, long time) {
+  public void finished(Workflow workflow, long time) {
+    workflow.noteFinished(time);
     if (time / 1000 != second) {
       save();
       second = time / 1000;
@@ -47,7 +48,7 @@ public final class Retention {
     if (journals == NONE) {
       moveCursors(second, Math.min(outcomes, second));
     }
-    finished.addWorkflows(workflow);
+    finished.addWorkflows(workflow.id());
     unwritten = true;
   }
 
@@ -90,9 +91,22 @@ public final class Retention {
     workflows.changed(workflow);
   }
 
+  /**
+   * A workflow stops being finished if a call that its service had accepted fails after all. It is
+   * listed again when that is resolved, and only its last listing counts.
+   */
+  private boolean isListedAt(long listed, String id) {
+    var workflow = workflows.find(id);
+    return workflow != null && workflow.isFinished() && workflow.deliveredAt() / 1000 <= listed;
+  }
+
   private void forEachOf(long listed, Consumer<String> action) {
     var list = Stored.parse(Finished.parser(), store.get(Table.FINISHED.key(listed)));
-    list.getWorkflowsList().forEach(action);
+    for (var id : list.getWorkflowsList()) {
+      if (isListedAt(listed, id)) {
+        action.accept(id);
+      }
+    }
   }
 
   private long secondAfter(long listed) {

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -50,7 +51,7 @@ public final class Workflow {
   /** The number of the save after which it was last written. */
   long writtenAt = -1;
 
-  Workflow(Store store, WorkflowRecord head) {
+  Workflow(Store store, CallQueue queue, WorkflowRecord head) {
     id = head.getStatus().getWorkflow();
     largeFields = new LargeFields(store, id);
     var stored = largeFields.read(head);
@@ -58,11 +59,11 @@ public final class Workflow {
         stored.toBuilder().clearCalls().clearSegments().clearLandmarks().clearTail().clearAgenda();
     status = stored.getStatus().toBuilder();
     journal = new Journal(store, id, stored);
-    calls = new CallTable(new CallPages(store, id), stored);
+    calls = new CallTable(new CallPages(store, id), queue, stored);
     storedAgenda = stored.hasAgenda() ? stored.getAgenda() : null;
   }
 
-  static Workflow started(Store store, Start start, long time) {
+  static Workflow started(Store store, CallQueue queue, Start start, long time) {
     var status =
         Status.newBuilder()
             .setWorkflow(start.getWorkflow())
@@ -70,7 +71,7 @@ public final class Workflow {
             .setStartedWallMillis(start.getWallMillis());
     // Revisions begin at the time, so an append meant for a purged namesake can match none.
     var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
-    return new Workflow(store, record.setRevision((time << 16) + 1).build());
+    return new Workflow(store, queue, record.setRevision((time << 16) + 1).build());
   }
 
   public String id() {
@@ -82,6 +83,12 @@ public final class Workflow {
   }
 
   public Status status() {
+    var afterCommit = calls.afterCommit();
+    if (afterCommit == null) {
+      status.clearAfterCommit();
+    } else {
+      status.setAfterCommit(afterCommit);
+    }
     return status.setEvents(journal.length()).build();
   }
 
@@ -120,8 +127,25 @@ public final class Workflow {
     return hasEnded() || isRunnable() || !calls.owners().isEmpty();
   }
 
+  /** Nothing is left to do for it, so it may be purged. */
   public boolean isFinished() {
+    return isDormant() && !calls.hasUndelivered();
+  }
+
+  /** It has ended, and needs no leader's attention. Any calls that it has wait in the queue. */
+  public boolean isDormant() {
     return hasEnded() && children().isEmpty() && calls.owners().isEmpty();
+  }
+
+  /** When it last became finished, if it has detached calls and so can do that more than once. */
+  long deliveredAt() {
+    return record.getDeliveredAt();
+  }
+
+  void noteFinished(long time) {
+    if (calls.hasDetached()) {
+      record.setDeliveredAt(time);
+    }
   }
 
   public @Nullable Blocked blocked() {
@@ -201,10 +225,8 @@ public final class Workflow {
       journal.append(progress);
     }
     calls.markSeen(append.getSeenList());
-    for (var intent : progress.getIntentsList()) {
-      calls.intend(intent, append.getWorker(), append.getNonce(), time);
-    }
-    progress.getCancelsList().forEach(calls::cancel);
+    calls.intend(append, time);
+    progress.getCancelsList().forEach(call -> calls.cancel(call, time));
     record.setRevision(revision() + 1).setLastNonce(append.getNonce());
     record.setParked(append.getParked()).clearBlocked().clearConflict();
     if (append.getParked() && !calls.hasUnseen()) {
@@ -236,20 +258,17 @@ public final class Workflow {
     status.setEnding(ending.hasSequel() ? ending.toBuilder().clearSequel().build() : ending);
     record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
     journal.dropCheckpoints();
-    calls.cancelAll();
+    calls.cancelAll(time);
     if (ending.getCommitted()) {
       for (var child : ending.getSequel().getWorkflowsList()) {
         record.addChildren(child.toBuilder().setPromisedAt(ending.getPosition()));
       }
-      for (var intent : ending.getSequel().getCallsList()) {
-        // A promised call has no timeout: it is sent until the service takes it.
-        calls.intend(intent.toBuilder().clearTimeoutMillis().build(), CallTable.NOBODY, 0, time);
-      }
+      ending.getSequel().getCallsList().forEach(intent -> calls.detach(intent, time));
     }
   }
 
-  public Receipt record(Answer answer) {
-    var receipt = isPurged() ? Receipt.TOO_LATE : calls.record(answer);
+  public Receipt record(Answer answer, long time) {
+    var receipt = isPurged() ? Receipt.TOO_LATE : calls.record(answer, time);
     // The sender of the answer that stood may ask again for ever; any other is late after the end.
     boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.stands(answer);
     return late ? Receipt.TOO_LATE : receipt;
@@ -276,20 +295,24 @@ public final class Workflow {
   }
 
   /** Returns the calls that the heir is to send. */
-  public List<Intent> reclaim(Reclaim reclaim) {
-    if (!reclaim.getCall().isEmpty()) {
-      var again = calls.broke(reclaim.getCall(), reclaim.getHeir());
-      if (!again.isEmpty()) {
-        // The sender is alive, so whoever gave it up before this must not take the call from it.
+  public List<Intent> reclaim(Reclaim reclaim, long time) {
+    if (reclaim.getDueCount() > 0) {
+      if (calls.claim(reclaim)) {
+        // The heir is alive, so whoever gave it up before this must not take the calls from it.
         record.setHandovers(handovers() + 1);
       }
-      return again;
-    }
-    if (reclaim.getHandovers() == handovers()) {
+    } else if (!reclaim.getCall().isEmpty()) {
+      calls.handBack(reclaim, time);
+    } else if (reclaim.getHandovers() == handovers()) {
       record.setHandovers(handovers() + 1);
-      calls.handOver(reclaim);
+      calls.handOver(reclaim, time);
     }
     return calls.givenBy(reclaim.getNonce());
+  }
+
+  /** Says whether it has such an undelivered call. */
+  public boolean resolve(ResolveCalls resolve, long time) {
+    return calls.resolve(resolve, time);
   }
 
   public void childrenStarted() {
@@ -314,9 +337,9 @@ public final class Workflow {
         .clearIncidents();
   }
 
-  /** Null once it is finished. */
+  /** Null while it is dormant. */
   @Nullable Agenda agenda() {
-    if (isFinished()) {
+    if (isDormant()) {
       return null;
     }
     var agenda = Agenda.newBuilder().setDeadline(calls.deadline()).setActive(isActive());

@@ -32,6 +32,7 @@ public final class Workflows {
 
   private final Store store;
   private final Sleepers sleepers;
+  private final CallQueue callQueue;
   private final Map<String, Workflow> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Workflow> changed = new LinkedHashSet<>();
 
@@ -43,6 +44,11 @@ public final class Workflows {
   public Workflows(Store store) {
     this.store = store;
     this.sleepers = new Sleepers(store);
+    this.callQueue = new CallQueue(store);
+  }
+
+  public CallQueue callQueue() {
+    return callQueue;
   }
 
   public @Nullable Workflow find(String id) {
@@ -52,7 +58,7 @@ public final class Workflows {
       if (stored == null) {
         return null;
       }
-      workflow = new Workflow(store, Stored.parse(WorkflowRecord.parser(), stored));
+      workflow = new Workflow(store, callQueue, Stored.parse(WorkflowRecord.parser(), stored));
       evictOneIfFull();
       inMemory.put(id, workflow);
     }
@@ -61,7 +67,7 @@ public final class Workflows {
   }
 
   public Workflow create(Start start, long time) {
-    var workflow = Workflow.started(store, start, time);
+    var workflow = Workflow.started(store, callQueue, start, time);
     workflow.usedAt = saves;
     inMemory.put(workflow.id(), workflow);
     changed(workflow, time);
@@ -79,7 +85,7 @@ public final class Workflows {
     }
   }
 
-  /** Only for a workflow that has just finished, and so is still in the processor's cache. */
+  /** Only for a workflow that has just become dormant, and so is still in the processor's cache. */
   public void finished(Workflow workflow) {
     changed.remove(workflow);
     stirring.remove(workflow);
@@ -118,7 +124,7 @@ public final class Workflows {
     var record = Stored.parse(WorkflowRecord.parser(), value);
     if (value.length > MAX_RECORD_BYTES) {
       // It is from before there were pages, and so can be read without the keys that follow.
-      store.put(key, new Workflow(store, record).write().toByteArray());
+      store.put(key, new Workflow(store, callQueue, record).write().toByteArray());
     }
     var id = record.getStatus().getWorkflow();
     if (record.hasAgenda()) {
@@ -139,6 +145,7 @@ public final class Workflows {
   public void save() {
     writeChanged();
     sleepers.save();
+    callQueue.save();
     saves++;
     var oldestFirst = inMemory.values().iterator();
     while (oldestFirst.hasNext() && saves - oldestFirst.next().usedAt > SAVES_IN_MEMORY) {

@@ -19,6 +19,17 @@ public interface Monitor {
   /** An attempt to commit has met a conflict. */
   default void conflicted() {}
 
+  /** How an attempt at an outside call has ended. */
+  enum Attempted {
+    SUCCEEDED,
+    /** With a status that is about the request, such as 404. */
+    REFUSED,
+    /** With 408, 429 or 5xx, or with no response. */
+    UNAVAILABLE
+  }
+
+  default void attempted(String service, Attempted outcome) {}
+
   /** Said about once a second by a shard's leader. */
   default void leading(int shard, Census census) {}
 

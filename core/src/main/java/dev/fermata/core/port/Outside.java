@@ -1,6 +1,8 @@
 package dev.fermata.core.port;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.HttpHeader;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The services that programs call. */
@@ -25,11 +27,27 @@ public interface Outside {
   /** What came of a post. */
   sealed interface Result {}
 
-  /** The service's whole response. */
-  record Responded(int status, ByteString body) implements Result {}
+  /**
+   * The service's whole response.
+   *
+   * @param headers may be left out of a success
+   */
+  record Responded(int status, ByteString body, List<HttpHeader> headers) implements Result {
+    public Responded(int status, ByteString body) {
+      this(status, body, List.of());
+    }
+  }
 
-  /** No response. The request may or may not have arrived. */
-  record Broken(String why) implements Result {}
+  /**
+   * No response.
+   *
+   * @param unsent no byte of the request has left. Otherwise it may or may not have arrived
+   */
+  record Broken(String why, boolean unsent) implements Result {
+    public Broken(String why) {
+      this(why, false);
+    }
+  }
 
   /** Sends the request at most once, and calls back exactly once. */
   void send(Post post, Consumer<Result> then);

@@ -90,6 +90,7 @@ final class ShardLeader implements Server {
         .setCommitting(home.committing())
         .setActive(home.active())
         .setRunning(home.running())
+        .addAllServices(home.services())
         .setHolds(shard.space.holds())
         .build();
   }

@@ -79,6 +79,8 @@ public final class Worker {
     var id = wake.getWorkflow();
     if (wake.hasLost()) {
       caller.inherit(id, wake.getLost(), wake.getHandovers());
+    } else if (wake.getDueCount() > 0) {
+      caller.claim(id, wake.getDueList());
     } else if (wake.getEnded()) {
       var run = runs.get(id);
       if (run != null) {

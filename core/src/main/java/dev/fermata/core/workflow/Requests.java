@@ -5,11 +5,13 @@ import dev.fermata.api.Channel;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Retry;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.RetryPolicy;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
@@ -73,12 +75,32 @@ final class Requests {
 
   /** All of an intent but its key. */
   static Intent.Builder call(Operation<?, ?> operation, Record request, Encoding encoding) {
-    return Intent.newBuilder()
-        .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
-        .setService(name(operation.service()))
-        .setOperation(name(operation.name()))
-        .setRequest(message(request, encoding))
-        .setTimeoutMillis(millis(operation.timeout()));
+    var intent =
+        Intent.newBuilder()
+            .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
+            .setService(name(operation.service()))
+            .setOperation(name(operation.name()))
+            .setRequest(message(request, encoding))
+            .setTimeoutMillis(millis(operation.timeout()));
+    var options = operation.options();
+    if (!options.onCancel().isEmpty()) {
+      intent.setOnCancel(name(options.onCancel()));
+    }
+    return options.retry().equals(Retry.standard())
+        ? intent
+        : intent.setRetry(policy(options.retry()));
+  }
+
+  private static RetryPolicy.Builder policy(Retry retry) {
+    var policy =
+        RetryPolicy.newBuilder().setAttempts(retry.attempts()).addAllStatuses(retry.statuses());
+    if (!retry.firstBackoff().equals(Retry.standard().firstBackoff())) {
+      policy.setFirstBackoffMillis(millis(retry.firstBackoff()));
+    }
+    if (!retry.longestBackoff().equals(Retry.standard().longestBackoff())) {
+      policy.setLongestBackoffMillis(millis(retry.longestBackoff()));
+    }
+    return policy;
   }
 
   /** Rounds up, so that only a time that is not positive becomes 0. */

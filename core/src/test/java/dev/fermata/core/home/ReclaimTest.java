@@ -3,14 +3,16 @@ package dev.fermata.core.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.journal.CallQueue.Section;
 import dev.fermata.core.journal.Workflow;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.space.leader.CountingStore;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +28,7 @@ class ReclaimTest {
   private static final Intent QUOTE = keyed("quote");
   private static final Intent CREDIT = keyed("credit");
 
-  private final Home home = new Home(new CountingStore());
+  private final Home home = new Home(new WritingAheadTest.Tally());
   private long nonce;
 
   @BeforeEach
@@ -47,8 +49,9 @@ class ReclaimTest {
     var reclaim = lost(ANN, BOB);
     sends(reclaim);
     intend(ANN, CREDIT);
+    long given = nonce;
     sends(reclaim);
-    assertThat(sends(broke(ANN, CREDIT))).containsExactly(CREDIT);
+    assertThat(workflow().calls().givenBy(given)).containsExactly(CREDIT);
   }
 
   @Test
@@ -57,40 +60,77 @@ class ReclaimTest {
     sends(reclaim);
     assertThat(sends(lost(BOB, ANN))).containsExactly(QUOTE);
     sends(reclaim);
-    assertThat(sends(broke(ANN, QUOTE))).containsExactly(QUOTE);
+    assertThat(workflow().calls().owners()).containsExactly(ANN);
   }
 
   @Test
-  void aLateCopyOfABrokenConnectionHidesNoCallFromAnHeirWhoAsksAgain() {
-    var broken = broke(ANN, QUOTE);
-    sends(broken);
+  void aLateCopyOfAFailedAttemptHidesNoCallFromAnHeirWhoAsksAgain() {
+    long first = nonce;
+    breakAttempt(QUOTE, first, false);
+    sends(claim(ANN));
     sends(lost(ANN, BOB));
     var unanswered = lost(BOB, ANN);
     sends(unanswered);
-    sends(broken);
+    breakAttempt(QUOTE, first, false);
     assertThat(sends(unanswered)).containsExactly(QUOTE);
   }
 
   @Test
   void anOldSuspicionLeavesACallThatTheSuspectHasSinceSentAgain() {
+    breakAttempt(QUOTE, nonce, false);
     var suspicion = lost(ANN, BOB);
-    assertThat(sends(broke(ANN, QUOTE))).containsExactly(QUOTE);
+    assertThat(sends(claim(ANN))).containsExactly(QUOTE);
     assertThat(sends(suspicion)).isEmpty();
     assertThat(sends(lost(ANN, BOB))).containsExactly(QUOTE);
   }
 
   @Test
-  void aBrokenConnectionGivesNothingToAFormerOwner() {
+  void aFormerOwnersFailedAttemptChangesNothing() {
+    long first = nonce;
     sends(lost(ANN, BOB));
-    assertThat(sends(broke(ANN, QUOTE))).isEmpty();
+    breakAttempt(QUOTE, first, false);
+    assertThat(workflow().calls().owners()).containsExactly(BOB);
+  }
+
+  @Test
+  void aLateClaimDoesNotGetTheNextAttempt() {
+    breakAttempt(QUOTE, nonce, false);
+    var claim = claim(BOB);
+    assertThat(sends(claim)).containsExactly(QUOTE);
+    breakAttempt(QUOTE, nonce, false);
+    assertThat(sends(claim)).isEmpty();
+    assertThat(sends(claim(BOB))).containsExactly(QUOTE);
+  }
+
+  @Test
+  void aLateReportThatAOnceCallWasUnsentDoesNotSendItTwice() {
+    var once = CREDIT.toBuilder().setKind(Intent.Kind.ONCE).build();
+    intend(ANN, once);
+    long first = nonce;
+    breakAttempt(once, first, true);
+    assertThat(sends(claim(ANN))).containsExactly(once);
+    breakAttempt(once, first, true);
+    assertThat(claim(ANN).getDueList()).isEmpty();
   }
 
   private Reclaim.Builder lost(Owner lost, Owner heir) {
     return reclaim(heir).setLost(lost).setHandovers(workflow().handovers());
   }
 
-  private Reclaim.Builder broke(Owner owner, Intent intent) {
-    return reclaim(owner).setCall(intent.getCall());
+  private void breakAttempt(Intent intent, long givenBy, boolean unsent) {
+    var input = Input.newBuilder().setWorkflow(ID);
+    var report = input.addAnswersBuilder().setCall(intent.getCall()).setKind(Answer.Kind.LOST);
+    report.getAttemptBuilder().setNonce(givenBy).setUnsent(unsent);
+    home.apply(HomeCommand.newBuilder().setInput(input).build(), 1);
+  }
+
+  /** Asks for all that waits for a retry. */
+  private Reclaim.Builder claim(Owner heir) {
+    var claim = reclaim(heir);
+    home.workflows
+        .callQueue()
+        .scan(Section.RETRY, "shop", 0, item -> claim.addDue(item.call()) != null);
+    return claim;
   }
 
   private Reclaim.Builder reclaim(Owner heir) {
@@ -116,6 +156,7 @@ class ReclaimTest {
     return Intent.newBuilder()
         .setCall(ByteString.copyFromUtf8(call))
         .setKind(Intent.Kind.KEYED)
+        .setService("shop")
         .build();
   }
 }

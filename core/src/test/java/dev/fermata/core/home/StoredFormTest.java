@@ -161,7 +161,7 @@ class StoredFormTest {
 
   private HomeCommand.Builder any(Random random, Workflow workflow) {
     int call = random.nextInt(50);
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(11)) {
       case 0 -> answer(call, Answer.Kind.ACCEPTED, 0);
       case 1, 2, 3 -> answer(call, Answer.Kind.VALUE, size(random));
       case 4 ->
@@ -173,9 +173,34 @@ class StoredFormTest {
                       .setHeir(OWNERS.get(1 - call % 2))
                       .setHandovers(workflow.handovers())
                       .setNonce(++nonce));
+      case 8, 9 -> failAttempts(random, workflow);
+      case 10 -> claimAll(workflow);
       case 5 -> HomeCommand.newBuilder().setExpire(ID);
       default -> HomeCommand.newBuilder().setAppend(anyAppend(random, workflow));
     };
+  }
+
+  /** Reports on the calls that one of the last few requests gave out. */
+  private HomeCommand.Builder failAttempts(Random random, Workflow workflow) {
+    long givenBy = nonce - random.nextInt(3);
+    var input = Input.newBuilder().setWorkflow(ID);
+    for (var intent : workflow.calls().givenBy(givenBy)) {
+      var report = input.addAnswersBuilder().setCall(intent.getCall()).setKind(Answer.Kind.LOST);
+      report
+          .getAttemptBuilder()
+          .setNonce(givenBy)
+          .setError("reset")
+          .setUnsent(random.nextBoolean());
+    }
+    return HomeCommand.newBuilder().setInput(input);
+  }
+
+  /** Does not know their generations, and so guesses. */
+  private HomeCommand.Builder claimAll(Workflow workflow) {
+    var claim = Reclaim.newBuilder().setWorkflow(workflow.id()).setHeir(OWNERS.getLast());
+    IntStream.range(0, 50)
+        .forEach(call -> claim.addDueBuilder().setCall(key(call)).setGeneration(2));
+    return HomeCommand.newBuilder().setReclaim(claim.setNonce(++nonce));
   }
 
   private Append.Builder anyAppend(Random random, Workflow workflow) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** A save stops its lane, so it should find little left to do. */
 class WritingAheadTest {
-  private static final class Tally implements Store {
+  static final class Tally implements Store {
     final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     int puts;
 

@@ -55,7 +55,7 @@ public final class HttpOutside implements Outside {
     try {
       way = ways.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
     } catch (IllegalArgumentException badUrl) {
-      loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()))));
+      loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()), true)));
       return;
     }
     way.pool().send(new Posting(post, repeat, way.heads(), loop, then));

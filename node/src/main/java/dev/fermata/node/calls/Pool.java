@@ -93,6 +93,7 @@ final class Pool implements Dialler.Listener, Line.Keeper {
     if (posting.isStale()) {
       posting.fail("the repeat waited too long for a connection");
     } else {
+      posting.leave();
       line.send(posting);
     }
   }

@@ -6,9 +6,16 @@ import dev.fermata.core.port.Outside.Broken;
 import dev.fermata.core.port.Outside.Post;
 import dev.fermata.core.port.Outside.Responded;
 import dev.fermata.core.port.Outside.Result;
+import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.service.Retries;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One post, from when it waits for a connection until its one result. */
@@ -24,6 +31,12 @@ final class Posting {
   private static final Responded TOO_LARGE =
       new Responded(502, ByteString.copyFromUtf8("the answer was larger than 1 MiB"));
 
+  /**
+   * Cookies are credentials, and the rest is about the connection. Neither belongs in a journal.
+   */
+  private static final Set<String> UNRECORDED =
+      Set.of("set-cookie", "connection", "keep-alive", "transfer-encoding", "content-length");
+
   final Post post;
   final boolean repeat;
   final Heads heads;
@@ -32,6 +45,8 @@ final class Posting {
   private final long giveUpAtMillis;
   private final long staleAtMillis;
   private ByteString answer = ByteString.EMPTY;
+  private List<HttpHeader> headers = List.of();
+  private boolean sent;
   private int refusals;
   private boolean over;
 
@@ -60,8 +75,31 @@ final class Posting {
     return true;
   }
 
+  /** Takes the head of the response. Its headers are kept only if something may read them. */
+  void begin(
+      int status,
+      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
+    if (Retries.isSuccess(status)) {
+      return;
+    }
+    var kept = new ArrayList<HttpHeader>();
+    for (var header : all) {
+      var name = header.getKey().toString().toLowerCase(Locale.ROOT);
+      if (!name.startsWith(":") && !UNRECORDED.contains(name)) {
+        kept.add(
+            HttpHeader.newBuilder().setName(name).setValue(header.getValue().toString()).build());
+      }
+    }
+    headers = kept;
+  }
+
   void answered(int status) {
-    finish(new Responded(status, answer));
+    finish(new Responded(status, answer, headers));
+  }
+
+  /** From here on the request may have arrived. */
+  void leave() {
+    sent = true;
   }
 
   /** The service has declined it unread. Says whether it may be offered again. */
@@ -78,7 +116,7 @@ final class Posting {
   }
 
   void fail(String why) {
-    finish(new Broken(why));
+    finish(new Broken(why, !sent));
   }
 
   private void finish(Result result) {

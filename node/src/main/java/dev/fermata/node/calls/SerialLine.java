@@ -78,6 +78,7 @@ final class SerialLine extends Line {
   private void read(Posting current, HttpObject part) {
     if (part instanceof HttpResponse response) {
       status = response.status().code();
+      current.begin(status, response.headers());
       heed(response);
     }
     if (HttpStatusClass.INFORMATIONAL.contains(status)) {

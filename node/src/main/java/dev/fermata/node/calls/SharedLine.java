@@ -125,6 +125,7 @@ final class SharedLine extends Line {
       answers++;
       var text = headers.status();
       status = text == null || text.length() != 3 ? -1 : (int) Numerals.parse(text);
+      posting.begin(status, headers);
       return status >= 200;
     }
 

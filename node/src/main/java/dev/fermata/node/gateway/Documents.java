@@ -60,6 +60,12 @@ final class Documents {
     json.writeNumberField("rewinds", status.getRewinds());
     json.writeNumberField("resumes", status.getResumes());
     json.writeNumberField("mostReplayed", status.getMostReplayed());
+    if (status.hasAfterCommit()) {
+      json.writeObjectFieldStart("afterCommit");
+      json.writeNumberField("pending", status.getAfterCommit().getPending());
+      json.writeNumberField("failed", status.getAfterCommit().getFailed());
+      json.writeEndObject();
+    }
     writeIfAny(json, "type", status.getType());
     writeIfAny(json, "detail", ending.getDetail());
     writeIfAny(json, "warning", status.getWarning());

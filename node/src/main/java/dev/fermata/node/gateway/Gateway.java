@@ -45,6 +45,7 @@ public final class Gateway implements Request.Handler {
     routes.addAll(new AdminRoutes(admin).routes());
     var backRoom = new BackRoom(loop);
     routes.addAll(new InspectRoutes(inspector, backRoom, guards).routes());
+    routes.addAll(new CallRoutes(desk, inspector).routes());
     routes.addAll(new ConsoleRoutes(backRoom).routes());
     routes.add(meters.route(loop));
   }

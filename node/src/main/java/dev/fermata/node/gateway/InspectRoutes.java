@@ -85,7 +85,7 @@ final class InspectRoutes {
     };
   }
 
-  private static int limit(@Nullable String text) {
+  static int limit(@Nullable String text) {
     if (text == null) {
       return USUAL_WORKFLOWS;
     }

@@ -154,7 +154,7 @@ paths:
           schema: { type: string }
         - name: status
           in: query
-          description: Any but 200 records a failure.
+          description: Any but 2xx records a failure, which is never retried. 202 is refused.
           schema: { type: integer, minimum: 200, maximum: 599, default: 200 }
       requestBody:
         content:
@@ -230,6 +230,52 @@ paths:
           content:
             application/json:
               schema: { $ref: '#/components/schemas/Inspection' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/calls:
+    get:
+      operationId: listCalls
+      summary: List the after-commit calls and cancellation notices that are not delivered
+      description: Failed ones come first. It is no snapshot.
+      parameters:
+        - { name: state, in: query, schema: { type: string, enum: [pending, failed] } }
+        - { name: service, in: query, schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [calls, next, silent]
+                properties:
+                  calls: { $ref: '#/components/schemas/Calls' }
+                  next: { type: [string, 'null'] }
+                  silent: { $ref: '#/components/schemas/Silent' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/calls/{id}:
+    parameters:
+      - $ref: '#/components/parameters/Id'
+      - name: key
+        in: query
+        description: One call's `Idempotency-Key`. Without it, all the workflow's undelivered calls are meant.
+        schema: { type: string }
+    post:
+      operationId: resendCalls
+      summary: Send a workflow's failed after-commit calls again, under the same keys
+      description: Pending ones are left to their schedule. It is 404 if none is pending or failed.
+      responses:
+        '200': { $ref: '#/components/responses/Status' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: discardCalls
+      summary: Give up a workflow's pending or failed after-commit calls for good
+      description: An attempt that is under way may still arrive. It is 404 if none is pending or failed.
+      responses:
+        '200': { $ref: '#/components/responses/Status' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/activity:
@@ -494,12 +540,38 @@ components:
         reason: { type: [string, 'null'], description: Why it aborted. }
         detail: { type: string, description: 'More about the abort, for people.' }
         warning: { type: string, description: Why a checkpoint could not be taken. }
+        afterCommit:
+          description: Present while some of its after-commit calls are not delivered.
+          type: object
+          required: [pending, failed]
+          properties:
+            pending: { type: integer }
+            failed: { type: integer, description: These wait for an operator. }
         started: { type: string, format: date-time, description: In lists and inspections. }
         worker: { type: [string, 'null'], description: The node that ran it last. }
         events: { type: integer, description: The length of its journal. }
         rewinds: { type: integer, description: How often a conflict made it run again from a match. }
         resumes: { type: integer, description: How often it was loaded from storage. }
         mostReplayed: { type: integer, description: The most events that one load ran again. }
+
+    Calls:
+      type: array
+      items:
+        type: object
+        required: [workflow, key, service, operation, kind, state, failedAttempts, lastError, nextTry]
+        properties:
+          workflow: { type: string }
+          key: { type: string, description: Its `Idempotency-Key`. }
+          service: { type: string }
+          operation: { type: string }
+          kind: { type: string, enum: [once, keyed, after-commit, cancellation] }
+          state: { type: string, enum: [waiting, sending, accepted, failed, closed] }
+          failedAttempts: { type: integer }
+          lastError: { type: [string, 'null'] }
+          nextTry:
+            type: [string, 'null']
+            format: date-time
+            description: The earliest time. It is later if the service is at its limit, or keeps failing.
 
     Inspection:
       allOf:

@@ -177,7 +177,7 @@ class HttpOutsideTest {
 
   @Test
   void aRedirectIsAnAnswer() {
-    assertThat(call("http", "redirect")).isEqualTo(new Responded(307, ByteString.EMPTY));
+    assertThat(((Responded) call("http", "redirect")).status()).isEqualTo(307);
     assertThat(seen).hasSize(1);
   }
 

@@ -94,6 +94,13 @@ public final class Case {
         .min();
   }
 
+  /** Whether a call may have failed for good: it was rejected, or has used up its attempts. */
+  public boolean mayHaveFailed(String operation, String subject, int attempts) {
+    var its = calls(operation).stream().filter(call -> call.subject().equals(subject)).toList();
+    return its.stream().anyMatch(call -> call.handling() == Handling.REJECTED)
+        || its.stream().filter(call -> call.handling().isRetriable()).count() >= attempts;
+  }
+
   /** Whether the workflow lived long enough for a timeout of this length to pass. */
   public boolean outlived(long timeoutMillis) {
     return outcome.seenAt() - submission.beganAt() >= timeoutMillis * 1000;

@@ -1,6 +1,7 @@
 package dev.fermata.proving.checker;
 
 import dev.fermata.proving.checker.Dealings.Delta;
+import dev.fermata.proving.history.Event;
 import dev.fermata.proving.history.Event.Fault;
 import dev.fermata.proving.history.Event.Outcome;
 import dev.fermata.proving.history.Event.Read;
@@ -133,11 +134,20 @@ public final class Checker {
     var dealings = cancelled ? Dealings.NONE : model.judge(ended);
     if (ended.outcome().committed()) {
       majorities.judge(ended, dealings);
+      model.promises().forEach(operation -> requireDelivery(ended, operation));
     } else if (ended.calls().stream().anyMatch(model::followsCommit)) {
       ended.violates(Rule.TRUE_RESULT, "it aborted, and yet made a call that waits for the commit");
     }
     int repeated = repeats.judge(ended, model);
     return new Finding(ended.violations(), place(ended, submission, dealings), repeated);
+  }
+
+  private static void requireDelivery(Case ended, String operation) {
+    var attempts = ended.calls(operation).stream().map(Event.Call::handling).toList();
+    if (!attempts.contains(Event.Handling.ANSWERED)
+        && !attempts.contains(Event.Handling.DEFERRED)) {
+      ended.violates(Rule.DELIVERED, "its call of '%s' was dropped after %s", operation, attempts);
+    }
   }
 
   private static @Nullable Step place(Case ended, Submission submission, Dealings dealings) {

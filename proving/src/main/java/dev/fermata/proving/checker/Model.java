@@ -1,6 +1,8 @@
 package dev.fermata.proving.checker;
 
+import dev.fermata.api.Retry;
 import dev.fermata.proving.history.Event.Call;
+import java.util.List;
 
 /** What one type of workflow means, were it to run alone. Called from many threads. */
 @FunctionalInterface
@@ -20,5 +22,15 @@ public interface Model {
   /** Whether the program stages this call, to be made once it has committed. */
   default boolean followsCommit(Call call) {
     return false;
+  }
+
+  /** The operations that a commit of this workflow promises to call. */
+  default List<String> promises() {
+    return List.of();
+  }
+
+  /** How many retried statuses end one of its keyed calls. */
+  default int attempts(Case ended) {
+    return Retry.standard().attempts();
   }
 }

@@ -5,7 +5,6 @@ import dev.fermata.proving.checker.Dealings.AnyOf;
 import dev.fermata.proving.checker.Dealings.Count;
 import dev.fermata.proving.checker.Dealings.Delta;
 import dev.fermata.proving.history.Event.Call;
-import dev.fermata.proving.history.Event.Handling;
 import dev.fermata.proving.history.Event.Query;
 import dev.fermata.proving.history.Json;
 import java.util.ArrayList;
@@ -35,6 +34,11 @@ final class PurchaseModel implements Model {
   @Override
   public boolean isOnce(Case ended, Call call) {
     return call.operation().equals("quote") && !Quotes.isKeyed(ended, call.subject());
+  }
+
+  @Override
+  public int attempts(Case ended) {
+    return Quotes.attempts(ended);
   }
 
   private static Dealings judgeOrder(Case ended) {
@@ -126,7 +130,7 @@ final class PurchaseModel implements Model {
   }
 
   private static boolean failed(Case ended, String operation) {
-    return ended.calls(operation).stream().anyMatch(call -> call.handling() == Handling.FAILED);
+    return ended.mayHaveFailed(operation, "", Quotes.attempts(ended));
   }
 
   /** An answer that the cluster confirmed "will reach the program", so it can't have been late. */

@@ -64,6 +64,10 @@ final class Quotes {
         .anyMatch(s -> s.path("name").asText().equals(supplier) && s.path("keyed").asBoolean());
   }
 
+  static int attempts(Case ended) {
+    return Math.max(1, ended.input().path("attempts").asInt());
+  }
+
   private static int minQuotes(Case ended) {
     return ended.input().path("minQuotes").asInt();
   }
@@ -78,10 +82,10 @@ final class Quotes {
       var name = supplier.path("name").asText();
       boolean once = !supplier.path("keyed").asBoolean();
       boolean excused = mayBeLate || (once && disturbed);
+      excused |= ended.mayHaveFailed("quote", name, once ? 1 : attempts(ended));
       boolean confirmed = false;
       for (var call : requests) {
         if (call.subject().equals(name)) {
-          excused |= call.handling() == Handling.FAILED;
           excused |= once && call.handling() == Handling.DROPPED;
           confirmed |= once && ended.confirmedAt(call).isPresent();
         }

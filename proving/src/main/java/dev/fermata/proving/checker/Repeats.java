@@ -11,25 +11,41 @@ record Repeats(Faults faults, long inFlightMicros) {
   /** Returns how many of the workflow's requests were repeats. */
   int judge(Case ended, Model model) {
     var latest = new HashMap<List<String>, Call>();
+    var failures = new HashMap<List<String>, Integer>();
     for (var call : ended.calls()) {
-      var earlier = latest.put(List.of(call.operation(), call.subject()), call);
+      var name = List.of(call.operation(), call.subject());
+      var earlier = latest.put(name, call);
       if (earlier != null) {
-        judge(ended, model, earlier, call);
+        boolean recorded = earlier.handling().isRetriable() && !mayHaveBeenLost(earlier, call);
+        judge(ended, model, earlier, call, failures.merge(name, recorded ? 1 : 0, Integer::sum));
       }
     }
     return ended.calls().size() - latest.size();
   }
 
-  private void judge(Case ended, Model model, Call earlier, Call repeat) {
+  /** {@code failures} counts the call's failed attempts that must have been recorded by now. */
+  private void judge(Case ended, Model model, Call earlier, Call repeat, int failures) {
+    // An operator may resend an after-commit call that has failed.
+    boolean mayRetry =
+        model.followsCommit(repeat)
+            ? earlier.handling().isRetriable() || earlier.handling() == Handling.REJECTED
+            : earlier.handling().isRetriable() && failures < model.attempts(ended);
     if (model.isOnce(ended, repeat)) {
       ended.violates(Rule.SENT_ONCE, "a once call came twice: %s, then %s", earlier, repeat);
     } else if (!isSameRequest(earlier, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s came again, changed: %s", earlier, repeat);
-    } else if (!mayHaveBeenLost(earlier, repeat)) {
+    } else if (!mayRetry && !mayHaveBeenLost(earlier, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s was not lost, yet came again: %s", earlier, repeat);
     } else if (wasDecidedAfterRecording(ended, model, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s came after its answer was recorded", repeat);
+    } else if (isEarly(earlier, repeat) && !mayHaveBeenLost(earlier, repeat)) {
+      ended.violates(Rule.RETRY_AFTER, "%s came again too soon: %s", earlier, repeat);
     }
+  }
+
+  private static boolean isEarly(Call earlier, Call repeat) {
+    return earlier.handling() == Handling.THROTTLED
+        && repeat.arrivedAt() < earlier.answeredAt() + earlier.value() * 1_000;
   }
 
   private static boolean isSameRequest(Call earlier, Call repeat) {

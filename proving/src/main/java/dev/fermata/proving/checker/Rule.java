@@ -10,8 +10,15 @@ public enum Rule {
   REAL_TIME,
   /** A once call is never seen twice. */
   SENT_ONCE,
-  /** A keyed call is repeated only after a loss, unchanged, and never once it was recorded. */
+  /**
+   * A keyed call is repeated only after a loss or a failed attempt that its policy retries, always
+   * unchanged, and never once it was recorded.
+   */
   FETCHED_ONCE,
+  /** No retry comes sooner than {@code Retry-After} allows. */
+  RETRY_AFTER,
+  /** Each call that a commit has promised is taken by its service. */
+  DELIVERED,
   /** A result follows from the input and from what the outside services answered. */
   TRUE_RESULT,
   /** A negotiation has one digest for each round, wherever it was resumed. */

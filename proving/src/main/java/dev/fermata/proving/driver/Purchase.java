@@ -1,5 +1,8 @@
 package dev.fermata.proving.driver;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,7 +17,8 @@ public record Purchase(
     long quoteTimeoutMs,
     long approvalTimeoutMs,
     int rounds,
-    int reportEvery) {
+    int reportEvery,
+    @JsonInclude(NON_DEFAULT) int attempts) {
   public static final String TYPE = "purchase";
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -25,7 +29,7 @@ public record Purchase(
 
   /** A purchase that waits a day for each answer, so that no timeout hides a lost one. */
   public static Purchase of(String buyer, List<Line> lines, List<Supplier> suppliers) {
-    return new Purchase(buyer, lines, suppliers, 1, 0, DAY_MILLIS, DAY_MILLIS, 0, 0);
+    return new Purchase(buyer, lines, suppliers, 1, 0, DAY_MILLIS, DAY_MILLIS, 0, 0, 0);
   }
 
   /** Suppliers s1, s2 and so on, of which the last {@code once} don't honour idempotency keys. */
@@ -45,7 +49,8 @@ public record Purchase(
         timeout.toMillis(),
         approvalTimeoutMs,
         rounds,
-        reportEvery);
+        reportEvery,
+        attempts);
   }
 
   public Purchase negotiating(int total, int every) {
@@ -58,6 +63,22 @@ public record Purchase(
         quoteTimeoutMs,
         approvalTimeoutMs,
         total,
-        every);
+        every,
+        attempts);
+  }
+
+  /** Lets each keyed call fail so many times. */
+  public Purchase retrying(int most) {
+    return new Purchase(
+        buyer,
+        lines,
+        suppliers,
+        minQuotes,
+        firstQuotes,
+        quoteTimeoutMs,
+        approvalTimeoutMs,
+        rounds,
+        reportEvery,
+        most);
   }
 }

@@ -98,11 +98,20 @@ public sealed interface Event {
     ANSWERED,
     /** Accepted; the answer follows as a {@link Reply}. */
     DEFERRED,
+    /** Failed with a status that is retried by default. */
     FAILED,
+    /** The same, with a {@code Retry-After} of {@link Call#value} milliseconds. */
+    THROTTLED,
+    /** Failed with a status that is not retried. */
+    REJECTED,
     /** The connection was broken without an answer. */
     DROPPED,
     /** Never answered. */
-    IGNORED
+    IGNORED;
+
+    public boolean isRetriable() {
+      return this == FAILED || this == THROTTLED;
+    }
   }
 
   /** A deferred answer was posted, until the cluster recorded it or said that it was too late. */

@@ -105,7 +105,12 @@ final class Inquest {
   }
 
   private static boolean isIdle(Census census) {
-    return census.getCommitting() == 0 && census.getActive() == 0 && census.getHolds() == 0;
+    return census.getCommitting() == 0
+        && census.getActive() == 0
+        && census.getHolds() == 0
+        && census.getServicesList().stream()
+            .allMatch(
+                it -> it.getInFlight() + it.getWaiting() + it.getPending() + it.getFailed() == 0);
   }
 
   private void compareReplicas(int group) {

@@ -61,7 +61,15 @@ class FoundBugsTest {
     append(Append.newBuilder().setProgress(Progress.newBuilder().addIntents(keyedCall())));
     assertThat(reclaim(Reclaim.newBuilder().setLost(FIRST).setHeir(SECOND).setNonce(2))).hasSize(1);
 
-    assertThat(reclaim(Reclaim.newBuilder().setCall(CALL).setHeir(FIRST).setNonce(3))).isEmpty();
+    var late = Input.newBuilder().setWorkflow("w");
+    late.addAnswersBuilder()
+        .setCall(CALL)
+        .setKind(Answer.Kind.LOST)
+        .getAttemptBuilder()
+        .setNonce(1);
+    apply(HomeCommand.newBuilder().setInput(late));
+
+    assertThat(reclaim(Reclaim.newBuilder().setLost(FIRST).setHeir(SECOND).setNonce(2))).hasSize(1);
   }
 
   @Test

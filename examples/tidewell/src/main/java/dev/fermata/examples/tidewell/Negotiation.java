@@ -5,6 +5,7 @@ import static dev.fermata.examples.tidewell.Partners.REPORT;
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Retry;
 import dev.fermata.examples.tidewell.Partners.Report;
 import java.util.List;
 
@@ -51,16 +52,16 @@ final class Negotiation {
       var bid = flow.take(bids);
       digest = (Long.rotateLeft(digest, 17) + 2L * bid.number() + bid.side()) * 0x9e3779b97f4a7c15L;
       if (request.reportEvery() > 0 && round % request.reportEvery() == 0) {
-        report(flow, new Report(flow.id(), round, Long.toHexString(digest)));
+        report(flow, new Report(flow.id(), round, Long.toHexString(digest)), request.retry());
       }
     }
     return Long.toHexString(digest);
   }
 
   /** With no timeout: one that ran out during an outage would skip a report without sending it. */
-  private static void report(Flow flow, Report report) {
+  private static void report(Flow flow, Report report, Retry retry) {
     try {
-      flow.call(REPORT, report);
+      flow.call(REPORT.retrying(retry), report);
     } catch (CallFailed e) {
       // The auditor only watches, and has no say in the purchase.
     }

@@ -1,6 +1,7 @@
 package dev.fermata.examples.tidewell;
 
 import dev.fermata.api.Operation;
+import dev.fermata.api.Retry;
 import dev.fermata.examples.tidewell.Request.Supplier;
 import java.util.List;
 
@@ -29,17 +30,17 @@ public final class Partners {
       Operation.of("supplier", "quote", Quote.class);
 
   public static final Operation<Summary, Rating> CHECK_CREDIT =
-      Operation.<Summary, Rating>of("credit", "check", Rating.class).keyed();
+      Operation.of("credit", "check", Rating.class).keyed();
 
   public static final Operation<Summary, Verdict> APPROVE =
-      Operation.<Summary, Verdict>of("approver", "approve", Verdict.class).keyed();
+      Operation.of("approver", "approve", Verdict.class).keyed();
 
   public static final Operation<Report, Noted> REPORT =
-      Operation.<Report, Noted>of("auditor", "report", Noted.class).keyed();
+      Operation.of("auditor", "report", Noted.class).keyed();
 
   private Partners() {}
 
-  static Operation<Enquiry, Quote> quoteBy(Supplier supplier) {
-    return supplier.keyed() ? QUOTE.keyed() : QUOTE;
+  static Operation<Enquiry, Quote> quoteBy(Supplier supplier, Retry retry) {
+    return supplier.keyed() ? QUOTE.keyed().retrying(retry) : QUOTE;
   }
 }

@@ -10,6 +10,7 @@ import static java.util.Comparator.comparingLong;
 
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Retry;
 import dev.fermata.api.Workflow;
 import dev.fermata.examples.tidewell.Books.Order;
 import dev.fermata.examples.tidewell.Books.Reservation;
@@ -36,9 +37,10 @@ public final class Purchase {
 
     var summary = new Summary(flow.id(), request.buyer(), request.listValue());
     var patience = request.approvalTimeout();
+    var retry = request.retry();
     var quotes = flow.fork(branch -> gatherOffers(branch, request));
-    var credit = flow.fork(branch -> checkCredit(branch, summary, patience));
-    var approval = flow.fork(branch -> seekApproval(branch, summary, patience));
+    var credit = flow.fork(branch -> checkCredit(branch, summary, patience, retry));
+    var approval = flow.fork(branch -> seekApproval(branch, summary, patience, retry));
     var digest = request.rounds() > 0 ? Negotiation.hold(flow, request) : null;
 
     var offers = quotes.join();
@@ -68,9 +70,11 @@ public final class Purchase {
   private static List<Offer> gatherOffers(Flow flow, Request request) {
     var lines = request.lines();
     var patience = request.quoteTimeout();
+    var retry = request.retry();
     var offers =
         flow.forkEach(
-                request.suppliers(), (branch, supplier) -> ask(branch, supplier, lines, patience))
+                request.suppliers(),
+                (branch, supplier) -> ask(branch, supplier, lines, patience, retry))
             .first(request.quotesWanted());
     if (offers.isEmpty() || offers.size() < request.minQuotes()) {
       throw flow.abort("too-few-quotes");
@@ -78,15 +82,16 @@ public final class Purchase {
     return offers;
   }
 
-  private static Offer ask(Flow flow, Supplier supplier, List<Line> lines, Duration patience) {
+  private static Offer ask(
+      Flow flow, Supplier supplier, List<Line> lines, Duration patience, Retry retry) {
     var enquiry = new Enquiry(flow.id(), supplier.name(), lines);
-    var quote = flow.call(Partners.quoteBy(supplier).within(patience), enquiry);
+    var quote = flow.call(Partners.quoteBy(supplier, retry).within(patience), enquiry);
     return new Offer(supplier.name(), quote.ref(), quote.amount());
   }
 
-  private static String checkCredit(Flow flow, Summary summary, Duration patience) {
+  private static String checkCredit(Flow flow, Summary summary, Duration patience, Retry retry) {
     try {
-      var rating = flow.call(CHECK_CREDIT.within(patience), summary);
+      var rating = flow.call(CHECK_CREDIT.within(patience).retrying(retry), summary);
       if (!rating.ok()) {
         throw flow.abort("no-credit");
       }
@@ -96,9 +101,9 @@ public final class Purchase {
     }
   }
 
-  private static String seekApproval(Flow flow, Summary summary, Duration patience) {
+  private static String seekApproval(Flow flow, Summary summary, Duration patience, Retry retry) {
     try {
-      var verdict = flow.call(APPROVE.within(patience), summary);
+      var verdict = flow.call(APPROVE.within(patience).retrying(retry), summary);
       if (!verdict.approved()) {
         throw flow.abort("rejected");
       }

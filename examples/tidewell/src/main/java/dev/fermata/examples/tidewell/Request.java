@@ -1,6 +1,7 @@
 package dev.fermata.examples.tidewell;
 
 import dev.fermata.api.Omittable;
+import dev.fermata.api.Retry;
 import java.time.Duration;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param firstQuotes above 0, the purchase goes on as soon as it has so many quotes
  * @param rounds above 0, there is a negotiation of so many rounds
  * @param reportEvery above 0, the auditor hears of the negotiation after each so many rounds
+ * @param attempts the most failed attempts that each keyed call may have; 1 if left out
  */
 public record Request(
     String buyer,
@@ -20,7 +22,8 @@ public record Request(
     long quoteTimeoutMs,
     long approvalTimeoutMs,
     @Omittable int rounds,
-    @Omittable int reportEvery) {
+    @Omittable int reportEvery,
+    @Omittable int attempts) {
 
   private static final int MOST_ROUNDS = 1_000_000;
   private static final int MOST_REPORTS = 10_000;
@@ -38,6 +41,7 @@ public record Request(
     require(minQuotes >= 0 && firstQuotes >= 0, "a number of quotes cannot be negative");
     require(quoteTimeoutMs > 0 && approvalTimeoutMs > 0, "timeouts must be positive");
     require(rounds >= 0 && rounds <= MOST_ROUNDS, "rounds must be from 0 to " + MOST_ROUNDS);
+    require(attempts >= 0, "attempts cannot be negative");
     require(reportEvery >= 0, "reportEvery cannot be negative");
     require(
         reportEvery == 0 || rounds / reportEvery <= MOST_REPORTS,
@@ -51,6 +55,10 @@ public record Request(
 
   int quotesWanted() {
     return firstQuotes > 0 ? Math.max(firstQuotes, minQuotes) : suppliers.size();
+  }
+
+  Retry retry() {
+    return Retry.upTo(Math.max(1, attempts));
   }
 
   Duration quoteTimeout() {

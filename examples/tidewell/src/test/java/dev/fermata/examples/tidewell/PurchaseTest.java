@@ -264,7 +264,7 @@ class PurchaseTest {
   private Run start(int minQuotes, int firstQuotes, int rounds) {
     return cluster.start(
         "purchase",
-        new Request("b3", LINES, SUPPLIERS, minQuotes, firstQuotes, 30_000, DAY, rounds, 1_000));
+        new Request("b3", LINES, SUPPLIERS, minQuotes, firstQuotes, 30_000, DAY, rounds, 1_000, 0));
   }
 
   /** Leaves stock and escrow as they were. */

@@ -156,7 +156,8 @@ final class Catalogue {
             hasty ? dice.scale(5, 2_000) : DAY_MILLIS,
             dice.chance(0.1) ? dice.scale(5, 3_000) : DAY_MILLIS,
             rounds,
-            rounds / dice.between(1, 4)));
+            rounds / dice.between(1, 4),
+            dice.pick(List.of(0, 2, 5))));
   }
 
   private Item restocking() {

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 /** A run's clients: workflows in bursts, cancels at awkward times, and readers at every node. */
 public final class Clientele {
   private static final int WORKFLOWS_AFTERWARDS = 10;
-  private static final long POLL_MILLIS = 200;
   private static final ByteString TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class));
   private static final ByteString CLASSICS = Program.pack(List.of(Conflicts.class, Waiting.class));
@@ -50,7 +49,6 @@ public final class Clientele {
   private final World world;
   private final Fleet fleet;
   private final Clients clients;
-  private final Services services;
   private final Dice dice;
   private final Catalogue catalogue;
   private final double cancelRate;
@@ -60,7 +58,6 @@ public final class Clientele {
     this.world = fleet.world;
     this.fleet = fleet;
     this.clients = clients;
-    this.services = services;
     this.dice = Dice.of(world);
     this.catalogue = new Catalogue(dice, !fleet.shape.checkpointsAlways());
     this.cancelRate = dice.pick(List.of(0.0, 0.05, 0.2));
@@ -69,7 +66,8 @@ public final class Clientele {
 
   /** Deploys the programs, and fills the space. */
   public void open() {
-    List.of(TIDEWELL, CLASSICS, TRIALS).forEach(this::deploy);
+    List.of(TIDEWELL, CLASSICS).forEach(this::deploy);
+    deploy(TRIALS, Map.of("oracle", "http://oracle"));
     for (var key : catalogue.keys) {
       world.record(new Event.Placement(false, key, Groups.shardOf(key, fleet.shape.shards())));
     }
@@ -84,6 +82,10 @@ public final class Clientele {
     if (dice.chance(0.2)) {
       clients.later("a deploy", dice.between(0, millis), () -> deploy(MORE_CLASSICS));
     }
+    clients.later(
+        "the archive's address",
+        dice.between(0, millis),
+        () -> deploy(TRIALS, Map.of("archive", "http://archive")));
     int largestBurst = (int) dice.scale(1, 30);
     for (int left = dice.between(40, 100); left > 0; ) {
       int at = dice.between(0, millis);
@@ -109,8 +111,12 @@ public final class Clientele {
   }
 
   private void deploy(ByteString jar) {
+    deploy(jar, SERVICES);
+  }
+
+  private void deploy(ByteString jar, Map<String, String> addresses) {
     clients.<Admin.Deployed>demand(
-        "a deploy", (lane, then) -> lane.admin().deploy(jar, SERVICES, then), _ -> {});
+        "a deploy", (lane, then) -> lane.admin().deploy(jar, addresses, then), _ -> {});
   }
 
   private void arrive() {
@@ -145,16 +151,7 @@ public final class Clientele {
       var note = Json.write(new Errands.Note(key, submission.workflow()));
       var sequel = new Event.Submission(child, "note", note, submission.beganAt());
       new Order(fleet, clients, dice, sequel, _ -> {}).expect();
-      expectNotice(submission.workflow());
-    }
-  }
-
-  private void expectNotice(String workflow) {
-    if (!services.wasNotifiedOf(workflow)) {
-      clients.later(
-          "the call that %s promised".formatted(workflow),
-          POLL_MILLIS,
-          () -> expectNotice(workflow));
+      new Deliveries(clients, submission.workflow()).watch();
     }
   }
 

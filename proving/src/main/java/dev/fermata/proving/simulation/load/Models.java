@@ -185,6 +185,11 @@ public final class Models {
     public boolean followsCommit(Event.Call call) {
       return true;
     }
+
+    @Override
+    public List<String> promises() {
+      return List.of("notify", "file");
+    }
   }
 
   private static Dealings note(Case ended) {

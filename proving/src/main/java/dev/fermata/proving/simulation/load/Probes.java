@@ -76,9 +76,7 @@ final class Probes {
       if (ended.outcome().committed()) {
         return model.judge(ended);
       }
-      boolean failed =
-          ended.calls("approve").stream()
-              .anyMatch(call -> call.handling() == Event.Handling.FAILED);
+      boolean failed = ended.mayHaveFailed("approve", "", model.attempts(ended));
       return failed && "failed".equals(ended.outcome().reason())
           ? Dealings.NONE
           : ended.abortedWithoutReason();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.proving.history.Event;
 import dev.fermata.proving.history.Json;
@@ -12,8 +13,10 @@ import dev.fermata.proving.simulation.world.Clients;
 import dev.fermata.proving.simulation.world.Dice;
 import dev.fermata.proving.simulation.world.Path;
 import dev.fermata.proving.simulation.world.World;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -28,7 +31,13 @@ public final class Services {
 
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
-  private static final int FAILED = 500;
+  private static final int REJECTED = 400;
+  private static final int THROTTLED = 429;
+  private static final int FAILED = 503;
+
+  private static final List<String> AFTER_COMMIT = List.of("notify", "file");
+  private static final List<Event.Handling> FAILURES =
+      List.of(Event.Handling.FAILED, Event.Handling.THROTTLED, Event.Handling.REJECTED);
 
   private final World world;
   private final Dice dice;
@@ -36,7 +45,10 @@ public final class Services {
   private final double deferralRate;
   private final long slowestMillis;
   private final Set<String> keysSeen = new HashSet<>();
-  private final Set<String> notifiedOf = new HashSet<>();
+
+  /** When the outage of each after-commit operation ends. It begins with the first request. */
+  private final Map<String, Long> outageEnds = new HashMap<>();
+
   private @Nullable Clients clients;
   private long refs;
 
@@ -61,24 +73,23 @@ public final class Services {
             () -> serve(post, (millis, result) -> loop.after(millis, () -> then.accept(result))));
   }
 
-  /** Whether the call that a workflow's commit promised has come, and was not dropped. */
-  boolean wasNotifiedOf(String workflow) {
-    return notifiedOf.contains(workflow);
-  }
-
   private void serve(Outside.Post post, BiConsumer<Long, Outside.Result> respond) {
     long millis = dice.scale(1, dice.chance(0.7) ? 10 : slowestMillis);
+    if (dice.chance(mishapRate)) {
+      world.reach(Path.UNSENT_CALL);
+      respond.accept(millis, new Outside.Broken("connection refused", true));
+      return;
+    }
     var call = take(post, millis);
     world.record(call);
     if (!keysSeen.add(call.key())) {
       world.reach(Path.REPEATED_CALL);
     }
-    if (call.operation().equals("notify") && call.handling() != Event.Handling.DROPPED) {
-      notifiedOf.add(call.workflow());
-    }
     switch (call.handling()) {
       case ANSWERED -> respond.accept(millis, new Outside.Responded(OK, answerTo(call)));
       case FAILED -> respond.accept(millis, new Outside.Responded(FAILED, ByteString.EMPTY));
+      case THROTTLED -> respond.accept(millis, throttling(call.value()));
+      case REJECTED -> respond.accept(millis, new Outside.Responded(REJECTED, ByteString.EMPTY));
       case DROPPED -> respond.accept(millis, new Outside.Broken("dropped"));
       case IGNORED -> respond.accept(post.patienceMillis(), new Outside.Broken("no response"));
       case DEFERRED -> {
@@ -96,6 +107,8 @@ public final class Services {
             + asked.path("round").asText()
             + asked.path("subject").asText();
     boolean isQuote = post.operation().equals("quote");
+    var handling = handling(post.operation(), subject);
+    long value = isQuote ? dice.between(1, 20) : dice.chance(mishapRate) ? 0 : 1;
     return new Event.Call(
         post.workflow(),
         post.operation(),
@@ -105,17 +118,32 @@ public final class Services {
         body.hashCode(),
         world.micros(),
         world.micros() + millis * 1_000,
-        handling(subject),
+        handling,
         asked.has("digest") ? asked.path("digest").asText() : "r" + ++refs,
-        isQuote ? dice.between(1, 20) : dice.chance(mishapRate) ? 0 : 1);
+        handling == Event.Handling.THROTTLED ? 1_000L * dice.between(1, 3) : value);
   }
 
-  private Event.Handling handling(String subject) {
+  private static Outside.Responded throttling(long millis) {
+    var header =
+        HttpHeader.newBuilder().setName("retry-after").setValue(Long.toString(millis / 1_000));
+    return new Outside.Responded(THROTTLED, ByteString.EMPTY, List.of(header.build()));
+  }
+
+  private boolean isOut(String operation) {
+    long now = world.scheduler.millis();
+    return AFTER_COMMIT.contains(operation)
+        && now < outageEnds.computeIfAbsent(operation, _ -> now + dice.scale(1, 20_000));
+  }
+
+  private Event.Handling handling(String operation, String subject) {
     if (subject.equals(MUTE)) {
       return Event.Handling.IGNORED;
     }
+    if (isOut(operation)) {
+      return dice.chance(0.8) ? Event.Handling.FAILED : dice.pick(FAILURES);
+    }
     if (dice.chance(2 * mishapRate)) {
-      return dice.chance(0.7) ? Event.Handling.DROPPED : Event.Handling.FAILED;
+      return dice.chance(0.6) ? Event.Handling.DROPPED : dice.pick(FAILURES);
     }
     return dice.chance(deferralRate) ? Event.Handling.DEFERRED : Event.Handling.ANSWERED;
   }

@@ -33,6 +33,7 @@ public final class Errands {
   public static Promised promise(Flow flow, Promise promise) {
     var child = flow.startAfterCommit("note", new Note(promise.key(), flow.id()));
     flow.callAfterCommit(Oracle.NOTIFY, new Oracle.Question("", child));
+    flow.callAfterCommit(Oracle.FILE, new Oracle.Question("", child));
     flow.put(NOTES.at(promise.key()), new Note(promise.key(), ""));
     if (promise.regretted()) {
       throw flow.abort("regretted");

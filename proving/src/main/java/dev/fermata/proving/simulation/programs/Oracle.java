@@ -4,7 +4,7 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 
-/** The one outside service of these programs. It answers anything, each time with a new ref. */
+/** The outside services of these programs. They answer anything, each time with a new ref. */
 public final class Oracle {
   /**
    * @param subject tells a workflow's questions apart
@@ -16,9 +16,12 @@ public final class Oracle {
 
   static final Operation<Question, Answer> ASK_ONCE = Operation.of("oracle", "once", Answer.class);
   static final Operation<Question, Answer> ASK =
-      Operation.<Question, Answer>of("oracle", "keyed", Answer.class).keyed();
+      Operation.of("oracle", "keyed", Answer.class).keyed();
   static final Operation<Question, Answer> NOTIFY =
-      Operation.<Question, Answer>of("oracle", "notify", Answer.class).keyed();
+      Operation.of("oracle", "notify", Answer.class).keyed();
+
+  /** Its service may get an address only after it has been called. */
+  static final Operation<Question, Answer> FILE = Operation.of("archive", "file", Answer.class);
 
   private Oracle() {}
 

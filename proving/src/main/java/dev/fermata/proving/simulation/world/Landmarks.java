@@ -1,5 +1,6 @@
 package dev.fermata.proving.simulation.world;
 
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.ControlCommand;
@@ -45,6 +46,8 @@ final class Landmarks {
     when(conflict == Verdict.UNREACHABLE, Path.UNREACHABLE_SHARD);
     when(response.getReceipt() == Receipt.RECORDED, Path.ANSWER);
     when(response.getSends().getIntentsCount() > 0, Path.RECLAIMED_CALL);
+    when(command.getInput().getAnswersList().stream().anyMatch(Answer::hasAttempt), Path.RETRY);
+    when(command.hasResolveCalls() && response.hasStatus(), Path.RESENT_BY_OPERATOR);
     when(command.hasExpire(), Path.TIMEOUT);
     when(command.hasChildrenStarted(), Path.CHILD);
     when(command.hasPurge(), Path.PURGE);

@@ -15,7 +15,7 @@ public final class Gate {
   public record Pass(String ref) {}
 
   public static final Operation<Knock, Pass> APPROVE =
-      Operation.<Knock, Pass>of("approver", "approve", Pass.class).keyed();
+      Operation.of("approver", "approve", Pass.class).keyed();
 
   private Gate() {}
 

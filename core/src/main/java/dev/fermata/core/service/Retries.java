@@ -1,0 +1,87 @@
+package dev.fermata.core.service;
+
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+
+import dev.fermata.api.Retry;
+import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.RetryPolicy;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZonedDateTime;
+import java.util.List;
+
+/** Reads a call's {@link RetryPolicy}: which statuses are retried, how often, and how soon. */
+public final class Retries {
+  private static final Retry DEFAULT = Retry.standard();
+  private static final long MAX_DELAY_MILLIS = Duration.ofDays(3_650).toMillis();
+
+  private Retries() {}
+
+  public static boolean isSuccess(int status) {
+    return status >= 200 && status < 300;
+  }
+
+  /** Whether the status says that the service cannot serve now, rather than refuses the request. */
+  public static boolean isTransient(int status) {
+    return status == 408 || status == 429 || (status >= 500 && status < 600);
+  }
+
+  /** Whether a response with this status is a failed attempt, and not the call's answer. */
+  public static boolean retries(Intent intent, int status) {
+    var statuses = intent.getRetry().getStatusesList();
+    return intent.getKind() == Intent.Kind.KEYED
+        && !isUsedUp(intent, 1)
+        && (statuses.isEmpty() ? isTransient(status) : statuses.contains(status));
+  }
+
+  /** Whether so many retried statuses end the call. None end a detached call. */
+  public static boolean isUsedUp(Intent intent, int failedStatuses) {
+    int attempts = intent.getRetry().getAttempts();
+    return !intent.getDetached()
+        && failedStatuses >= (attempts == 0 ? DEFAULT.attempts() : attempts);
+  }
+
+  /**
+   * How long to wait after a failed attempt: exponential backoff with "equal jitter", so between
+   * half and all of the step, and never less than the service has asked for.
+   *
+   * @param failures counts from 1
+   * @param chance any number that is the same on all replicas
+   */
+  public static long delayMillis(
+      RetryPolicy policy, int failures, long retryAfterMillis, long chance) {
+    long first = orDefault(policy.getFirstBackoffMillis(), DEFAULT.firstBackoff());
+    long longest = orDefault(policy.getLongestBackoffMillis(), DEFAULT.longestBackoff());
+    long step = (long) Math.min(Math.scalb((double) first, failures - 1), (double) longest);
+    long backoff = step - Math.floorMod(chance, step / 2 + 1);
+    // Shard time is in whole milliseconds, so one more keeps the retry from being early.
+    return Math.clamp(retryAfterMillis, backoff, MAX_DELAY_MILLIS) + 1;
+  }
+
+  /** What {@code Retry-After} asks for, as seconds or as a date. 0 if it is absent or garbled. */
+  public static long retryAfterMillis(List<HttpHeader> headers, long wallMillis) {
+    long millis = 0;
+    for (var header : headers) {
+      if (header.getName().equals("retry-after")) {
+        millis = Math.max(millis, parseRetryAfter(header.getValue().strip(), wallMillis));
+      }
+    }
+    return millis;
+  }
+
+  private static long parseRetryAfter(String text, long wallMillis) {
+    if (text.matches("[0-9]+(\\.[0-9]+)?")) {
+      return (long) Math.ceil(Double.parseDouble(text) * 1_000);
+    }
+    try {
+      return ZonedDateTime.parse(text, RFC_1123_DATE_TIME).toInstant().toEpochMilli() - wallMillis;
+    } catch (DateTimeException _) {
+      return 0;
+    }
+  }
+
+  private static long orDefault(long millis, Duration otherwise) {
+    return millis <= 0 ? otherwise.toMillis() : Math.min(millis, MAX_DELAY_MILLIS);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.fermata.node.gateway;
+
+import static dev.fermata.node.security.Role.ADMIN;
+import static dev.fermata.node.security.Role.READ;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import dev.fermata.core.desk.Desk;
+import dev.fermata.core.inspect.CallList;
+import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.ResolveCalls;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Lists, resends and discards the calls that are still owed after their workflow has moved on. */
+final class CallRoutes {
+  private final Desk desk;
+  private final Inspector inspector;
+
+  CallRoutes(Desk desk, Inspector inspector) {
+    this.desk = desk;
+    this.inspector = inspector;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route(READ, GET, "/v1/calls", this::list),
+        new Route(ADMIN, POST, "/v1/admin/calls/{id}", exchange -> resolve(exchange, false)),
+        new Route(ADMIN, DELETE, "/v1/admin/calls/{id}", exchange -> resolve(exchange, true)));
+  }
+
+  static void write(JsonGenerator json, String name, List<CallReport> calls) throws IOException {
+    json.writeArrayFieldStart(name);
+    for (var call : calls) {
+      json.writeStartObject();
+      json.writeStringField("workflow", call.getWorkflow());
+      json.writeStringField("key", call.getIdempotencyKey());
+      json.writeStringField("service", call.getService());
+      json.writeStringField("operation", call.getOperation());
+      json.writeStringField("kind", word(call.getKind()));
+      json.writeStringField("state", word(call.getStage()));
+      json.writeNumberField("failedAttempts", call.getFailedAttempts());
+      json.writeStringField(
+          "lastError", call.getLastError().isEmpty() ? null : call.getLastError());
+      long next = call.getNextTry();
+      json.writeStringField("nextTry", next == 0 ? null : Instant.ofEpochMilli(next).toString());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void list(Exchange exchange) {
+    var state = requireNonNullElse(exchange.parameter("state"), "");
+    if (!List.of("", "pending", "failed").contains(state)) {
+      throw new IllegalArgumentException("'state' must be pending or failed.");
+    }
+    var list =
+        ListCalls.newBuilder()
+            .setPending(!state.equals("failed"))
+            .setFailed(!state.equals("pending"))
+            .setService(requireNonNullElse(exchange.parameter("service"), ""))
+            .setAfter(cursor(exchange.parameter("after")))
+            .setLimit(InspectRoutes.limit(exchange.parameter("limit")));
+    inspector.calls(list.build(), exchange.whenDone(page -> exchange.answer(200, json(page))));
+  }
+
+  private void resolve(Exchange exchange, boolean discard) {
+    var resolve =
+        ResolveCalls.newBuilder()
+            .setWorkflow(exchange.subject())
+            .setIdempotencyKey(requireNonNullElse(exchange.parameter("key"), ""))
+            .setDiscard(discard);
+    desk.resolveCalls(
+        resolve.build(),
+        exchange.whenDone(status -> exchange.answer(200, Documents.status(status))));
+  }
+
+  private static ByteString cursor(@Nullable String text) {
+    try {
+      return ByteString.copyFrom(Base64.getUrlDecoder().decode(requireNonNullElse(text, "")));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("'after' must be the 'next' of an earlier page.", e);
+    }
+  }
+
+  private static ByteString json(CallList page) {
+    var next = page.next();
+    var text = Base64.getUrlEncoder().withoutPadding();
+    return Documents.object(
+        json -> {
+          write(json, "calls", page.calls());
+          json.writeStringField(
+              "next", next == null ? null : text.encodeToString(next.toByteArray()));
+          json.writeFieldName("silent");
+          var silent = page.silent().stream().mapToInt(Integer::intValue).toArray();
+          json.writeArray(silent, 0, silent.length);
+        });
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,134 @@
+package dev.fermata.testkit.calls;
+
+import static dev.fermata.testkit.calls.ScriptedCluster.status;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.Receipt;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The calls that a branch waits for, against a service that fails. */
+class RetryTest {
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(2).deploy(Map.of("shipper", "http://shipper"));
+
+  @ParameterizedTest(name = "{0} with {1} attempts, always {2}: {3} requests, {4}")
+  @CsvSource({
+    "ship, 3, 201, 1, answered",
+    "ship, 3, 408, 3, REFUSED 408",
+    "ship, 3, 429, 3, REFUSED 429",
+    "ship, 3, 503, 3, REFUSED 503",
+    "ship, 1, 503, 1, REFUSED 503",
+    "ship, 3, 404, 1, REFUSED 404",
+    "shipDespiteConflicts, 0, 409, 10, REFUSED 409",
+    "shipDespiteConflicts, 0, 503, 1, REFUSED 503",
+    "ask, 3, 503, 1, REFUSED 503",
+    "ask, 3, 401, 1, REFUSED 401",
+    "ask, 3, 307, 1, REFUSED 307",
+  })
+  void thePolicyDecides(String type, int attempts, int status, int requests, String result) {
+    cluster.service = _ -> status(status);
+    cluster.start("w", type, attempts);
+    assertThat(cluster.result("w")).isEqualTo(result);
+    assertThat(cluster.arrivals).hasSize(requests);
+    assertThat(cluster.arrivals.stream().map(it -> it.post()).distinct()).hasSize(1);
+  }
+
+  @Test
+  void attemptsAndRetryAfterOutlastAFailover() {
+    var header = HttpHeader.newBuilder().setName("retry-after").setValue("20").build();
+    cluster.service = _ -> new Outside.Responded(429, ByteString.EMPTY, List.of(header));
+    cluster.start("w", "ship", 2);
+    cluster.pass(ofSeconds(1));
+    cluster.failOver();
+    assertThat(cluster.result("w")).isEqualTo("REFUSED 429");
+    assertThat(cluster.arrivals).hasSize(2);
+    assertThat(cluster.arrivals.getLast().millis() - cluster.arrivals.getFirst().millis())
+        .isBetween(20_000L, 20_200L);
+  }
+
+  @Test
+  void aBrokenConnectionUsesUpNoAttempt() {
+    cluster.service = _ -> cluster.arrivals.size() < 4 ? new Outside.Broken("reset") : status(200);
+    cluster.start("w", "ship", 1);
+    assertThat(cluster.result("w")).isEqualTo("answered");
+  }
+
+  @Test
+  void aOnceCallIsTriedAgainOnlyWhileNothingHasLeft() {
+    cluster.service = _ -> new Outside.Broken("refused or reset", cluster.arrivals.size() < 3);
+    cluster.start("w", "ask", 0);
+    assertThat(cluster.result("w")).isEqualTo("LOST 0");
+    assertThat(cluster.arrivals).hasSize(3);
+  }
+
+  @Test
+  void aPostedFailureIsFinal() {
+    cluster.service = _ -> status(202);
+    cluster.start("w", "ship", 5);
+    cluster.pass(ofSeconds(1));
+    reply(503);
+    assertThat(cluster.result("w")).isEqualTo("REFUSED 503");
+    assertThat(cluster.arrivals).hasSize(1);
+  }
+
+  @Test
+  void newCallsWaitWhileTheirServiceIsDown() {
+    cluster.service = _ -> new Outside.Broken("refused", true);
+    for (int n = 0; n < 100; n++) {
+      cluster.start("early" + n, "ship", 1);
+    }
+    cluster.pass(ofMinutes(1));
+    cluster.arrivals.clear();
+    for (int n = 0; n < 100; n++) {
+      cluster.start("late" + n, "ask", 0);
+    }
+    cluster.pass(ofSeconds(5));
+    assertThat(cluster.arrivals).hasSizeBetween(15, 25);
+
+    cluster.service = _ -> status(200);
+    cluster.pass(ofSeconds(1));
+    assertThat(cluster.status("late99").hasEnding()).isTrue();
+  }
+
+  @ParameterizedTest(name = "a 202 that takes {0} ms")
+  @CsvSource({"1", "6000"})
+  void aServiceThatHasAcceptedACallIsToldOfItsTimeout(long latencyMillis) {
+    cluster.latencyMillis = latencyMillis;
+    cluster.service =
+        post ->
+            status(post.operation().equals("ask") ? 202 : cluster.arrivals.size() < 3 ? 503 : 200);
+    cluster.start("w", "askBriefly", 0);
+    assertThat(cluster.result("w")).isEqualTo("TIMED_OUT 0");
+    cluster.pass(ofMinutes(1));
+    assertThat(cluster.arrivals)
+        .extracting(it -> it.post().operation())
+        .containsExactly("ask", "withdraw", "withdraw");
+    assertThat(cluster.arrivals.stream().map(it -> it.post().idempotencyKey()).distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void anAnsweredCallGetsNoNotice() {
+    cluster.service = _ -> status(202);
+    cluster.start("w", "askBriefly", 0);
+    cluster.pass(ofSeconds(1));
+    reply(200);
+    cluster.pass(ofMinutes(1));
+    assertThat(cluster.arrivals).hasSize(1);
+  }
+
+  private void reply(int status) {
+    var token = cluster.arrivals.getFirst().post().replyToken();
+    var body = ByteString.copyFromUtf8("{}");
+    cluster.<Receipt>done(then -> cluster.lane().desk().reply(token, status, body, then));
+  }
+}

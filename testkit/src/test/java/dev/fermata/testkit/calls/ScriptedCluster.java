@@ -1,0 +1,222 @@
+package dev.fermata.testkit.calls;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.home.Policy;
+import dev.fermata.core.inspect.CallList;
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.lane.Lane;
+import dev.fermata.core.lane.Settings;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.route.Lanes;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.shard.Shard;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.memory.MemoryNetwork;
+import dev.fermata.memory.MemoryNode;
+import dev.fermata.memory.MemoryRecords;
+import dev.fermata.memory.Scheduler;
+import dev.fermata.memory.SoloLogs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One node in virtual time, with a service that a test scripts, and counts of the shards' work. */
+final class ScriptedCluster {
+  static final ByteString JAR = Program.pack(List.of(Shipping.class));
+
+  private static final Policy BRIEF =
+      new Policy(Duration.ofSeconds(10), Duration.ofSeconds(20), false);
+
+  record Arrival(long millis, Outside.Post post) {}
+
+  final Scheduler scheduler = new Scheduler(1);
+  final List<Arrival> arrivals = new ArrayList<>();
+  Function<Outside.Post, Outside.Result> service = _ -> status(200);
+  long latencyMillis = 1;
+  int mostInFlight;
+  long commands;
+
+  /** Keys that were fetched or visited. */
+  long reads;
+
+  private final List<SoloLogs> logs = new ArrayList<>();
+  private final MemoryNode node;
+  private int inFlight;
+
+  ScriptedCluster(int shards) {
+    var self = MemoryNode.info("n1");
+    node =
+        new MemoryNode(
+            scheduler,
+            new MemoryNetwork(scheduler),
+            Settings.of(self, List.of(), Lanes.ONE).withShard(new Shard.Settings(BRIEF)),
+            new MemoryRecords(),
+            loop -> counted(new SoloLogs(self.getId(), loop)),
+            _ -> this::receive);
+    this.<String>done(then -> lane().admin().found(List.of(self.getPeer()), shards, 1, then));
+  }
+
+  static Outside.Result status(int status) {
+    return new Outside.Responded(status, ByteString.copyFromUtf8("{}"));
+  }
+
+  ScriptedCluster deploy(Map<String, String> services) {
+    this.<Admin.Deployed>done(then -> lane().admin().deploy(JAR, services, then));
+    return this;
+  }
+
+  Lane lane() {
+    return node.lane(0);
+  }
+
+  void start(String id, String type, int attempts) {
+    var input = ByteString.copyFromUtf8("{\"attempts\":" + attempts + "}");
+    this.<Status>done(then -> lane().desk().start(id, type, input, "", then));
+  }
+
+  Status status(String id) {
+    return done(then -> lane().desk().status(id, 0, then));
+  }
+
+  String result(String id) {
+    Status status = done(then -> lane().desk().status(id, 60_000, then));
+    return status.getEnding().getResult().toStringUtf8().replace("\"", "");
+  }
+
+  List<CallReport> undelivered() {
+    var all = new ArrayList<CallReport>();
+    var list = ListCalls.newBuilder().setFailed(true).setPending(true).setLimit(7);
+    for (var next = ByteString.EMPTY; next != null; ) {
+      list.setAfter(next);
+      CallList page = done(then -> lane().inspector().calls(list.build(), then));
+      all.addAll(page.calls());
+      next = page.next();
+    }
+    return all;
+  }
+
+  void pass(Duration time) {
+    scheduler.runFor(time.toMillis());
+  }
+
+  void failOver() {
+    logs.forEach(SoloLogs::failOver);
+  }
+
+  <T> Outcome<T> ask(Consumer<Consumer<Outcome<T>>> request) {
+    return scheduler.await(120_000, request);
+  }
+
+  <T> T done(Consumer<Consumer<Outcome<T>>> request) {
+    var outcome = ask(request);
+    if (outcome instanceof Outcome.Done<T>(var value)) {
+      return value;
+    }
+    throw new AssertionError(outcome);
+  }
+
+  private void receive(Outside.Post post, Consumer<Outside.Result> then) {
+    arrivals.add(new Arrival(scheduler.millis(), post));
+    mostInFlight = Math.max(mostInFlight, ++inFlight);
+    var result = service.apply(post);
+    scheduler.after(
+        latencyMillis,
+        () -> {
+          inFlight--;
+          then.accept(result);
+        });
+  }
+
+  private Logs counted(SoloLogs real) {
+    logs.add(real);
+    return new Logs() {
+      @Override
+      public <C extends MessageLite, R> Log<C, R> open(
+          int group,
+          List<String> founders,
+          boolean founding,
+          Parser<C> parser,
+          BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+        return real.open(
+            group,
+            founders,
+            founding,
+            parser,
+            (log, store) -> counted(machines.apply(log, counted(store))));
+      }
+
+      @Override
+      public void connect(Wire wire) {}
+
+      @Override
+      public void linkLost(String node) {}
+
+      @Override
+      public void receive(String from, int group, ByteString message) {}
+    };
+  }
+
+  private <C, R> Machine<C, R> counted(Machine<C, R> real) {
+    return new Machine<>() {
+      @Override
+      public R apply(C command) {
+        commands++;
+        return real.apply(command);
+      }
+
+      @Override
+      public void save() {
+        real.save();
+      }
+
+      @Override
+      public void lead(long term) {
+        real.lead(term);
+      }
+
+      @Override
+      public void follow() {
+        real.follow();
+      }
+    };
+  }
+
+  private Store counted(Store real) {
+    return new Store() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        reads++;
+        return real.get(key);
+      }
+
+      @Override
+      public void put(byte[] key, byte[] value) {
+        real.put(key, value);
+      }
+
+      @Override
+      public void delete(byte[] key) {
+        real.delete(key);
+      }
+
+      @Override
+      public void scan(byte[] from, byte[] to, Visitor visitor) {
+        real.scan(from, to, (key, value) -> ++reads > 0 && visitor.visit(key, value));
+      }
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fermata.testkit.calls;
+
+import dev.fermata.api.CallFailed;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Retry;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Workflows that each make one kind of call. */
+public final class Shipping {
+  public record Parcel(int attempts) {}
+
+  public record Receipt() {}
+
+  static final Operation<Parcel, Receipt> SHIP =
+      Operation.of("shipper", "ship", Receipt.class).keyed();
+  static final Operation<Parcel, Receipt> ASK = Operation.of("shipper", "ask", Receipt.class);
+
+  private Shipping() {}
+
+  @Workflow
+  public static String order(Flow flow, Parcel parcel) {
+    flow.callAfterCommit(SHIP, parcel);
+    return "ordered";
+  }
+
+  @Workflow
+  public static String ship(Flow flow, Parcel parcel) {
+    return outcome(flow, SHIP.retrying(Retry.upTo(parcel.attempts())), parcel);
+  }
+
+  @Workflow
+  public static String shipDespiteConflicts(Flow flow, Parcel parcel) {
+    return outcome(flow, SHIP.retrying(Retry.standard().on(409)), parcel);
+  }
+
+  @Workflow
+  public static String ask(Flow flow, Parcel parcel) {
+    return outcome(flow, ASK, parcel);
+  }
+
+  @Workflow
+  public static String askBriefly(Flow flow, Parcel parcel) {
+    return outcome(flow, ASK.within(Duration.ofSeconds(5)).onCancel("withdraw"), parcel);
+  }
+
+  private static String outcome(Flow flow, Operation<Parcel, Receipt> operation, Parcel parcel) {
+    try {
+      flow.call(operation, parcel);
+      return "answered";
+    } catch (CallFailed e) {
+      return e.kind() + " " + e.status();
+    }
+  }
+}
