@@ -62,7 +62,7 @@ final class Admissions {
               .setIncarnation(admission.incarnation)
               .setProven(admission.step == Step.ADMITTED));
     }
-    return envelope;
+    return envelope.setToNonVoter(!engine.voters().contains(follower.name));
   }
 
   /** Takes the next step of a follower's admission, if its acknowledgement allows that. */

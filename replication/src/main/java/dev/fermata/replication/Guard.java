@@ -40,6 +40,9 @@ final class Guard implements Engine.Listener {
     /** Another incarnation of this node has taken its place, so its guard must start afresh. */
     void onSuperseded();
 
+    /** It has stopped cleanly, and must take no further part until its next start. */
+    void onTokenLeft();
+
     /** So much is waiting for the disk that no more entries should be made or taken. */
     boolean isCongested();
 
@@ -58,9 +61,13 @@ final class Guard implements Engine.Listener {
   final Engine engine;
   final Elections elections;
   final Incarnations incarnations;
+  final StopTokens stopTokens;
 
   /** The index above which some member still needs the log, as its latest leader saw it. */
   long wantedAbove = Long.MAX_VALUE;
+
+  /** Its latest leader does not count it as a voter. */
+  boolean toldNonVoter;
 
   private @Nullable Leadership leadership;
   private Envelope handling = Envelope.getDefaultInstance();
@@ -74,6 +81,7 @@ final class Guard implements Engine.Listener {
     incarnations = new Incarnations(host, group, log, post);
     engine = new Engine(host, group, log, owner.applied(), this);
     elections = new Elections(this);
+    stopTokens = new StopTokens(this);
   }
 
   /** Null unless MicroRaft leads. */
@@ -99,6 +107,9 @@ final class Guard implements Engine.Listener {
     }
     handling = envelope;
     int term = envelope.getTerm();
+    if ((envelope.hasAppend() || envelope.hasPing()) && term >= log.term()) {
+      toldNonVoter = envelope.getToNonVoter();
+    }
     switch (envelope.getBodyCase()) {
       case APPEND -> onAppend(from, term, envelope.getAppend());
       // To the library a ping is an append from before its commit index, which it always accepts.
@@ -115,6 +126,7 @@ final class Guard implements Engine.Listener {
         elections.holdBack(0);
         engine.deliver(Translation.takeOver(from, term, envelope.getTakeOver()));
       }
+      case TOKEN_STEP -> stopTokens.receive(from, envelope);
       case FETCH, CHUNK, DIFF, SUPERSEDED, BODY_NOT_SET -> {}
     }
     handling = Envelope.getDefaultInstance();
@@ -128,6 +140,7 @@ final class Guard implements Engine.Listener {
   void tick() {
     engine.tick();
     elections.tick();
+    stopTokens.tick();
     Leadership leading = leadership();
     if (leading != null) {
       leading.tick();
@@ -139,6 +152,7 @@ final class Guard implements Engine.Listener {
     if (!log.isProven()) {
       log.prove();
     }
+    toldNonVoter = false;
     leadership = new Leadership(this);
     elections.unanimousVoters().forEach(leadership::onUnanimousVote);
   }

@@ -129,6 +129,11 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void dropAbsent(String voter) {
+    reshape(reshaper -> reshaper.dropAbsent(voter));
+  }
+
+  @Override
   public void handOver(String node) {
     reshape(reshaper -> reshaper.handOver(node));
   }

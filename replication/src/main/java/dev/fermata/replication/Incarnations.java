@@ -93,7 +93,8 @@ final class Incarnations {
           describe(log.fenceOf(from)));
     }
     var notice = post.envelope(log.term()).setSuperseded(Signal.getDefaultInstance());
-    post.sendNow(from, notice.setFences(log.fences()), false);
+    // If its own fence got out ahead of its disk, a crash would leave this replica below it.
+    post.sendWhenDurable(from, notice.setFences(log.fences()));
     return true;
   }
 

@@ -8,6 +8,7 @@ import dev.fermata.core.port.Log;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
@@ -24,9 +25,13 @@ import dev.fermata.replication.store.StateStore;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica that has read its disk: joins its guard, its log and its machine. */
 final class Replica<C extends MessageLite, R> implements Guard.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
   /** How long the other founders leave the first election to the first of them. */
   private static final long HEAD_START_MILLIS = 1500;
 
@@ -40,6 +45,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final CopySender sender;
   private final StateRepair repair;
   private final FlushSchedule flushes;
+  private final long startedAt;
   private Applier<C, R> applier;
   private Arrears arrears;
   private Guard guard;
@@ -52,7 +58,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private boolean loadingEntries;
 
-  /** While a copy is being installed, and for good after closing. */
+  /** While a copy is being installed, and for good after leaving a token or closing. */
   private boolean stopped;
 
   private boolean closed;
@@ -67,6 +73,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.group = group;
     this.applier = applier;
     this.appliers = appliers;
+    startedAt = host.now();
     sender = new CopySender(host, group);
     repair = new StateRepair(host, group);
     flushes = new FlushSchedule(host);
@@ -127,6 +134,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
           && host.enforces(Rule.ROOM_FOR_NEW_TERMS)) {
         restartEngine();
       }
+      trustDiskIfDue();
       log.tick();
       attendToDamage();
       withState(this::saveAndFlushIfDue);
@@ -207,6 +215,34 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public boolean isRepairing() {
     return repair.isNeeded() || !canLead();
+  }
+
+  /** Only a disk that shows no sign of loss is ever unproven, and only from the replica's start. */
+  private void trustDiskIfDue() {
+    long after = host.settings.trustDiskAfterMillis();
+    if (after > 0 && log.standing() == Standing.UNPROVEN && host.now() - startedAt >= after) {
+      LOG.warn(
+          "Group {}: trusting this disk without proof after {} ms. If it is an old copy,"
+              + " acknowledged commits may be lost",
+          group,
+          after);
+      host.count(ReplicaEvent.DISK_TRUSTED);
+      log.prove();
+    }
+  }
+
+  void prepareToStop(Runnable done) {
+    if (stopped) {
+      done.run();
+    } else {
+      guard.stopTokens.prepareToStop(done);
+    }
+  }
+
+  @Override
+  public void onTokenLeft() {
+    stopped = true;
+    abandonCopy();
   }
 
   void suspect(String node) {

@@ -110,6 +110,23 @@ public final class Replicas implements Logs {
     host.loop.soon(() -> forEachRunning(replica -> replica.suspect(node)));
   }
 
+  @Override
+  public void prepareToStop(Runnable done) {
+    int[] open = {1};
+    Runnable one =
+        () -> {
+          if (--open[0] == 0) {
+            done.run();
+          }
+        };
+    forEachRunning(
+        replica -> {
+          open[0]++;
+          replica.prepareToStop(one);
+        });
+    one.run();
+  }
+
   private void erase(int group, LogHead remains) {
     groups.remove(group);
     retired.put(group, remains);

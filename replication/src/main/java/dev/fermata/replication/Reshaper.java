@@ -5,6 +5,7 @@ import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.store.DurableLog;
@@ -13,12 +14,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes who is in a group and who leads it. A newcomer is a learner until it is proven, and a
  * leader never removes itself: it hands over, and its successor removes it.
  */
 final class Reshaper {
+  private static final Logger LOG = LoggerFactory.getLogger(Reshaper.class);
+
   /** MicroRaft's own limit. */
   private static final int MAX_LEARNERS = 2;
 
@@ -41,6 +46,7 @@ final class Reshaper {
   private final Engine engine;
   private List<String> target = List.of();
   private long plannedAt;
+  private @Nullable String absent;
   private @Nullable String heir;
   private boolean heirTold;
   private long handOverUntil;
@@ -54,6 +60,14 @@ final class Reshaper {
 
   void moveTo(List<String> voters) {
     target = List.copyOf(voters);
+    absent = null;
+  }
+
+  /** Where disks are trusted, a reboot needs no such help, and the voter may as well stay. */
+  void dropAbsent(String voter) {
+    if (host.settings.trustDiskAfterMillis() == 0) {
+      absent = voter;
+    }
   }
 
   void handOver(String node) {
@@ -77,7 +91,12 @@ final class Reshaper {
       return false;
     }
     plannedAt = host.now();
-    Optional<Step> step = dropLearner().or(this::promote).or(this::recruit).or(this::dropVoter);
+    Optional<Step> step =
+        dropLearner()
+            .or(this::promote)
+            .or(this::recruit)
+            .or(this::dropVoter)
+            .or(this::dropAbsentVoter);
     if (step.isPresent()) {
       take(step.get());
     } else if (engine.voters().containsAll(target) && !target.contains(host.self)) {
@@ -109,13 +128,24 @@ final class Reshaper {
       leadership.follower(step.member);
     }
     engine.changeMembers(step.member, step.mode);
+    LOG.info(
+        "Group {}: the voters become {}, and the learners {}",
+        guard.group,
+        engine.voters(),
+        learners());
   }
 
   private Optional<Step> dropLearner() {
     return learners().stream()
-        .filter(learner -> !target.contains(learner) || (isGone(learner) && someVoterWaits()))
+        .filter(learner -> !target.contains(learner) || isInTheWay(learner))
         .findFirst()
         .map(learner -> new Step(learner, REMOVE_MEMBER));
+  }
+
+  /** A silent learner holds up admissions, and the unanimous vote that two voters may need. */
+  private boolean isInTheWay(String learner) {
+    return (isGone(learner) && someVoterWaits())
+        || (isLongGone(learner) && engine.voters().size() == 2);
   }
 
   private Optional<Step> promote() {
@@ -163,6 +193,26 @@ final class Reshaper {
         .map(voter -> new Step(voter, REMOVE_MEMBER));
   }
 
+  private Optional<Step> dropAbsentVoter() {
+    String voter = absent;
+    if (voter == null
+        || target.size() != 3
+        || engine.voters().size() != 3
+        || !engine.voters().contains(voter)
+        || voter.equals(host.self)
+        || !isGone(voter)
+        || !keepsMajorityWithout(voter)) {
+      return Optional.empty();
+    }
+    LOG.warn(
+        "Group {}: dropping {}, which has stayed away, so that either other voter can reboot. It"
+            + " is taken back when it returns",
+        guard.group,
+        voter);
+    host.count(ReplicaEvent.ABSENT_VOTER_DROPPED);
+    return Optional.of(new Step(voter, REMOVE_MEMBER));
+  }
+
   private boolean allWhoStayAreUp() {
     return othersWhoStay().allMatch(voter -> voter.isUp(host.now()));
   }
@@ -207,7 +257,7 @@ final class Reshaper {
     return leadership.follower(node).silentMillis(host.now()) >= GONE_MILLIS;
   }
 
-  private boolean isLongGone(String voter) {
-    return leadership.follower(voter).silentMillis(host.now()) >= VOTER_GONE_MILLIS;
+  private boolean isLongGone(String node) {
+    return leadership.follower(node).silentMillis(host.now()) >= VOTER_GONE_MILLIS;
   }
 }

@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.StopToken;
 import java.util.List;
 
 /** Says why a running replica cannot serve yet, in words for an operator. */
@@ -12,7 +13,16 @@ final class Waiting {
     Engine engine = guard.engine;
     String leader = engine.leader();
     if (guard.log.isProven()) {
-      return leader == null ? election(guard) : "";
+      if (leader == null) {
+        return election(guard);
+      }
+      return guard.toldNonVoter ? "catching up with %s, to become a voter".formatted(leader) : "";
+    }
+    StopToken token = guard.log.ownToken();
+    if (token != null) {
+      return "it stopped while a voter was down; waiting for %s, which holds its token, or for all"
+              .formatted(token.getNode())
+          + " the other replicas";
     }
     String doubt = doubt(guard.log.standing(), damage);
     if (leader != null) {
@@ -41,6 +51,10 @@ final class Waiting {
     }
     if (guard.elections.isMostlyLost()) {
       return "most replicas have lost data; restore their disks, or vouch for the best one left";
+    }
+    if (guard.engine.voters().size() == 2 && !guard.elections.missingVoters().isEmpty()) {
+      return "the group has dropped a voter that stayed away, and needs both of %s. If one is gone for good, start a blank node under its id"
+          .formatted(String.join(" and ", guard.engine.voters()));
     }
     List<String> missing = guard.elections.missingVoters();
     return "waiting for a leader, which takes a majority of proven replicas or all of them"

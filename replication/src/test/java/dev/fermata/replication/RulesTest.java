@@ -41,6 +41,12 @@ class RulesTest {
           new Story(3, RulesTest::copyIsElectedAndOriginalReturns, "lost write");
       case EVEN_UNANIMITY_HEARS_LEAVERS ->
           new Story(3, RulesTest::uncommittedRemovalMeetsEmptyDisk, "lost write");
+      case TOKEN_REPLACES_MARK -> new Story(3, RulesTest::stoppedMachineMeetsItsCopy, "lost write");
+      case TOKEN_IS_SPENT -> new Story(3, RulesTest::stoppedDiskIsUsedTwice, "lost write");
+      case NEW_INCARNATION_DROPS_TOKEN ->
+          new Story(3, RulesTest::diskIsCopiedDuringItsAdmission, "lost write");
+      case OLD_HOLDER_DROPS_TOKENS ->
+          new Story(3, RulesTest::holderForgetsASpentToken, "lost write");
       case UNPROVEN_VOTES_NEED_UNANIMITY ->
           new Story(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
       case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
@@ -129,6 +135,69 @@ class RulesTest {
     s.writeOn("B" + laggard);
     s.connectAll();
     s.expectWhole("AB" + laggard);
+  }
+
+  /** B stops while C is cut off. It goes on with C, and a copy of its stopped disk with A. */
+  private static void stoppedMachineMeetsItsCopy(Script s) {
+    Image stopped = stopWithoutC(s);
+    s.connect("BC");
+    s.b.start(false);
+    s.writeOn("BC");
+    s.connect("AB");
+    s.b.replaceMachine(stopped);
+    s.writeOn("AB");
+  }
+
+  private static void stoppedDiskIsUsedTwice(Script s) {
+    Image stopped = stopWithoutC(s);
+    s.b.restart(MemoryDisk::cutPower);
+    s.writeOn("AB");
+    stoppedDiskReturns(s, stopped);
+  }
+
+  /** B is admitted in the ordinary way, so its token is never spent. */
+  private static void diskIsCopiedDuringItsAdmission(Script s) {
+    stopWithoutC(s);
+    Image[] numbered = {null};
+    s.links =
+        (from, _, sent) -> {
+          if (from == s.b
+              && sent.hasAccepted()
+              && sent.getIncarnation() > 0
+              && numbered[0] == null) {
+            numbered[0] = s.b.disk.image();
+          }
+          return !sent.hasTokenStep();
+        };
+    s.b.restart(MemoryDisk::cutPower);
+    s.expectWhole("ABC");
+    stoppedDiskReturns(s, numbered[0]);
+  }
+
+  /** A is rolled back to when it held B's token, and has recovered before B is rolled back. */
+  private static void holderForgetsASpentToken(Script s) {
+    Image stopped = stopWithoutC(s);
+    Image holding = s.a.disk.image();
+    s.b.restart(MemoryDisk::cutPower);
+    s.writeOn("AB");
+    s.connectAll();
+    s.a.replaceMachine(holding);
+    s.expectWhole("ABC");
+    stoppedDiskReturns(s, stopped);
+  }
+
+  private static Image stopWithoutC(Script s) {
+    s.connect("AB");
+    s.stopCleanly(s.b);
+    return s.b.disk.image();
+  }
+
+  private static void stoppedDiskReturns(Script s, Image stopped) {
+    s.connect("BC");
+    s.writeOn("BC");
+    s.connect("AB");
+    s.b.replaceMachine(stopped);
+    s.writeOn("AB");
   }
 
   /** Only A's log has C's removal. B and C commit without A, and then B is wiped. */

@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.schema.Envelope;
 import java.util.Arrays;
 import java.util.List;
@@ -49,6 +50,20 @@ final class Script extends World {
 
   void connectAll() {
     links = (_, _, _) -> true;
+  }
+
+  /** Stops a server as SIGTERM does, and waits until it is down. */
+  void stopCleanly(Server server) {
+    server.stopCleanly(MemoryDisk::crash);
+    runUntil(() -> !server.isUp(), 4000);
+  }
+
+  /** Has the leader drop a voter that is down, and waits until the other voter knows. */
+  void dropAbsent(Server leader, Server absent) {
+    runFor(2000);
+    leader.ledger.log.moveTo(founders);
+    leader.ledger.log.dropAbsent(absent.name);
+    runFor(500);
   }
 
   /** Says whether the write was acknowledged. */

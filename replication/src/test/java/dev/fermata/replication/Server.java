@@ -6,7 +6,10 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Store;
 import dev.fermata.memory.MemoryLoop;
+import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.schema.LogHead;
+import dev.fermata.replication.store.Keys;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -43,12 +46,13 @@ final class Server {
   void start(boolean founding) {
     MemoryLoop own = loop = world.scheduler.newLoop();
     replicas = new Replicas(name, new SkewedLoop(own), disk.mount(own), world.settings);
+    replicas.countWith(event -> world.count(event.name()));
     replicas.connect(
         (to, _, message, _) -> {
           if (fuse >= 0 && fuse-- == 0) {
             world.scheduler.after(0, () -> kill(own));
           }
-          world.transmit(this, world.server(to), message);
+          world.transmit(this, world.route(this, to), message);
         });
     if (holdsGroup) {
       open(founding);
@@ -110,6 +114,21 @@ final class Server {
     return left;
   }
 
+  /** Ends the process as SIGTERM does, and then does something to the disk. */
+  void stopCleanly(Consumer<MemoryDisk> fate) {
+    MemoryLoop process = loop;
+    if (process != null) {
+      Runnable exit =
+          () -> {
+            if (loop == process) {
+              stop(fate);
+            }
+          };
+      process.soon(() -> replicas.prepareToStop(() -> world.scheduler.after(0, exit)));
+      world.scheduler.after(3000, exit);
+    }
+  }
+
   void receive(Server from, ByteString message) {
     if (isUp()) {
       Replicas process = replicas;
@@ -131,6 +150,16 @@ final class Server {
 
   boolean isProven() {
     return ledger != null && report().proven();
+  }
+
+  /** Whether another machine of its node has been given a later incarnation. */
+  boolean isSuperseded() {
+    return report().incarnations().getOrDefault(name, 0L) < world.latestIncarnation(name);
+  }
+
+  long durableIncarnation() {
+    byte[] head = disk.mount(loop).log().get(Keys.head(GROUP));
+    return head == null ? 0 : Seal.open(head, LogHead.parser()).getIncarnation();
   }
 
   Log.Report report() {

@@ -22,7 +22,14 @@ final class Simulation extends World {
     NONE,
     DISKS,
     MEMBERS,
-    BOTH
+    BOTH,
+    /** Damaged disks, and also twins, returning machines, clean stops and dropped voters. */
+    MACHINES,
+    ALL;
+
+    boolean moves() {
+      return this == MEMBERS || this == BOTH || this == ALL;
+    }
   }
 
   record Outcome(long seed, long digest, Set<String> failures, Map<String, Long> figures) {}
@@ -30,6 +37,8 @@ final class Simulation extends World {
   private final long seed;
   private final boolean damages;
   private final boolean moves;
+  private final boolean changesMachines;
+  private final boolean dropsAbsent;
   private final int faultGap = 200 << random.nextInt(4);
   private final int clientGap = 8 << random.nextInt(4);
   private final int slowPercent = random.nextInt(4);
@@ -42,17 +51,26 @@ final class Simulation extends World {
       new Log.Report(0, null, founders, List.of(), true, 0, "", "", Map.of());
   private boolean healed;
 
+  /** Machines that a node has left, switched on and with their marks. */
+  private final Map<String, List<MemoryDisk>> oldMachines = new HashMap<>();
+
+  /** A second running machine of some node, and those whose messages to that node reach it. */
+  private Server twin;
+
+  private final Set<String> sendersToTwin = new HashSet<>();
+
   Simulation(long seed, int size, Faults faults, Settings settings) {
-    super(seed, size, faults == Faults.MEMBERS || faults == Faults.BOTH ? 2 : 0, settings);
+    super(seed, size, faults.moves() ? 2 : 0, settings);
     this.seed = seed;
-    damages = faults == Faults.DISKS || faults == Faults.BOTH;
+    damages = faults != Faults.NONE && faults != Faults.MEMBERS;
+    changesMachines = faults == Faults.MACHINES || faults == Faults.ALL;
+    dropsAbsent = changesMachines && random.nextBoolean();
     moves = servers.size() > size;
   }
 
   Outcome run() {
     for (Server server : servers) {
       images.put(server, new ArrayList<>(List.of(Image.EMPTY)));
-      server.disk.onFailure(() -> server.stop(MemoryDisk::crash));
       server.holdsGroup = founders.contains(server.name);
       server.start(true);
     }
@@ -77,6 +95,7 @@ final class Simulation extends World {
 
   private void heal() {
     healed = true;
+    endTwins();
     cutLinks.clear();
     for (Server server : servers) {
       server.fuse = -1;
@@ -137,7 +156,7 @@ final class Simulation extends World {
       if (server.ledger != null && server.report().appliedIndex() > latest.appliedIndex()) {
         latest = server.report();
       }
-      if (server.isProven()) {
+      if (server.isProven() && !server.isSuperseded() && !hasTwin(server)) {
         damaged.remove(server);
       }
     }
@@ -177,9 +196,14 @@ final class Simulation extends World {
       count("retirements");
       trace("retire " + server.name);
       server.retire();
-      damaged.remove(server);
+      if (!hasTwin(server)) {
+        damaged.remove(server);
+      }
     } else if (server.leads()) {
       server.ledger.log.moveTo(wanted);
+      if (dropsAbsent && !healed) {
+        server.ledger.log.dropAbsent(pick(wanted));
+      }
     }
   }
 
@@ -191,7 +215,9 @@ final class Simulation extends World {
     Server victim = pick(servers);
     int dice = random.nextInt(100);
     trace("fault " + dice + " on " + victim.name);
-    if (dice < 25) {
+    if (changesMachines && random.nextInt(4) == 0) {
+      machineFault(victim);
+    } else if (dice < 25) {
       partition();
     } else if (dice < 43) {
       cutLinks.clear();
@@ -209,10 +235,11 @@ final class Simulation extends World {
     } else if (dice < 74) {
       victim.disk.setSyncMillis(random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(8));
     } else if (dice < 76) {
+      victim.disk.onFailure(() -> victim.stop(MemoryDisk::crash));
       victim.disk.failSyncs();
     } else if (dice < 83) {
       servers.forEach(server -> images.get(server).add(server.disk.image()));
-    } else if (damages) {
+    } else if (damages && victim != twin) {
       damage(victim);
     }
   }
@@ -241,10 +268,79 @@ final class Simulation extends World {
     }
   }
 
+  private void machineFault(Server victim) {
+    int dice = random.nextInt(10);
+    if (dice < 5) {
+      victim.stopCleanly(random.nextBoolean() ? MemoryDisk::cutPower : MemoryDisk::crash);
+    } else if (twin != null) {
+      sendersToTwin.clear();
+      servers.stream().filter(_ -> random.nextBoolean()).forEach(s -> sendersToTwin.add(s.name));
+      if (dice < 8) {
+        endTwins();
+      }
+    } else if (mayDamage(victim)) {
+      startTwin(victim);
+      if (dice < 7) {
+        endTwins();
+      }
+    }
+  }
+
+  /** Its machine is one that the node has left, or a new one with a blank or a copied disk. */
+  private void startTwin(Server original) {
+    count("twins");
+    damaged.add(original);
+    twin = new Server(this, original.name);
+    var old = oldMachines.computeIfAbsent(original.name, _ -> new ArrayList<>());
+    if (!old.isEmpty() && random.nextBoolean()) {
+      count("returning machines");
+      twin.disk = old.remove(random.nextInt(old.size()));
+    } else if (random.nextBoolean()) {
+      twin.disk.restore(original.disk.image());
+    }
+    twin.holdsGroup = original.holdsGroup;
+    images.put(twin, new ArrayList<>());
+    servers.add(twin);
+    twin.start(false);
+    trace("twin of " + original.name);
+  }
+
+  /** Either machine may be the one that stays. */
+  private void endTwins() {
+    Server ended = twin;
+    if (ended != null) {
+      twin = null;
+      servers.remove(ended);
+      ended.stop(MemoryDisk::crash);
+      Server original = server(ended.name);
+      MemoryDisk left = ended.disk;
+      if (random.nextInt(3) > 0) {
+        original.holdsGroup = true;
+        left = original.moveTo(left);
+      }
+      oldMachines.get(ended.name).add(left);
+      trace("no more twin of " + original.name);
+    }
+  }
+
+  private boolean hasTwin(Server server) {
+    return twin != null && twin.name.equals(server.name);
+  }
+
+  @Override
+  Server route(Server from, String to) {
+    boolean toTwin = twin != null && twin.name.equals(to) && sendersToTwin.contains(from.name);
+    return toTwin ? twin : server(to);
+  }
+
   /** At most a minority is damaged at once. A disk stays damaged until its replica is proven. */
-  private void damage(Server victim) {
+  private boolean mayDamage(Server victim) {
     int allowed = Math.min(founders.size(), latest.voters().size()) / 2;
-    if (!damaged.contains(victim) && damaged.size() >= allowed) {
+    return damaged.contains(victim) || damaged.size() < allowed;
+  }
+
+  private void damage(Server victim) {
+    if (!mayDamage(victim)) {
       return;
     }
     count("damaged disks");
@@ -274,8 +370,10 @@ final class Simulation extends World {
     scheduler.after(
         1 + random.nextInt(random.nextInt(4) == 0 ? 3000 : 60),
         () -> {
-          server.slowness = !healed && random.nextInt(3) == 0 ? 4 : 1;
-          server.start(false);
+          if (!server.isUp() && servers.contains(server)) {
+            server.slowness = !healed && random.nextInt(3) == 0 ? 4 : 1;
+            server.start(false);
+          }
         });
   }
 

@@ -23,7 +23,18 @@ class SimulationTest {
   private static final long SEEDS = Long.getLong("seeds", 40);
 
   @ParameterizedTest(name = "{0} replicas, {1}")
-  @CsvSource({"1, NONE", "3, DISKS", "3, MEMBERS", "3, BOTH", "5, DISKS", "5, MEMBERS", "5, BOTH"})
+  @CsvSource({
+    "1, NONE",
+    "3, DISKS",
+    "3, MEMBERS",
+    "3, BOTH",
+    "3, MACHINES",
+    "3, ALL",
+    "5, DISKS",
+    "5, MEMBERS",
+    "5, BOTH",
+    "5, ALL"
+  })
   void nothingIsLostAndTheGroupHeals(int size, Faults faults) {
     runSeeds(size, faults, false);
   }

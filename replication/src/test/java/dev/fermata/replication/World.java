@@ -37,6 +37,7 @@ abstract class World {
   private final Map<Long, Long> hashAtCount = new HashMap<>();
   private final Map<Integer, Long> startOfLeader = new HashMap<>();
   private final Set<Long> termsLed = new HashSet<>();
+  private final Map<String, Long> incarnations = new HashMap<>();
   private boolean broken;
 
   /** The servers are named A, B, C and so on, and the first {@code size} found the group. */
@@ -56,6 +57,15 @@ abstract class World {
 
   void onStopped(Server server) {}
 
+  /** The machine that gets what this one sends to a node. */
+  Server route(Server from, String to) {
+    return server(to);
+  }
+
+  final long latestIncarnation(String node) {
+    return incarnations.getOrDefault(node, 0L);
+  }
+
   final Server server(String name) {
     return servers.get(name.charAt(0) - 'A');
   }
@@ -73,6 +83,10 @@ abstract class World {
     }
     digest = 31 * digest + message.hashCode() + scheduler.micros();
     count("messages");
+    envelope
+        .getFences()
+        .getLowestMap()
+        .forEach((node, n) -> incarnations.merge(node, n, Math::max));
     if (envelope.hasFetch()) {
       count(envelope.getFetch().getNumber() == 0 ? "first fetches" : "later fetches");
     }
@@ -80,6 +94,11 @@ abstract class World {
         && startOfLeader.computeIfAbsent(envelope.getTerm(), _ -> envelope.getStart())
             != envelope.getStart()) {
       fail("term led twice");
+    }
+    if (envelope.getIncarnation() > 0
+        && envelope.getFences().getLowestOrDefault(from.name, 0) == envelope.getIncarnation()
+        && from.durableIncarnation() < envelope.getIncarnation()) {
+      fail("a replica's own fence left before its incarnation was durable");
     }
     if (TRACE) {
       String text =

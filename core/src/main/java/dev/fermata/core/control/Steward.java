@@ -46,10 +46,12 @@ public final class Steward {
 
   private final int group;
   private final Router router;
+  private final Absences absences;
   private int eagerTicks;
   private @Nullable Term term;
 
-  public Steward(int group, Router router, boolean newlyFounded) {
+  public Steward(int group, Router router, boolean newlyFounded, long dropAbsentAfterMillis) {
+    this.absences = new Absences(dropAbsentAfterMillis);
     this.group = group;
     this.router = router;
     this.eagerTicks = newlyFounded ? EAGER_TICKS : 0;
@@ -101,21 +103,28 @@ public final class Steward {
 
   public void tick(Log<?, ?> log, boolean stopping) {
     eagerTicks = Math.max(0, eagerTicks - 1);
+    var info = router.view().getGroups(group);
+    absences.tick(router.view(), info.getReplicasList());
     var now = term;
     if (now == null) {
       return;
     }
-    var info = router.view().getGroups(group);
     if (stopping) {
       offerToAnyone(log, now);
-    } else if (info.getMoving()) {
-      move(log, now, info);
-    } else {
+      return;
+    }
+    steerMembers(log, now, info);
+    if (!info.getMoving()) {
       offerToPreferred(log, now, info.getPreferredLeader());
     }
   }
 
-  private void move(Log<?, ?> log, Term now, GroupInfo info) {
+  /** Carries out a move, drops a voter that stays away, or takes such a voter back. */
+  private void steerMembers(Log<?, ?> log, Term now, GroupInfo info) {
+    var absent = absences.overdue(log.report().voters());
+    if (!info.getMoving() && absent.isEmpty() && hasArrived(log, info)) {
+      return;
+    }
     if (!now.viewIsFresh) {
       if (now.asking == null) {
         now.asking = Asks.refresh(router, () -> now.viewIsFresh = true);
@@ -123,7 +132,8 @@ public final class Steward {
       return;
     }
     log.moveTo(info.getWantedList());
-    if (now.reportedSince != info.getSince() && hasArrived(log, info)) {
+    absent.ifPresent(log::dropAbsent);
+    if (info.getMoving() && now.reportedSince != info.getSince() && hasArrived(log, info)) {
       now.reportedSince = info.getSince();
       log.confirm(() -> report(log, now, info));
     }

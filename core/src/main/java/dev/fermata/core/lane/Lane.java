@@ -146,6 +146,11 @@ public final class Lane implements Network.Receiver {
     worker.leave(then);
   }
 
+  /** The last step of a clean stop. See {@link Logs#prepareToStop}. */
+  public void stopReplicas(Runnable then) {
+    logs.prepareToStop(then);
+  }
+
   public Desk desk() {
     return desk;
   }

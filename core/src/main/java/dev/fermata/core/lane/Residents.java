@@ -131,7 +131,7 @@ final class Residents {
       boolean founding,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
-    var steward = new Steward(group, router, founding);
+    var steward = new Steward(group, router, founding, commons.settings().dropAbsentAfterMillis());
     var log = logs.open(group, founders, founding, commands, machines.andThen(steward::watching));
     residents.put(group, new Resident(log, steward));
     router.replicaOpened(group, log);

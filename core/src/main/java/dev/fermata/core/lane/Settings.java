@@ -14,6 +14,8 @@ import java.util.function.Function;
  * @param self its id, addresses, zone and roles
  * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
  * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
+ * @param dropAbsentAfterMillis how long one voter of three may be down before the others go on as
+ *     two
  * @param loader turns a JAR into a program
  * @param hunchAfter how many looks in a row must have found enough before a worker guesses the next
  */
@@ -22,10 +24,14 @@ public record Settings(
     List<String> seeds,
     Lanes lanes,
     long rebuildAfterMillis,
+    long dropAbsentAfterMillis,
     Shard.Settings shard,
     Function<ByteString, Loading> loader,
     int hunchAfter) {
   public static final long REBUILD_AFTER_MILLIS = 20_000;
+
+  /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
+  public static final long DROP_ABSENT_AFTER_MILLIS = 20_000;
 
   /** A wrong hunch costs about as much as ten right ones save. */
   public static final int HUNCH_AFTER = 32;
@@ -39,22 +45,37 @@ public record Settings(
 
   public static Settings of(NodeInfo self, List<String> seeds, Lanes lanes) {
     return new Settings(
-        self, seeds, lanes, REBUILD_AFTER_MILLIS, Shard.Settings.DEFAULT, Loading::of, HUNCH_AFTER);
+        self,
+        seeds,
+        lanes,
+        REBUILD_AFTER_MILLIS,
+        DROP_ABSENT_AFTER_MILLIS,
+        Shard.Settings.DEFAULT,
+        Loading::of,
+        HUNCH_AFTER);
   }
 
   public Settings withRebuildAfterMillis(long millis) {
-    return new Settings(self, seeds, lanes, millis, shard, loader, hunchAfter);
+    return new Settings(
+        self, seeds, lanes, millis, dropAbsentAfterMillis, shard, loader, hunchAfter);
+  }
+
+  public Settings withDropAbsentAfterMillis(long millis) {
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, millis, shard, loader, hunchAfter);
   }
 
   public Settings withShard(Shard.Settings other) {
-    return new Settings(self, seeds, lanes, rebuildAfterMillis, other, loader, hunchAfter);
+    return new Settings(
+        self, seeds, lanes, rebuildAfterMillis, dropAbsentAfterMillis, other, loader, hunchAfter);
   }
 
   public Settings withLoader(Function<ByteString, Loading> other) {
-    return new Settings(self, seeds, lanes, rebuildAfterMillis, shard, other, hunchAfter);
+    return new Settings(
+        self, seeds, lanes, rebuildAfterMillis, dropAbsentAfterMillis, shard, other, hunchAfter);
   }
 
   public Settings withHunchAfter(int looks) {
-    return new Settings(self, seeds, lanes, rebuildAfterMillis, shard, loader, looks);
+    return new Settings(
+        self, seeds, lanes, rebuildAfterMillis, dropAbsentAfterMillis, shard, loader, looks);
   }
 }

@@ -65,6 +65,13 @@ public interface Log<C, R> {
   /** On the leader: works towards these voters, one safe step at a time. Repeating it is free. */
   void moveTo(List<String> voters);
 
+  /**
+   * On the leader, after {@link #moveTo}: drops this voter if it is silent and one of three. The
+   * two that remain then each have every commit, so either can reboot. {@code moveTo} takes it back
+   * once it answers; until then it cannot stand in for either. Repeating it is free.
+   */
+  default void dropAbsent(String voter) {}
+
   /** On the leader: tries to hand the lead to a voter that is proven and has caught up. */
   void handOver(String node);
 

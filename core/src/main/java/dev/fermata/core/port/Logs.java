@@ -40,4 +40,13 @@ public interface Logs {
    * silence. A wrong one deposes nobody whom a majority still hears.
    */
   void linkLost(String node);
+
+  /**
+   * The last step of a clean stop. Leaves with the peers what the replicas need to count again
+   * after a reboot, and calls back when the process may end. The caller must limit its wait, and
+   * end the process either way.
+   */
+  default void prepareToStop(Runnable done) {
+    done.run();
+  }
 }

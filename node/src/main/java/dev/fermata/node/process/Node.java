@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A running node: the core's lanes, each given its thread, network, logs and outside. It is never
- * closed, only left: stopping and crashing take the same way back, so that way is well trodden.
+ * closed: a stop and a crash leave the storage alike, so there is one way to recover it.
  */
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -58,6 +58,9 @@ final class Node {
 
   /** A small folder is soon read, and need not be read all the time. */
   private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(20);
+
+  /** With every peer up it takes one round trip. */
+  private static final long MAX_REPLICA_STOP_MILLIS = 3_000;
 
   private static final Settings REPLICATION = Settings.DEFAULT.withPractice(5_000);
 
@@ -122,7 +125,8 @@ final class Node {
     loop.execute(
         () -> {
           var network = transport.endpoint(index);
-          var logs = new Replicas(options.id, loop, storage.diskFor(loop), REPLICATION);
+          var replication = REPLICATION.withTrustDiskAfter(options.trustDiskAfterMillis());
+          var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
           var outside = new HttpOutside(threads.vertx(), loop, serviceHeaders, shareOfSockets());
           var lane =
@@ -227,6 +231,9 @@ final class Node {
         MOST_CALL_MILLIS,
         IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::finishCalls)));
     LockSupport.parkNanos(MILLISECONDS.toNanos(PARTING_MILLIS));
+    await(
+        MAX_REPLICA_STOP_MILLIS,
+        IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::stopReplicas)));
     LOG.info("{} stops", options.id);
   }
 

@@ -89,6 +89,17 @@ final class Options {
   Duration rebuildAfter = Duration.ofMillis(Settings.REBUILD_AFTER_MILLIS);
 
   @Option(
+      names = "--trust-disk-after",
+      paramLabel = "TIME",
+      converter = Times.class,
+      description = {
+        "After a reboot, count an undamaged disk once this long has passed without proof that it"
+            + " is current. If it is an old copy, acknowledged commits can be lost.",
+        "Give all nodes the same. Default: wait for proof."
+      })
+  @Nullable Duration trustDiskAfter;
+
+  @Option(
       names = "--journal-retention",
       paramLabel = "TIME",
       converter = Times.class,
@@ -208,6 +219,11 @@ final class Options {
       throw new IllegalArgumentException("A sandbox needs at least 64 MiB of heap and 1s of CPU.");
     }
     return new SandboxPool.Limits(Math.clamp(cores() / 4, 2, 4), heap, sandboxCpu);
+  }
+
+  /** 0 for never. */
+  long trustDiskAfterMillis() {
+    return trustDiskAfter == null ? 0 : Math.max(1, trustDiskAfter.toMillis());
   }
 
   boolean playsPrelude() {

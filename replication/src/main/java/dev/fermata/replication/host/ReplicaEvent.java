@@ -7,5 +7,11 @@ public enum ReplicaEvent {
   /** A message came from an incarnation that has been superseded. */
   OLD_INCARNATION_REFUSED,
   /** This replica has learned that a later incarnation of its node exists. */
-  SUPERSEDED
+  SUPERSEDED,
+  /** This replica has been proven by the token of its clean stop. */
+  TOKEN_REDEEMED,
+  /** This leader has dropped a voter that stayed away, which leaves two. */
+  ABSENT_VOTER_DROPPED,
+  /** This replica has trusted its disk without proof, as the operator's option allows. */
+  DISK_TRUSTED
 }

@@ -17,6 +17,16 @@ public enum Rule {
   CANDIDATE_TAKES_AN_INCARNATION,
   /** Half of an even group may hold the removal of a voter that went on to commit with the rest. */
   EVEN_UNANIMITY_HEARS_LEAVERS,
+  /**
+   * A replica that leaves a token gives up its mark, or a copy of its disk would count beside it.
+   */
+  TOKEN_REPLACES_MARK,
+  /** A token proves one start. A copy of the stopped disk has the same token. */
+  TOKEN_IS_SPENT,
+  /** A copy made during an admission would have the new incarnation and an unspent token. */
+  NEW_INCARNATION_DROPS_TOKEN,
+  /** A holder that had to be proven again may have forgotten that a token is spent. */
+  OLD_HOLDER_DROPS_TOKENS,
   /** Votes count if they are a proven majority for a proven candidate, or else unanimous. */
   UNPROVEN_VOTES_NEED_UNANIMITY,
   /** Not even a unanimous vote counts if most of the voters know that they have lost data. */

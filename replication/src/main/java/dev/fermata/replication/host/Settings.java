@@ -19,6 +19,8 @@ import java.util.Set;
  *     replay
  * @param practiceEntries how many entries a loop applies before its followers take diffs instead.
  *     Otherwise a node that leads nothing would first run that code in the middle of a failover
+ * @param trustDiskAfterMillis how long a replica waits for proof before it trusts an undamaged
+ *     disk; 0 for ever. Anything else gives up the protection against old copies
  */
 public record Settings(
     int batchBytes,
@@ -29,16 +31,26 @@ public record Settings(
     long saveMillis,
     long flushMillis,
     int practiceEntries,
+    long trustDiskAfterMillis,
     Set<Rule> rules) {
   public static final Settings DEFAULT =
       new Settings(
-          512 << 10, 1 << 20, 8 << 20, 120_000, 48 << 20, 250, 5000, 0, EnumSet.allOf(Rule.class));
+          512 << 10,
+          1 << 20,
+          8 << 20,
+          120_000,
+          48 << 20,
+          250,
+          5000,
+          0,
+          0,
+          EnumSet.allOf(Rule.class));
 
   /**
    * So small that trimming, catching up from disk and copies in many chunks happen all the time.
    */
   public static final Settings TINY =
-      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, 0, EnumSet.allOf(Rule.class));
+      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, 0, 0, EnumSet.allOf(Rule.class));
 
   public Settings {
     rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
@@ -48,14 +60,18 @@ public record Settings(
   public Settings without(Rule rule) {
     var rest = EnumSet.copyOf(rules);
     rest.remove(rule);
-    return with(practiceEntries, rest);
+    return with(practiceEntries, trustDiskAfterMillis, rest);
   }
 
   public Settings withPractice(int entries) {
-    return with(entries, rules);
+    return with(entries, trustDiskAfterMillis, rules);
   }
 
-  private Settings with(int practice, Set<Rule> enforced) {
+  public Settings withTrustDiskAfter(long millis) {
+    return with(practiceEntries, millis, rules);
+  }
+
+  private Settings with(int practice, long trustAfterMillis, Set<Rule> enforced) {
     return new Settings(
         batchBytes,
         cachedLogBytes,
@@ -65,6 +81,7 @@ public record Settings(
         saveMillis,
         flushMillis,
         practice,
+        trustAfterMillis,
         enforced);
   }
 }

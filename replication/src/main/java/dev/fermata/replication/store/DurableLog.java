@@ -5,6 +5,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Fences;
@@ -12,9 +13,11 @@ import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Mark;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.StopToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's term, vote, standing and entries. A change shows at once and is durable later, so
@@ -197,8 +200,12 @@ public final class DurableLog {
     write();
   }
 
+  /** Tokens that were held before now are dropped, since an old disk may have them unspent. */
   public void prove() {
-    head.setStanding(Standing.PROVEN).clearFarewell();
+    if (!isProven() && host.enforces(Rule.OLD_HOLDER_DROPS_TOKENS)) {
+      head.clearHeldTokens();
+    }
+    head.setStanding(Standing.PROVEN).clearFarewell().clearOwnToken();
     raiseFence(host.self, incarnation());
     write();
   }
@@ -209,8 +216,42 @@ public final class DurableLog {
     write();
   }
 
+  /** Drops this replica's token, which speaks only for the incarnation that it stopped with. */
   public void setIncarnation(long incarnation) {
     head.setIncarnation(incarnation);
+    if (host.enforces(Rule.NEW_INCARNATION_DROPS_TOKEN)) {
+      head.clearOwnToken();
+    }
+    write();
+  }
+
+  /** The token that can still prove this disk, if there is one. */
+  public @Nullable StopToken ownToken() {
+    return head.hasOwnToken() && standing() == Standing.UNPROVEN ? head.getOwnToken() : null;
+  }
+
+  /** From now on this disk is proven by the token, and no longer by its machine's mark. */
+  public void stopWith(StopToken token) {
+    head.setOwnToken(token);
+    if (host.enforces(Rule.TOKEN_REPLACES_MARK)) {
+      head.setStanding(Standing.UNPROVEN);
+    }
+    write();
+  }
+
+  public boolean holds(StopToken token) {
+    return head.getHeldTokensList().contains(token);
+  }
+
+  /** Keeps a node's token, in place of any earlier one. */
+  public void hold(StopToken token) {
+    dropTokenOf(token.getNode());
+    head.addHeldTokens(token);
+  }
+
+  public void dropTokenOf(String node) {
+    var others = head.getHeldTokensList().stream().filter(t -> !t.getNode().equals(node)).toList();
+    head.clearHeldTokens().addAllHeldTokens(others);
     write();
   }
 

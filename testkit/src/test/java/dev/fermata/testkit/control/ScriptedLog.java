@@ -10,12 +10,18 @@ import java.util.function.Consumer;
 final class ScriptedLog<C, R> implements Log<C, R> {
   final List<List<String>> targets = new ArrayList<>();
   final List<Runnable> confirmations = new ArrayList<>();
+  final List<String> dropped = new ArrayList<>();
   List<String> voters = List.of("a", "b", "x");
   boolean proven = true;
 
   @Override
   public void moveTo(List<String> target) {
     targets.add(target);
+  }
+
+  @Override
+  public void dropAbsent(String voter) {
+    dropped.add(voter);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.fermata.core.control.Steward;
 import dev.fermata.core.port.Machine;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,7 +18,7 @@ class StewardTest {
 
   private final Stage stage = new Stage();
   private final ScriptedLog<String, String> log = new ScriptedLog<>();
-  private final Steward steward = new Steward(GROUP, stage.router, false);
+  private final Steward steward = new Steward(GROUP, stage.router, false, 20_000);
 
   @BeforeEach
   void electedWithAViewInWhichCIsToJoin() {
@@ -46,6 +47,34 @@ class StewardTest {
     log.confirmations.forEach(Runnable::run);
     stage.settle();
     assertThat(stage.asked.getLast().request().getMoved().getSince()).isEqualTo(2);
+  }
+
+  @Test
+  void itDropsAVoterThatStaysDownWhoeverLedMeanwhileAndThenWantsItBack() {
+    var voters = List.of("a", "b", "x");
+    var view = View.newBuilder().setVersion(9).addGroups(GroupInfo.getDefaultInstance());
+    view.addGroups(GroupInfo.newBuilder().addAllWanted(voters).addAllReplicas(voters));
+    voters.forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id).setUp(!id.equals("x"))));
+    stage.answer(0, ControlResponse.newBuilder().setView(view));
+    for (int i = 0; i < 190; i++) {
+      tick();
+    }
+    assertThat(log.dropped).isEmpty();
+
+    var machine = steward.watching(new Idle());
+    machine.follow();
+    machine.lead(8);
+    for (int i = 0; i < 10; i++) {
+      tick();
+    }
+    stage.answer(stage.asked.size() - 1, ControlResponse.newBuilder());
+    tick();
+    assertThat(log.dropped).containsExactly("x");
+
+    log.voters = List.of("a", "b");
+    log.targets.clear();
+    tick();
+    assertThat(log.targets).containsExactly(voters);
   }
 
   private void tick() {

@@ -47,6 +47,11 @@ record WatchedLogs(String node, Logs real, Ledger ledger, Map<Integer, Resident<
   }
 
   @Override
+  public void prepareToStop(Runnable done) {
+    real.prepareToStop(done);
+  }
+
+  @Override
   public void linkLost(String peer) {
     real.linkLost(peer);
   }

@@ -1,0 +1,529 @@
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Searches every history of one group of three, within bounds, for a lost write or a stale read.
+ * Run it with {@code java -Xmx8g Identity.java [SCENARIO [MISTAKE]]}.
+ *
+ * <p>Nodes A and C have one machine each. Node B has two, and either can be given a copy of the
+ * other's disk or a blank one. Any machine may act at any time, so that covers twins, returning
+ * machines and old disks. Any machine may reboot. An election, or one round of a leader, is a
+ * single step among any subset of the machines; the simulations cover the finer interleavings.
+ */
+public final class Identity {
+  enum Mistake {
+    NONE,
+    NO_FENCES,
+    FENCE_AT_LEADER_ONLY,
+    CANDIDATE_KEEPS_INCARNATION,
+    STOP_KEEPS_MARK,
+    TOKEN_NOT_SPENT,
+    UNPROVEN_HOLDER,
+    EITHER_OF_TWO_HOLDERS,
+    TOKEN_OUTLIVES_INCARNATION,
+    LEARNERS_NOT_HEARD,
+    LEAVERS_NOT_HEARD
+  }
+
+  /** How many of each a history may have. */
+  record Bounds(
+      String name, int terms, int entries, int reboots, int copies, int numbers, int stops, int changes) {}
+
+  static final List<Bounds> SCENARIOS =
+      List.of(
+          new Bounds("twins", 2, 3, 1, 1, 2, 0, 0),
+          new Bounds("stops", 2, 2, 0, 1, 2, 1, 0),
+          new Bounds("absence", 2, 4, 0, 1, 1, 0, 3),
+          new Bounds("all", 1, 2, 1, 1, 1, 1, 1));
+
+  static final int[] NODE = {0, 1, 2, 1};
+  static final String[] MACHINE = {"A", "B", "C", "B2"};
+  static final int B = 1;
+  static final int ABSENT = 0, LOST = 1, UNPROVEN = 2, PROVEN = 3;
+
+  // A machine's fields. ELECTORS is the set of machines that elected it unanimously.
+  static final int STANDING = 0, TERM = 1, LOG = 2, COMMIT = 3, LEADS = 4, ELECTORS = 5, FENCE = 6,
+      NUMBER = 7, TOKEN = 8, GRANTED = 9, HELD = 10, FIELDS = 13;
+  // The history's fields.
+  static final int COMMITTED = 4 * FIELDS, COPIES = COMMITTED + 1, NUMBERS = COPIES + 1,
+      STOPS = NUMBERS + 1, REBOOTS = STOPS + 1, SIZE = REBOOTS + 1;
+
+  /** The last entry of a log, and through its parent all of it. Members are sets of nodes. */
+  record Log(int parent, int term, int voters, int learners, int length, int changes) {}
+
+  record State(short[] values) {
+    int get(int machine, int field) {
+      return values[machine * FIELDS + field];
+    }
+
+    void set(int machine, int field, int value) {
+      values[machine * FIELDS + field] = (short) value;
+    }
+
+    State copy() {
+      return new State(values.clone());
+    }
+
+    long fingerprint() {
+      long hash = 0;
+      for (short value : values) {
+        hash = (hash + value + 1) * 0x9e3779b97f4a7c15L;
+        hash ^= hash >>> 29;
+      }
+      return hash | 1;
+    }
+  }
+
+  record Step(Step before, String action, int machine, int others) {}
+
+  record Reached(State state, Step step) {}
+
+  final Bounds bounds;
+  final Mistake mistake;
+  final List<Log> logs = new ArrayList<>();
+  final Map<Log, Integer> logIds = new HashMap<>();
+  final long[] seen = new long[1 << 27]; // Fingerprints, as TLC keeps them.
+  final ArrayDeque<Reached> queue = new ArrayDeque<>();
+  State now;
+  Step path;
+  Step violation;
+  long states;
+
+  Identity(Bounds bounds, Mistake mistake) {
+    this.bounds = bounds;
+    this.mistake = mistake;
+  }
+
+  public static void main(String[] args) {
+    for (Bounds bounds : SCENARIOS) {
+      for (Mistake mistake : Mistake.values()) {
+        if (args.length > 0 && !args[0].equals(bounds.name)
+            || (args.length > 1 ? !args[1].equals(mistake.name()) : !belongsTo(mistake, bounds))) {
+          continue;
+        }
+        System.out.printf("%s, %s: %s%n", bounds, mistake, new Identity(bounds, mistake).search());
+      }
+    }
+  }
+
+  static boolean belongsTo(Mistake mistake, Bounds bounds) {
+    return switch (mistake) {
+      case NONE -> true;
+      case NO_FENCES, FENCE_AT_LEADER_ONLY, CANDIDATE_KEEPS_INCARNATION -> bounds.name.equals("twins");
+      case LEARNERS_NOT_HEARD, LEAVERS_NOT_HEARD -> bounds.name.equals("absence");
+      default -> bounds.name.equals("stops");
+    };
+  }
+
+  String search() {
+    int first = intern(new Log(-1, 0, 0b111, 0, 0, 0));
+    for (int leader = 0; leader <= B; leader++) {
+      var start = new State(new short[SIZE]);
+      for (int m = 0; m < 3; m++) {
+        start.set(m, STANDING, PROVEN);
+        start.set(m, LOG, first);
+      }
+      start.set(leader, LEADS, 1);
+      reach(start, "leads", leader, 0);
+    }
+    while (violation == null && !queue.isEmpty()) {
+      now = queue.element().state;
+      path = queue.remove().step;
+      for (int m = 0; m < 4; m++) {
+        copyDiskTo(m);
+        if (now.get(m, STANDING) != ABSENT) {
+          act(m);
+        }
+      }
+    }
+    return "%,d states, %s".formatted(states, violation == null ? "safe" : "UNSAFE" + trace());
+  }
+
+  void act(int m) {
+    if (now.values[REBOOTS] < bounds.reboots && now.get(m, STANDING) == PROVEN) {
+      step("reboots", m, 0, s -> {
+        reboot(s, m);
+        s.values[REBOOTS]++;
+      });
+    }
+    for (int others = 0; others < 16; others++) {
+      if (areOtherNodes(m, others)) {
+        elect(m, others);
+        stopCleanly(m, others);
+        if (now.get(m, LEADS) == 1) {
+          round(m, others);
+          admit(m, others);
+        }
+        if (Integer.bitCount(others) == 1) {
+          redeem(m, Integer.numberOfTrailingZeros(others));
+        }
+      }
+    }
+    if (now.get(m, GRANTED) == 1 && now.get(m, TOKEN) != 0 && now.get(m, STANDING) == UNPROVEN) {
+      step("gets its token's answer", m, 0, s -> prove(s, m));
+    }
+    if (now.get(m, LEADS) == 1) {
+      append(m);
+    }
+  }
+
+  // Faults
+
+  void reboot(State s, int m) {
+    s.set(m, STANDING, Math.min(s.get(m, STANDING), UNPROVEN));
+    restart(s, m);
+    if (mistake != Mistake.UNPROVEN_HOLDER) {
+      for (int node = 0; node < 3; node++) {
+        s.set(m, HELD + node, 0);
+      }
+    }
+  }
+
+  void restart(State s, int m) {
+    follow(s, m);
+    s.set(m, GRANTED, 0);
+    for (int other = 0; other < 4; other++) {
+      s.set(other, ELECTORS, s.get(other, ELECTORS) & ~(1 << m));
+    }
+  }
+
+  void copyDiskTo(int m) {
+    int twin = 4 - m;
+    if (NODE[m] != B || now.values[COPIES] == bounds.copies || now.get(twin, STANDING) == ABSENT) {
+      return;
+    }
+    step("gets a copy of the disk of", m, 1 << twin, s -> {
+      System.arraycopy(s.values, twin * FIELDS, s.values, m * FIELDS, FIELDS);
+      reboot(s, m);
+      s.values[COPIES]++;
+    });
+    step("gets a blank disk", m, 0, s -> {
+      Arrays.fill(s.values, m * FIELDS, (m + 1) * FIELDS, (short) 0);
+      s.set(m, STANDING, LOST);
+      restart(s, m);
+      s.values[COPIES]++;
+    });
+  }
+
+  // Incarnations. Only B's matter, since only B has two machines.
+
+  boolean isFenced(State s, int m, int by) {
+    return NODE[m] == B && s.get(m, STANDING) > LOST && s.get(m, NUMBER) < s.get(by, FENCE)
+        && mistake != Mistake.NO_FENCES;
+  }
+
+  void merge(State s, int from, int to) {
+    s.set(to, FENCE, Math.max(s.get(to, FENCE), s.get(from, FENCE)));
+    if (isFenced(s, to, to)) {
+      reboot(s, to);
+      s.set(to, STANDING, LOST);
+    }
+  }
+
+  boolean takeNumber(State s, int m) {
+    if (NODE[m] == B) {
+      s.set(m, NUMBER, ++s.values[NUMBERS]);
+    }
+    if (mistake != Mistake.TOKEN_OUTLIVES_INCARNATION) {
+      s.set(m, TOKEN, 0);
+    }
+    return s.values[NUMBERS] <= bounds.numbers;
+  }
+
+  void prove(State s, int m) {
+    s.set(m, STANDING, PROVEN);
+    s.set(m, TOKEN, 0);
+    s.set(m, GRANTED, 0);
+    s.set(m, FENCE, Math.max(s.get(m, FENCE), s.get(m, NUMBER)));
+  }
+
+  // Clean stops
+
+  void stopCleanly(int m, int holders) {
+    int allowed = mistake == Mistake.EITHER_OF_TWO_HOLDERS ? 2 : 1;
+    if (now.values[STOPS] == bounds.stops || now.get(m, STANDING) != PROVEN
+        || Integer.bitCount(holders) != allowed) {
+      return;
+    }
+    State s = now.copy();
+    int token = ++s.values[STOPS];
+    for (int holder : machines(holders)) {
+      if (s.get(holder, STANDING) != PROVEN || isFenced(s, m, holder) || isFenced(s, holder, m)) {
+        return;
+      }
+      s.set(holder, HELD + NODE[m], token);
+    }
+    if (mistake != Mistake.STOP_KEEPS_MARK) {
+      reboot(s, m);
+    }
+    s.set(m, TOKEN, token);
+    reach(s, "stops, leaving a token with", m, holders);
+  }
+
+  void redeem(int m, int holder) {
+    int token = now.get(m, TOKEN);
+    if (token != 0 && now.get(m, STANDING) == UNPROVEN && now.get(holder, HELD + NODE[m]) == token
+        && !isFenced(now, m, holder)) {
+      step("shows its token to", m, 1 << holder, s -> {
+        s.set(m, GRANTED, 1);
+        if (mistake != Mistake.TOKEN_NOT_SPENT) {
+          s.set(holder, HELD + NODE[m], 0);
+        }
+      });
+    }
+  }
+
+  // Raft, with the guard's rules
+
+  void elect(int m, int others) {
+    State s = now.copy();
+    Log log = logOf(s, m);
+    int term = s.get(m, TERM);
+    for (int voter : machines(others)) {
+      merge(s, voter, m);
+    }
+    int proven = s.get(m, STANDING) == PROVEN ? 1 : 0;
+    int lost = s.get(m, STANDING) == LOST ? 1 : 0;
+    for (int voter : machines(others)) {
+      merge(s, m, voter);
+      boolean behind = isBehind(log, logOf(s, voter));
+      boolean yields = !has(logOf(s, voter).voters, voter) && !isBehind(log, logs.get(s.get(voter, COMMIT)));
+      if (behind && !yields) {
+        return;
+      }
+      term = Math.max(term, s.get(voter, TERM));
+      proven += has(log.voters, voter) && s.get(voter, STANDING) == PROVEN && !behind ? 1 : 0;
+      lost += has(log.voters, voter) && s.get(voter, STANDING) == LOST ? 1 : 0;
+    }
+    boolean majority = s.get(m, STANDING) == PROVEN && isMajority(proven, log);
+    boolean unanimous = (electorate(s, m) & ~nodes(others | 1 << m)) == 0 && !isMajority(lost, log);
+    if (!has(log.voters, m) || ++term > bounds.terms || log.length == bounds.entries
+        || !(majority || unanimous)) {
+      return;
+    }
+    if (s.get(m, STANDING) != PROVEN) {
+      if (mistake != Mistake.CANDIDATE_KEEPS_INCARNATION && !takeNumber(s, m)) {
+        return;
+      }
+      prove(s, m);
+    }
+    int unproven = 0;
+    for (int voter : machines(others)) {
+      merge(s, m, voter);
+      follow(s, voter);
+      s.set(voter, TERM, term);
+      unproven |= s.get(voter, STANDING) != PROVEN && has(log.voters, voter) ? 1 << voter : 0;
+    }
+    s.set(m, TERM, term);
+    s.set(m, LEADS, 1);
+    s.set(m, ELECTORS, unanimous ? unproven : 0);
+    extend(s, m, log.voters, log.learners);
+    reach(s, "is elected by", m, others);
+  }
+
+  /** The nodes whose votes make an election unanimous. */
+  int electorate(State s, int m) {
+    Log log = logOf(s, m);
+    if (Integer.bitCount(log.voters) % 2 == 1) {
+      return log.voters;
+    }
+    int leavers = logs.get(s.get(m, COMMIT)).voters & ~log.learners;
+    return log.voters
+        | (mistake == Mistake.LEARNERS_NOT_HEARD ? 0 : log.learners)
+        | (mistake == Mistake.LEAVERS_NOT_HEARD ? 0 : leavers);
+  }
+
+  /** A write, or the next step of dropping a voter and taking it back. */
+  void append(int m) {
+    Log log = logOf(now, m);
+    if (log.length == bounds.entries || now.get(m, COMMIT) != now.get(m, LOG)) {
+      return;
+    }
+    step("appends a write", m, 0, s -> extend(s, m, log.voters, log.learners));
+    if (log.changes == bounds.changes) {
+      return;
+    }
+    int missing = 0b111 & ~log.voters;
+    if (log.learners != 0) {
+      step("appends a promotion", m, 0, s -> extend(s, m, 0b111, 0));
+    } else if (missing != 0) {
+      step("appends a learner", m, 0, s -> extend(s, m, log.voters, missing));
+    } else {
+      for (int absent : machines(0b111 & ~(1 << NODE[m]))) {
+        step("appends the removal of", m, 1 << absent, s -> extend(s, m, 0b111 & ~(1 << absent), 0));
+      }
+    }
+  }
+
+  /** Replicates, and with a proven majority commits and serves a read. */
+  void round(int m, int others) {
+    State s = now.copy();
+    if (!feed(s, m, others, true)) {
+      return;
+    }
+    if (isMajority(1 + provenVoters(s, m, others), logOf(s, m))) {
+      if (!isPrefix(s.values[COMMITTED], s.get(m, LOG))) {
+        violation = new Step(path, "lacks a commit, yet has a majority with", m, others);
+      }
+      s.values[COMMITTED] = (short) s.get(m, LOG);
+      s.set(m, COMMIT, s.get(m, LOG));
+    }
+    reach(s, "replicates to", m, others);
+  }
+
+  boolean feed(State s, int m, int others, boolean withFences) {
+    Log log = logOf(s, m);
+    for (int other : machines(others)) {
+      if (s.get(other, TERM) > s.get(m, TERM) || isFenced(s, m, other) || isFenced(s, other, m)) {
+        return false;
+      }
+      if (withFences) {
+        merge(s, m, other);
+      }
+      follow(s, other);
+      s.set(other, TERM, s.get(m, TERM));
+      if (has(log.voters | log.learners, other)) {
+        s.set(other, LOG, s.get(m, LOG));
+        // A follower's commit index matters only for changes of members.
+        if (logs.get(s.get(m, COMMIT)).changes > logs.get(s.get(other, COMMIT)).changes) {
+          s.set(other, COMMIT, s.get(m, COMMIT));
+        }
+      }
+    }
+    return true;
+  }
+
+  /** An admission may stop after its number, or with its fence at some of the members. */
+  void admit(int m, int others) {
+    Log log = logOf(now, m);
+    for (int newcomer : machines(others)) {
+      int witnesses = others & ~(1 << newcomer);
+      State s = now.copy();
+      if (s.get(newcomer, STANDING) == PROVEN || !has(log.voters | log.learners, newcomer)
+          || !feed(s, m, 1 << newcomer, true) || !takeNumber(s, newcomer)) {
+        continue;
+      }
+      reach(s.copy(), "numbers", m, 1 << newcomer);
+      s.set(m, FENCE, Math.max(s.get(m, FENCE), s.get(newcomer, NUMBER)));
+      if (!feed(s, m, witnesses, mistake != Mistake.FENCE_AT_LEADER_ONLY)) {
+        continue;
+      }
+      reach(s.copy(), "numbers and fences among", m, others);
+      int unheard = ~nodes(others | 1 << m);
+      Log committed = logs.get(s.get(m, COMMIT));
+      boolean ordinary = committed.changes == log.changes && ((log.voters | log.learners) & unheard) == 0
+          && isMajority(1 + provenVoters(s, m, witnesses), log);
+      boolean unanimous = (s.get(m, ELECTORS) & 1 << newcomer) != 0 && (electorate(s, m) & unheard) == 0;
+      if (ordinary || unanimous) {
+        prove(s, newcomer);
+        s.set(m, ELECTORS, s.get(m, ELECTORS) & ~(1 << newcomer));
+        reach(s, "admits " + MACHINE[newcomer] + " among", m, others);
+      }
+    }
+  }
+
+  void follow(State s, int m) {
+    s.set(m, LEADS, 0);
+    s.set(m, ELECTORS, 0);
+  }
+
+  int provenVoters(State s, int m, int others) {
+    int count = 0;
+    for (int other : machines(others)) {
+      count += s.get(other, STANDING) == PROVEN && has(logOf(s, m).voters, other) ? 1 : 0;
+    }
+    return count;
+  }
+
+  // Logs and sets
+
+  Log logOf(State s, int m) {
+    return logs.get(s.get(m, LOG));
+  }
+
+  void extend(State s, int m, int voters, int learners) {
+    Log log = logOf(s, m);
+    int changes = log.changes + (voters == log.voters && learners == log.learners ? 0 : 1);
+    s.set(m, LOG, intern(new Log(s.get(m, LOG), s.get(m, TERM), voters, learners, log.length + 1, changes)));
+  }
+
+  int intern(Log log) {
+    return logIds.computeIfAbsent(log, _ -> logs.add(log) ? logs.size() - 1 : -1);
+  }
+
+  boolean isPrefix(int prefix, int log) {
+    return log == prefix || (log > 0 && isPrefix(prefix, logs.get(log).parent));
+  }
+
+  static boolean isBehind(Log log, Log other) {
+    return log.term < other.term || (log.term == other.term && log.length < other.length);
+  }
+
+  static boolean isMajority(int count, Log log) {
+    return 2 * count > Integer.bitCount(log.voters);
+  }
+
+  static boolean has(int nodes, int machine) {
+    return (nodes & 1 << NODE[machine]) != 0;
+  }
+
+  static int nodes(int machines) {
+    return machines & 0b111 | (machines & 0b1000) >> 2;
+  }
+
+  boolean areOtherNodes(int m, int others) {
+    for (int other : machines(others)) {
+      if (now.get(other, STANDING) == ABSENT) {
+        return false;
+      }
+    }
+    return !has(nodes(others), m) && Integer.bitCount(nodes(others)) == Integer.bitCount(others);
+  }
+
+  static final int[][] SETS = new int[16][];
+
+  static {
+    Arrays.setAll(SETS, set -> java.util.stream.IntStream.range(0, 4).filter(m -> (set & 1 << m) != 0).toArray());
+  }
+
+  static int[] machines(int set) {
+    return SETS[set];
+  }
+
+  // The search
+
+  void step(String action, int m, int others, Consumer<State> change) {
+    State s = now.copy();
+    change.accept(s);
+    reach(s, action, m, others);
+  }
+
+  void reach(State s, String action, int m, int others) {
+    long fingerprint = s.fingerprint();
+    int slot = (int) (fingerprint >>> 37);
+    for (; seen[slot] != 0; slot = (slot + 1) % seen.length) {
+      if (seen[slot] == fingerprint) {
+        return;
+      }
+    }
+    if (++states > seen.length * 0.9) {
+      throw new IllegalStateException("too many states");
+    }
+    seen[slot] = fingerprint;
+    queue.add(new Reached(s, new Step(path, action, m, others)));
+  }
+
+  String trace() {
+    var text = new StringBuilder();
+    for (Step step = violation; step != null; step = step.before) {
+      var others = Arrays.stream(machines(step.others)).mapToObj(m -> MACHINE[m]).toList();
+      text.insert(0, "%n    %s %s %s".formatted(MACHINE[step.machine], step.action, String.join(", ", others)));
+    }
+    return text.toString();
+  }
+}

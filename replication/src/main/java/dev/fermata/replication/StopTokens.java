@@ -1,0 +1,218 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
+import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.StopToken;
+import dev.fermata.replication.schema.TokenStep;
+import dev.fermata.replication.schema.TokenStep.Kind;
+import dev.fermata.replication.store.DurableLog;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a replica that stops cleanly while a voter is down count again after a reboot, when it has
+ * no mark and cannot hear every member. It leaves a one-time token with one proven peer, writes the
+ * same token to its disk, and shows it when it returns.
+ *
+ * <p>Invariant: a disk has a token only after its replica has stopped acknowledging, so such a disk
+ * lacks nothing; and the holder spends the token durably, on one start, before that start counts.
+ * The model is journal/experiments/model/Identity.java.
+ */
+final class StopTokens {
+  private static final Logger LOG = LoggerFactory.getLogger(StopTokens.class);
+
+  private static final long REPEAT_MILLIS = 75;
+
+  /** A voter that is silent for this long is taken to be down. */
+  private static final long ROLL_CALL_MILLIS = Host.TIMEOUT_MILLIS;
+
+  /** After this long the replica stops without a token. */
+  private static final long MAX_STOP_MILLIS = 3 * ROLL_CALL_MILLIS;
+
+  /** A stop that is under way. */
+  private static final class Stop {
+    final long since;
+    final Set<String> silent;
+    final Runnable done;
+
+    /** The leader if it can hold the token, or else the first that can. */
+    @Nullable String candidate;
+
+    /** Null during the roll call. */
+    @Nullable StopToken token;
+
+    Stop(long since, Set<String> silent, Runnable done) {
+      this.since = since;
+      this.silent = silent;
+      this.done = done;
+    }
+  }
+
+  private record Redemption(long start, long value) {}
+
+  private final Guard guard;
+  private final Host host;
+  private final DurableLog log;
+
+  /** Each node's latest, so that a lost answer can be given again to the same start. */
+  private final Map<String, Redemption> redeemed = new HashMap<>();
+
+  private @Nullable Stop stop;
+  private boolean stopping;
+  private long sentAt;
+
+  StopTokens(Guard guard) {
+    this.guard = guard;
+    host = guard.host;
+    log = guard.log;
+  }
+
+  /** Leaves a token if some voter is down, and calls back when the process may end. */
+  void prepareToStop(Runnable done) {
+    var others = new LinkedHashSet<>(guard.engine.voters());
+    boolean votes = others.remove(host.self);
+    if (stopping || !votes || others.isEmpty() || !log.isProven()) {
+      done.run();
+    } else {
+      stop = new Stop(host.now(), others, done);
+      sentAt = 0;
+      tick();
+    }
+    stopping = true;
+  }
+
+  void tick() {
+    if (host.now() - sentAt < REPEAT_MILLIS) {
+      return;
+    }
+    sentAt = host.now();
+    StopToken own = log.ownToken();
+    if (stop != null) {
+      continueStop(stop);
+    } else if (own != null && !stopping) {
+      send(own.getNode(), Kind.REDEEM, own.getValue());
+    }
+  }
+
+  private void continueStop(Stop current) {
+    long millis = host.now() - current.since;
+    if (millis < ROLL_CALL_MILLIS) {
+      current.silent.forEach(voter -> send(voter, Kind.ROLL_CALL, 0));
+    } else if (current.candidate == null || millis >= MAX_STOP_MILLIS) {
+      stop = null;
+      current.done.run();
+    } else {
+      if (current.token == null) {
+        current.token = token(current.candidate, host.uniqueNumber());
+      }
+      send(current.token.getNode(), Kind.DEPOSIT, current.token.getValue());
+    }
+  }
+
+  void receive(String from, Envelope envelope) {
+    long value = envelope.getTokenStep().getValue();
+    boolean toThisStart = envelope.getAnswersStart() == guard.post.start;
+    switch (envelope.getTokenStep().getKind()) {
+      case ROLL_CALL ->
+          guard.post.sendNow(
+              from, answer(envelope, canHold() ? Kind.CAN_HOLD : Kind.CANNOT_HOLD), false);
+      case CAN_HOLD -> onPresent(from, true);
+      case CANNOT_HOLD -> onPresent(from, false);
+      case DEPOSIT -> onDeposit(from, envelope);
+      case DEPOSITED -> onDeposited(token(from, value));
+      case REDEEM -> onRedeem(from, envelope);
+      case REDEEMED -> {
+        if (toThisStart && token(from, value).equals(log.ownToken())) {
+          onRedeemed(from);
+        }
+      }
+      case UNRECOGNIZED -> {}
+    }
+  }
+
+  /** With all voters up, the mark is kept: after a reboot they can admit this replica. */
+  private void onPresent(String voter, boolean canHold) {
+    Stop current = stop;
+    if (current == null || current.token != null || !current.silent.remove(voter)) {
+      return;
+    }
+    if (canHold && (current.candidate == null || voter.equals(guard.engine.leader()))) {
+      current.candidate = voter;
+    }
+    if (current.silent.isEmpty()) {
+      stop = null;
+      current.done.run();
+    }
+  }
+
+  private boolean canHold() {
+    return log.isProven() && !stopping;
+  }
+
+  private void onDeposit(String from, Envelope request) {
+    if (canHold() && guard.engine.isMember(from)) {
+      log.hold(token(from, request.getTokenStep().getValue()));
+      guard.post.sendWhenDurable(from, answer(request, Kind.DEPOSITED));
+    }
+  }
+
+  private void onDeposited(StopToken token) {
+    Stop current = stop;
+    if (current == null || !token.equals(current.token) || !log.isProven()) {
+      return;
+    }
+    stop = null;
+    LOG.info(
+        "Group {}: stopping while {} is down, so {} holds a token for this replica's return",
+        guard.group,
+        String.join(", ", current.silent),
+        token.getNode());
+    guard.owner.onTokenLeft();
+    log.stopWith(token);
+    log.whenDurable(current.done);
+  }
+
+  private void onRedeem(String from, Envelope request) {
+    var redemption = new Redemption(request.getStart(), request.getTokenStep().getValue());
+    if (!log.isProven() || request.getStanding() != Standing.UNPROVEN) {
+      return;
+    }
+    if (log.holds(token(from, redemption.value))) {
+      redeemed.put(from, redemption);
+      if (host.enforces(Rule.TOKEN_IS_SPENT)) {
+        log.dropTokenOf(from);
+      }
+    }
+    if (redemption.equals(redeemed.get(from))) {
+      guard.post.sendWhenDurable(from, answer(request, Kind.REDEEMED));
+    }
+  }
+
+  private void onRedeemed(String holder) {
+    LOG.info("Group {}: {} confirms that this is the disk that stopped", guard.group, holder);
+    host.count(ReplicaEvent.TOKEN_REDEEMED);
+    log.prove();
+  }
+
+  private static StopToken token(String node, long value) {
+    return StopToken.newBuilder().setNode(node).setValue(value).build();
+  }
+
+  private void send(String to, Kind kind, long value) {
+    var step = TokenStep.newBuilder().setKind(kind).setValue(value);
+    guard.post.sendNow(to, guard.post.envelope(log.term()).setTokenStep(step), false);
+  }
+
+  private Envelope.Builder answer(Envelope request, Kind kind) {
+    var step = request.getTokenStep().toBuilder().setKind(kind);
+    return guard.post.answer(request, log.term()).setTokenStep(step);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One voter is down, and the machine of another reboots. */
+class RebootTest {
+  private Script s = new Script(3, Settings.TINY);
+
+  @AfterEach
+  void nothingWasLost() {
+    assertThat(s.failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void aCleanStopNeedsNoOperatorHoweverOftenItIsRepeated(String name) {
+    s.c.stop(MemoryDisk::crash);
+    for (int i = 0; i < 3; i++) {
+      s.stopCleanly(s.server(name));
+      s.server(name).restart(MemoryDisk::cutPower);
+      assertThat(s.writeOn("AB")).isTrue();
+    }
+    s.c.start(false);
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void norDoesItWithTwoOfFiveDown() {
+    s = new Script(5, Settings.TINY);
+    s.d.stop(MemoryDisk::crash);
+    s.e.stop(MemoryDisk::crash);
+    s.stopCleanly(s.b);
+    s.b.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  @Test
+  void aStopWithAllUpKeepsTheMark() {
+    s.stopCleanly(s.b);
+    s.a.stop(MemoryDisk::crash);
+    s.b.start(false);
+    assertThat(s.writeOn("BC")).isTrue();
+  }
+
+  @Test
+  void theOthersGoOnWhileAReplicaThatLeftATokenIsAway() {
+    s.c.stop(MemoryDisk::crash);
+    s.stopCleanly(s.b);
+    s.c.start(false);
+    assertThat(s.writeOn("AC")).isTrue();
+  }
+
+  @Test
+  void aTokenWhoseHolderHasRebootedWaitsForAll() {
+    s.c.stop(MemoryDisk::crash);
+    s.stopCleanly(s.b);
+    s.a.restart(MemoryDisk::cutPower);
+    s.b.start(false);
+    assertThat(s.writeOn("AB")).isFalse();
+    assertThat(s.b.report().waitingFor()).contains("waiting for A, which holds its token");
+
+    s.c.start(false);
+    s.expectWhole("ABC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B", "AB"})
+  void aPowerCutNeedsNoOperatorOnceTheAbsentVoterIsDropped(String names) {
+    s.c.stop(MemoryDisk::crash);
+    s.dropAbsent(s.a, s.c);
+    Script.names(names).forEach(name -> s.server(name).restart(MemoryDisk::cutPower));
+    assertThat(s.writeOn("AB")).isTrue();
+
+    s.c.start(false);
+    s.keepMovingTo("ABC");
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void aDroppedVoterCannotStandInUntilItIsTakenBack() {
+    s.c.stop(MemoryDisk::crash);
+    s.dropAbsent(s.a, s.c);
+    s.b.stop(MemoryDisk::crash);
+    s.c.start(false);
+    s.keepMovingTo("ABC");
+    assertThat(s.writeOn("AC")).isFalse();
+    assertThat(s.a.report().waitingFor()).contains("needs both of A and B");
+
+    s.b.replaceMachine(Image.EMPTY);
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void aVoterThatLeavesAgainBeforeItsPromotionIsNotWaitedFor() {
+    s.c.stop(MemoryDisk::crash);
+    s.dropAbsent(s.a, s.c);
+    s.c.restart(MemoryDisk::cutPower);
+    assertThat(s.runUntil(() -> !s.a.report().learners().isEmpty(), 3000)).isTrue();
+    s.c.stop(MemoryDisk::crash);
+    s.runFor(10_000);
+    s.b.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  @Test
+  void aPowerCutSoonAfterADeathWaitsByDefault() {
+    s.c.stop(MemoryDisk::crash);
+    s.b.restart(MemoryDisk::cutPower);
+    s.runFor(600_000);
+    assertThat(s.writeOn("AB")).isFalse();
+  }
+
+  @Test
+  void anOperatorCanChooseToTrustAnUndamagedDisk() {
+    s = new Script(3, Settings.TINY.withTrustDiskAfter(10_000));
+    s.c.stop(MemoryDisk::crash);
+    s.b.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AB")).as("after 8 s").isFalse();
+    assertThat(s.writeOn("AB")).as("after 16 s").isTrue();
+
+    s.b.replaceMachine(Image.EMPTY);
+    s.runFor(60_000);
+    assertThat(s.writeOn("AB")).as("with an empty disk").isFalse();
+  }
+}
