@@ -19,4 +19,12 @@ import java.lang.annotation.Target;
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
-public @interface Workflow {}
+public @interface Workflow {
+  /**
+   * Whether a failure pauses the workflow instead of aborting it. A failure is an unhandled
+   * exception or any other end that the program did not ask for, such as a deadlock. A paused
+   * workflow keeps its answers and its open calls, until an operator migrates it to a fixed
+   * program, resumes it or cancels it.
+   */
+  boolean pauseOnFailure() default false;
+}

@@ -3,13 +3,16 @@ package dev.fermata.testkit;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.core.inspect.Dossier;
+import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Misfit;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** One workflow in a {@link TestCluster}. Asking how it ends lets time pass until it has. */
@@ -79,10 +82,39 @@ public final class Run {
   }
 
   public Ending ending() {
-    if (!time.passUntil(() -> !isRunning(), PATIENCE)) {
+    var status = endedOrPaused();
+    if (status.hasPaused()) {
+      var paused = status.getPaused();
+      throw new AssertionError(
+          id + " is paused: " + paused.getReason() + ". " + paused.getDetail());
+    }
+    return status.getEnding();
+  }
+
+  /** Why it was paused. Fails if it ends instead. */
+  public Paused paused() {
+    var status = endedOrPaused();
+    if (!status.hasPaused()) {
+      throw new AssertionError(id + " was not paused: it " + Replay.fate(status.getEnding()));
+    }
+    return status.getPaused();
+  }
+
+  /** As an operator's {@code fermata resume} would. */
+  public void resume() {
+    cluster.<Status>done(then -> cluster.lane().desk().resume(id, then));
+  }
+
+  private Status endedOrPaused() {
+    BooleanSupplier stopped =
+        () -> {
+          var status = status();
+          return status.hasEnding() || status.hasPaused();
+        };
+    if (!time.passUntil(stopped, PATIENCE)) {
       throw new AssertionError(id + " never ends. It waits at:" + waits());
     }
-    return status().getEnding();
+    return status();
   }
 
   /** Its journal so far, for a later version of the code to be replayed against. */

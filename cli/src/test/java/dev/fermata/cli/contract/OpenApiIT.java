@@ -73,6 +73,8 @@ class OpenApiIT {
     ask(202, "PUT /v1/workflows/{id}", "described", Rig.purchase("described"));
     var token = rig.partners.approvalPath("described").substring("/v1/replies/".length());
     ask(200, "GET /v1/inspections/{id}", "described");
+    ask(200, "PUT /v1/admin/pauses/{id}", "described");
+    ask(200, "DELETE /v1/admin/pauses/{id}", "described");
     ask(200, "POST /v1/replies/{token}", token, "{'ref': 'boss', 'approved': true}");
     ask(200, "GET /v1/workflows/{id}", "described?wait=30s");
     ask(404, "GET /v1/workflows/{id}", "undescribed");

@@ -30,7 +30,7 @@ final class HomeRules {
         require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
         check(request.getLoad().getCursor());
       }
-      case START, CHILD, RECLAIM, RESOLVE_CALLS, CANCEL, KIND_NOT_SET -> {}
+      case START, CHILD, RECLAIM, RESOLVE_CALLS, CANCEL, PAUSE, RESUME, KIND_NOT_SET -> {}
     }
   }
 
@@ -51,6 +51,7 @@ final class HomeRules {
   private static void check(Append append, int shards) {
     require(!append.hasAttempt(), "only a home's leader names an attempt");
     require(append.getHeldCallsCount() == 0, "only a home's leader holds calls back");
+    require(!(append.hasPaused() && append.hasEnding()), "it both pauses and ends");
     check(append.getProgress());
     for (var intent : append.getEnding().getSequel().getCallsList()) {
       require(intent.getKind() == Intent.Kind.KEYED, "an after-commit call is not keyed");

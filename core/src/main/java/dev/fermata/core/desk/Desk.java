@@ -16,6 +16,8 @@ import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.ResolveCalls;
@@ -117,14 +119,27 @@ public final class Desk {
   }
 
   public void cancel(String id, Consumer<Outcome<Status>> then) {
+    change(id, HomeRequest.newBuilder().setCancel(id), then);
+  }
+
+  /** Sets a workflow aside for an operator. One that is committing is not, as its status shows. */
+  public void pause(String id, Consumer<Outcome<Status>> then) {
+    var paused = Paused.newBuilder().setReason("operator").setDetail("It was paused by hand.");
+    var pause = PauseWorkflow.newBuilder().setWorkflow(id).setPaused(paused);
+    change(id, HomeRequest.newBuilder().setPause(pause), then);
+  }
+
+  /** Lets a paused workflow run again, from its journal. */
+  public void resume(String id, Consumer<Outcome<Status>> then) {
+    change(id, HomeRequest.newBuilder().setResume(id), then);
+  }
+
+  private void change(String id, HomeRequest.Builder request, Consumer<Outcome<Status>> then) {
     begin(
         id,
         PATIENCE_MILLIS,
         then,
-        errand ->
-            errand.ask(
-                HomeRequest.newBuilder().setCancel(id),
-                response -> onStatus(errand, id, response, errand::done)));
+        errand -> errand.ask(request, response -> onStatus(errand, id, response, errand::done)));
   }
 
   /** Resends or discards undelivered calls, and answers with their workflow's status. */

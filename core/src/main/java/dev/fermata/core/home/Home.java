@@ -27,6 +27,7 @@ import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Verdict;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,10 @@ public final class Home {
 
     /** It has a new revision, and either waited for the space or does now. */
     default void waitChanged(Workflow workflow, @Nullable Blocked before) {}
+
+    default void paused(Workflow workflow) {}
+
+    default void resumed(Workflow workflow) {}
 
     default void ended(Workflow workflow) {}
 
@@ -73,6 +78,8 @@ public final class Home {
       case RECLAIM ->
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
       case CANCEL -> change(command.getCancel(), this::cancel);
+      case PAUSE -> edit(command.getPause().getWorkflow(), w -> w.pause(command.getPause()));
+      case RESUME -> edit(command.getResume(), Workflow::resume);
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
       case RESOLVE_CALLS ->
@@ -149,6 +156,16 @@ public final class Home {
     return statusOf(workflow);
   }
 
+  /** A change that is answered with the status after it. */
+  private HomeResponse edit(String id, Consumer<Workflow> edit) {
+    return change(
+        id,
+        workflow -> {
+          edit.accept(workflow);
+          return statusOf(workflow);
+        });
+  }
+
   private HomeResponse change(String id, Function<Workflow, HomeResponse> change) {
     var workflow = workflows.find(id);
     if (workflow == null) {
@@ -157,10 +174,16 @@ public final class Home {
     boolean wasFinished = workflow.isFinished();
     boolean wasDormant = workflow.isDormant();
     boolean hadEnded = workflow.hasEnded();
+    boolean wasPaused = workflow.isPaused();
     var waitedFor = workflow.blocked();
     long revision = workflow.revision();
     var response = change.apply(workflow);
     noteWait(workflow, waitedFor, revision);
+    if (!wasPaused && workflow.isPaused()) {
+      listener.paused(workflow);
+    } else if (wasPaused && !workflow.isPaused() && !workflow.hasEnded()) {
+      listener.resumed(workflow);
+    }
     if (!hadEnded && workflow.hasEnded()) {
       workflows.sleepers().countRunning(-1);
       listener.ended(workflow);

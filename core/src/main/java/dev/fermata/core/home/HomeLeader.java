@@ -123,6 +123,8 @@ public final class HomeLeader implements Home.Listener {
       case CANCEL -> office.propose(command.setCancel(request.getCancel()).build(), reply);
       case RESOLVE_CALLS ->
           office.propose(command.setResolveCalls(request.getResolveCalls()).build(), reply);
+      case PAUSE -> office.propose(command.setPause(request.getPause()).build(), reply);
+      case RESUME -> office.propose(command.setResume(request.getResume()).build(), reply);
       case AWAIT -> audience.await(request.getAwait(), reply);
       case LOAD ->
           reply.accept(
@@ -190,6 +192,17 @@ public final class HomeLeader implements Home.Listener {
   @Override
   public void started(Workflow workflow) {
     vitals.started(workflow);
+  }
+
+  @Override
+  public void paused(Workflow workflow) {
+    scheduler.dismiss(workflow);
+    vitals.paused(workflow);
+  }
+
+  @Override
+  public void resumed(Workflow workflow) {
+    vitals.resumed(workflow);
   }
 
   @Override

@@ -215,7 +215,8 @@ final class Scheduler implements Duty {
     crew.send(assignment.worker, conflict == null ? wake : wake.setConflict(conflict));
   }
 
-  private void dismiss(Workflow workflow) {
+  /** Has its worker forget it. */
+  void dismiss(Workflow workflow) {
     var assignment = assignments.remove(workflow.id());
     var worker = assignment == null ? crew.workerFor(workflow.id()) : assignment.worker;
     crew.send(worker, Wake.newBuilder().setWorkflow(workflow.id()).setEnded(true));

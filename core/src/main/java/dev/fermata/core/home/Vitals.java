@@ -11,9 +11,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a leader measures. It stays in memory, and the next leader starts afresh. */
 final class Vitals implements Duty {
+  private static final Logger LOG = LoggerFactory.getLogger(Vitals.class);
   private static final long WINDOW_MILLIS = 5_000;
 
   /** Those that come later in a window are not counted. A hot channel comes early. */
@@ -60,6 +63,17 @@ final class Vitals implements Duty {
   void conflicted() {
     current.conflicts++;
     monitor.conflicted();
+  }
+
+  void paused(Workflow workflow) {
+    var paused = workflow.status().getPaused();
+    var firstLine = paused.getDetail().lines().findFirst().orElse("");
+    LOG.warn("{}: paused as '{}': {}", workflow.id(), paused.getReason(), firstLine);
+    monitor.paused(workflow.start().getType(), paused.getReason());
+  }
+
+  void resumed(Workflow workflow) {
+    LOG.info("{}: resumed", workflow.id());
   }
 
   void ended(Workflow workflow) {

@@ -13,6 +13,8 @@ import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -26,8 +28,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One workflow at its home. It runs, perhaps with an attempt open; then it has ended; and once its
- * sequel has happened it is finished, and only waits to be purged.
+ * One workflow at its home. It runs, perhaps paused or with an attempt open; then it has ended; and
+ * once its sequel has happened it is finished, and only waits to be purged.
  */
 public final class Workflow {
   private static final int MOST_INCIDENTS = 32;
@@ -113,9 +115,13 @@ public final class Workflow {
     return record.getLastNonce() == 0;
   }
 
+  public boolean isPaused() {
+    return status.hasPaused();
+  }
+
   /** A worker could append to it. */
   public boolean isOpen() {
-    return !hasEnded() && !record.hasAttempt();
+    return !hasEnded() && !record.hasAttempt() && !isPaused();
   }
 
   public boolean isRunnable() {
@@ -242,7 +248,29 @@ public final class Workflow {
       record.setContender(append.getContender());
     } else if (append.hasEnding()) {
       end(append.getEnding(), time);
+    } else if (append.hasPaused()) {
+      setAside(append.getPaused());
     }
+  }
+
+  /** The new revision fences the worker that has it, whose progress is lost. */
+  public void pause(PauseWorkflow pause) {
+    if (isOpen() && (!pause.hasRevision() || pause.getRevision() == revision())) {
+      record.setRevision(revision() + 1);
+      setAside(pause.getPaused());
+    }
+  }
+
+  public void resume() {
+    if (isPaused()) {
+      status.clearPaused();
+      record.setRevision(revision() + 1).clearAnsweredWallMillis();
+    }
+  }
+
+  private void setAside(Paused paused) {
+    status.setPaused(paused);
+    record.setParked(false).clearBlocked().clearConflict();
   }
 
   public void commit(Position position, long time) {
@@ -257,6 +285,7 @@ public final class Workflow {
     invariant(!hasEnded(), "%s ends twice", id);
     status.setEnding(ending.hasSequel() ? ending.toBuilder().clearSequel().build() : ending);
     record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
+    status.clearPaused();
     journal.dropCheckpoints();
     calls.cancelAll(time);
     if (ending.getCommitted()) {

@@ -8,6 +8,9 @@ public interface Monitor {
 
   default void started(String type) {}
 
+  /** The reason is one of the system's own few. */
+  default void paused(String type, String reason) {}
+
   default void ended(String type, boolean committed) {}
 
   /** A commit was acknowledged this long after its last answer had reached the first node. */

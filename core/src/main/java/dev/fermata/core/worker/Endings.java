@@ -17,10 +17,6 @@ final class Endings {
     return failure("internal-error", "A bug in Fermata stopped this workflow: " + bug);
   }
 
-  static Ending ofRunaway(RuntimeException runaway) {
-    return failure("halted", String.valueOf(runaway.getMessage()));
-  }
-
   static Ending at(Position position, Ending ending) {
     return ending.toBuilder().setPosition(position).build();
   }

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.workflow.Execution;
@@ -224,11 +225,26 @@ final class Run {
   }
 
   private void abort(ExecutionHandle execution, Ending ending) {
-    if (execution.claims().isEmpty()) {
+    if (ending.getPause()) {
+      // A failure that rests on a stale claim is rewound like any other outcome.
+      verify(
+          execution,
+          () ->
+              pause(
+                  Append.newBuilder().setProgress(execution.drain()),
+                  ending.getReason(),
+                  ending.getDetail()));
+    } else if (execution.claims().isEmpty()) {
       end(execution, ending);
     } else {
       check(execution, position -> end(execution, Endings.at(position, ending)));
     }
+  }
+
+  /** Sets the workflow aside until a person acts. The append need have no progress. */
+  private void pause(Append.Builder append, String reason, String detail) {
+    contest.leave();
+    append(append.setPaused(Paused.newBuilder().setReason(reason).setDetail(detail)));
   }
 
   private void end(ExecutionHandle execution, Ending ending) {
@@ -304,7 +320,7 @@ final class Run {
   private void onAppended(Append append, Appended appended) {
     if (!appended.getAccepted()) {
       drop();
-    } else if (append.hasEnding() && append.getPartsCount() == 0) {
+    } else if (append.hasPaused() || (append.hasEnding() && append.getPartsCount() == 0)) {
       worker.forget(this);
     } else {
       revision++;
@@ -426,7 +442,7 @@ final class Run {
       drop();
       worker.schedule(this);
     } catch (ExecutionHandle.Runaway runaway) {
-      giveUp(Endings.ofRunaway(runaway));
+      pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage()));
     } catch (RuntimeException e) {
       LOG.error("{}: the interpreter failed", id, e);
       giveUp(Endings.ofBug(e));

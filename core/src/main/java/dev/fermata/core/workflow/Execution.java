@@ -108,10 +108,12 @@ public final class Execution {
     try {
       return slice(wallMillis, shouldYield);
     } catch (Halt halt) {
-      end = Stop.of(halt).pause();
+      end = Stop.of(halt).pause(pausesOnFailure());
     } catch (IllegalArgumentException | ArithmeticException e) {
       // The program's values met a limit between two of its steps, where it has no way to catch it.
-      end = new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed.").pause();
+      end =
+          new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed.")
+              .pause(pausesOnFailure());
     }
     return end;
   }
@@ -200,6 +202,10 @@ public final class Execution {
     }
     return new Execution(
         program, interpreter.start(), checkpoint, journal.before(event), calls.detachedCopy());
+  }
+
+  private boolean pausesOnFailure() {
+    return program.pausesOnFailure(interpreter.start().getType());
   }
 
   private Pause slice(long wallMillis, BooleanSupplier shouldYield) {

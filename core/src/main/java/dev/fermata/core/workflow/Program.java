@@ -148,6 +148,11 @@ public final class Program {
     return code().classes();
   }
 
+  boolean pausesOnFailure(String type) {
+    var entry = workflows.get(type);
+    return entry != null && entry.method().getAnnotation(Workflow.class).pauseOnFailure();
+  }
+
   Type resultType(String type) {
     var entry = workflows.get(type);
     return entry == null ? Object.class : entry.method().getGenericReturnType();

@@ -226,7 +226,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public RuntimeException abort(String reason) {
-    throw new Stop(Objects.requireNonNull(reason, "an abort needs a reason"), "");
+    throw Stop.intended(Objects.requireNonNull(reason, "an abort needs a reason"));
   }
 
   private <T> T match(Match match, Form form, @Nullable Duration timeout) {

@@ -26,6 +26,7 @@ final class Stop extends Halt {
 
   private final String reason;
   private final String detail;
+  private boolean intended;
 
   Stop(String reason, String detail) {
     super(detail);
@@ -33,13 +34,25 @@ final class Stop extends Halt {
     this.detail = detail;
   }
 
+  /** The abort that a program asks for, which is an outcome and not a failure. */
+  static Stop intended(String reason) {
+    var stop = new Stop(reason, "");
+    stop.intended = true;
+    return stop;
+  }
+
   static Stop of(Halt halt) {
     return halt instanceof Stop stop ? stop : new Stop(HALTED, String.valueOf(halt.getMessage()));
   }
 
   Pause.Aborted pause() {
+    return pause(false);
+  }
+
+  Pause.Aborted pause(boolean pauseOnFailure) {
     return new Pause.Aborted(
         Ending.newBuilder()
+            .setPause(pauseOnFailure && !intended)
             .setReason(clip(reason, MOST_REASON_CHARS))
             .setDetail(clip(detail, MOST_DETAIL_CHARS))
             .build());

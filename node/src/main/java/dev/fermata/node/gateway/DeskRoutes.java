@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.security.Role.ADMIN;
 import static dev.fermata.node.security.Role.ANYONE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
@@ -41,6 +42,8 @@ final class DeskRoutes {
         new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
         new Route(READ, GET, "/v1/workflows/{id}", this::status),
         new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
+        new Route(ADMIN, PUT, "/v1/admin/pauses/{id}", this::pause),
+        new Route(ADMIN, DELETE, "/v1/admin/pauses/{id}", this::resume),
         new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
         new Route(READ, POST, "/v1/reads", this::read),
         new Route(READ, GET, "/v1/placement", this::placement));
@@ -60,6 +63,14 @@ final class DeskRoutes {
 
   private void cancel(Exchange exchange) {
     desk.cancel(exchange.subject(), withStatus(exchange, 200));
+  }
+
+  private void pause(Exchange exchange) {
+    desk.pause(exchange.subject(), withStatus(exchange, 200));
+  }
+
+  private void resume(Exchange exchange) {
+    desk.resume(exchange.subject(), withStatus(exchange, 200));
   }
 
   private void transact(Exchange exchange) {

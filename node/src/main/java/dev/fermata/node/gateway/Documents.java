@@ -69,6 +69,12 @@ final class Documents {
     writeIfAny(json, "type", status.getType());
     writeIfAny(json, "detail", ending.getDetail());
     writeIfAny(json, "warning", status.getWarning());
+    if (status.hasPaused()) {
+      json.writeObjectFieldStart("paused");
+      json.writeStringField("reason", status.getPaused().getReason());
+      json.writeStringField("detail", status.getPaused().getDetail());
+      json.writeEndObject();
+    }
   }
 
   private static String state(Ending ending) {

@@ -107,6 +107,15 @@ final class Metrics implements Monitor {
   }
 
   @Override
+  public void paused(String type, String reason) {
+    Counter.builder("fermata.workflows.paused")
+        .description("Times that a workflow was set aside until a person acts")
+        .tags("type", type, "reason", reason)
+        .register(registry)
+        .increment();
+  }
+
+  @Override
   public void ended(String type, boolean committed) {
     var counters = types.computeIfAbsent(type, this::counters);
     (committed ? counters.committed() : counters.aborted()).increment();

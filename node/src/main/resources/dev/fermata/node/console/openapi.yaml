@@ -374,6 +374,23 @@ paths:
             application/x-protobuf: {}
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/pauses/{id}:
+    parameters:
+      - $ref: '#/components/parameters/Id'
+    put:
+      operationId: pauseWorkflow
+      summary: Pause a workflow
+      description: One that has ended or is committing is not paused, as its status shows.
+      responses:
+        '200': { $ref: '#/components/responses/Status' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: resumeWorkflow
+      summary: Resume a paused workflow
+      responses:
+        '200': { $ref: '#/components/responses/Status' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/backups:
     post:
       operationId: backupStep
@@ -539,6 +556,13 @@ components:
         result: { description: What the program returned. }
         reason: { type: [string, 'null'], description: Why it aborted. }
         detail: { type: string, description: 'More about the abort, for people.' }
+        paused:
+          description: Only while a running workflow is set aside until a person acts.
+          type: object
+          required: [reason, detail]
+          properties:
+            reason: { type: string }
+            detail: { type: string }
         warning: { type: string, description: Why a checkpoint could not be taken. }
         afterCommit:
           description: Present while some of its after-commit calls are not delivered.

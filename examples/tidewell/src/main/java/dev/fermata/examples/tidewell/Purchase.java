@@ -27,7 +27,7 @@ public final class Purchase {
 
   private Purchase() {}
 
-  @Workflow
+  @Workflow(pauseOnFailure = true)
   public static Order purchase(Flow flow, Request request) {
     for (var line : request.lines()) {
       if (!flow.tryTake(stockOf(line.item()), line.quantity())) {
