@@ -117,6 +117,11 @@ public final class MemoryLoop implements Loop {
   }
 
   @Override
+  public long micros() {
+    return scheduler.micros();
+  }
+
+  @Override
   public long wallMillis() {
     return scheduler.millis() + wallOffsetMillis;
   }

@@ -11,7 +11,6 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.Input;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -39,17 +38,10 @@ record Critic(Loop loop, Logs real, BiConsumer<String, Long> notes) implements L
     note(append.getEnding().getReason(), append.hasEnding());
     note("timeout", command.hasExpire());
     note("reclaimed call", command.getReclaim().getCall().isEmpty() && hasCalls(response));
-    note("answer to a crowd", isConsentForCrowd(command.getInput()));
   }
 
   private static boolean hasCalls(HomeResponse response) {
     return response.getSends().getIntentsCount() > 0;
-  }
-
-  private static boolean isConsentForCrowd(Input input) {
-    return input.getWorkflow().startsWith(Town.QUEUEING)
-        && input.getAnswersList().stream()
-            .anyMatch(a -> a.getBody().toStringUtf8().contains("given"));
   }
 
   private void note(String what, boolean happened) {

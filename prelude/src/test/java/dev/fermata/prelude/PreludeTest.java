@@ -52,12 +52,6 @@ class PreludeTest {
   }
 
   @Test
-  void itsCrowdsArePaced() {
-    // Unpaced, each of the three would be logged within ten milliseconds.
-    assertThat(MET.get("answer to a crowd")).hasSizeGreaterThan(100);
-  }
-
-  @Test
   void itsNodesAndItsProgramAreCollected() throws JMException {
     var live = liveObjects();
     // A loader outlives a collection while one of its methods is being compiled, or has just run.

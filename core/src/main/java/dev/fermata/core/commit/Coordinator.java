@@ -124,11 +124,6 @@ public final class Coordinator {
     return decisions.build();
   }
 
-  /** How many attempts are not yet settled on every shard. */
-  public int attempts() {
-    return drives.size();
-  }
-
   /** The workflows whose commit is not yet settled on every shard. */
   public int committing() {
     var workflows = drives.values().stream().map(d -> d.attempt.getContender().getWorkflow());

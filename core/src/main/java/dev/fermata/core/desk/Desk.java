@@ -3,10 +3,11 @@ package dev.fermata.core.desk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.calls.Caller;
 import dev.fermata.core.calls.ReplyToken;
-import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
@@ -46,7 +47,7 @@ public final class Desk {
 
   private final Router router;
   private final Loop loop;
-  private final Admission admission;
+  private final LaneScheduler scheduler;
   private final BiConsumer<ByteString, Consumer<Program>> library;
   private final Supervisor supervisor;
   private final Snapshots snapshots;
@@ -55,14 +56,14 @@ public final class Desk {
   public Desk(
       Router router,
       Loop loop,
-      Admission admission,
+      LaneScheduler scheduler,
       BiConsumer<ByteString, Consumer<Program>> library,
       Supervisor supervisor,
       Snapshots snapshots,
       Consumer<Runnable> refreshView) {
     this.router = router;
     this.loop = loop;
-    this.admission = admission;
+    this.scheduler = scheduler;
     this.library = library;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
@@ -174,8 +175,7 @@ public final class Desk {
         then,
         errand ->
             errand.ask(
-                HomeRequest.newBuilder().setInput(input),
-                response -> onReceipt(errand, response.getReceipt())));
+                HomeRequest.newBuilder().setInput(input), response -> onReceipt(errand, response)));
   }
 
   public void read(
@@ -223,10 +223,21 @@ public final class Desk {
 
   private void submit(
       Errand<Status> errand, Program program, Start.Builder start, Consumer<Status> started) {
-    if (!admission.admits(false)) {
-      errand.refuseForOverload();
-      return;
-    }
+    // The work here is over once the start is passed on. Its home has a queue of its own.
+    scheduler.submit(
+        Priority.START,
+        start.getWorkflow().hashCode(),
+        errand.timeoutMillis(),
+        start.getInput().size(),
+        permit -> {
+          permit.release();
+          checkAndSend(errand, program, start, started);
+        },
+        _ -> errand.refuseForOverload());
+  }
+
+  private void checkAndSend(
+      Errand<Status> errand, Program program, Start.Builder start, Consumer<Status> started) {
     var problem = supervisor.problemWith(program, start);
     if (problem.isPresent()) {
       errand.refuse(Why.INVALID, problem.get());
@@ -262,7 +273,12 @@ public final class Desk {
     }
   }
 
-  private static void onReceipt(Errand<Receipt> errand, Receipt receipt) {
+  private static void onReceipt(Errand<Receipt> errand, HomeResponse response) {
+    if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
+      errand.refuseForOverload();
+      return;
+    }
+    var receipt = response.getReceipt();
     switch (receipt) {
       case RECORDED, REPEATED -> errand.done(receipt);
       case TOO_LATE ->

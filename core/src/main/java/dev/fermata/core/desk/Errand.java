@@ -2,10 +2,12 @@ package dev.fermata.core.desk;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ final class Errand<T> {
   private final String workflow;
   private final Router router;
   private final Consumer<Outcome<T>> then;
+  private final Loop loop;
+  private final long deadlineMillis;
   private final Loop.Timer deadline;
   private @Nullable Asking asking;
   private boolean over;
@@ -23,6 +27,8 @@ final class Errand<T> {
     this.workflow = workflow;
     this.router = router;
     this.then = then;
+    this.loop = loop;
+    this.deadlineMillis = loop.millis() + patienceMillis;
     this.deadline = loop.after(patienceMillis, this::giveUp);
   }
 
@@ -30,9 +36,19 @@ final class Errand<T> {
   void ask(HomeRequest.Builder request, Consumer<HomeResponse> answered) {
     if (!over) {
       stopAsking();
-      asking = router.askHome(workflow, request, answered);
+      asking =
+          router.ask(
+              Groups.ofShard(router.shardOf(workflow)),
+              Request.newBuilder().setHome(request).setTimeoutMillis(timeoutMillis()).build(),
+              request.getAwait().getWaitMillis(),
+              response -> answered.accept(response.getHome()));
       asking.ifCutOff(this::giveUp);
     }
+  }
+
+  /** How much longer the client is kept waiting. */
+  long timeoutMillis() {
+    return Math.max(1, deadlineMillis - loop.millis());
   }
 
   void done(T value) {

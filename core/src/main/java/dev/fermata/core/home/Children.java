@@ -6,16 +6,22 @@ import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Start;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Starts the workflows that commits have promised. Their ids make a repeated start harmless. */
 final class Children implements Duty {
+  /** The most starts that one parent has out. */
+  private static final int WINDOW = 64;
+
+  /** One parent's children: those not yet asked for, and the starts that have no answer. */
+  private record Starts(String parent, Iterator<Start> unsent, Map<String, Asking> open) {}
+
   private final Router router;
   private final Office office;
-
-  /** By parent, the starts that have not been answered. */
-  private final Map<String, Map<String, Asking>> starting = new LinkedHashMap<>();
+  private final Map<String, Starts> starting = new LinkedHashMap<>();
 
   Children(Router router, Office office) {
     this.router = router;
@@ -27,29 +33,32 @@ final class Children implements Duty {
     if (parent.children().isEmpty()) {
       starting.remove(parent.id());
     } else if (!starting.containsKey(parent.id())) {
-      var open = new LinkedHashMap<String, Asking>();
-      starting.put(parent.id(), open);
-      parent.children().forEach(child -> start(parent.id(), child, open));
+      var starts =
+          new Starts(parent.id(), List.copyOf(parent.children()).iterator(), new LinkedHashMap<>());
+      starting.put(parent.id(), starts);
+      sendMore(starts);
     }
   }
 
   @Override
   public void close() {
-    starting.values().forEach(open -> open.values().forEach(Asking::cancel));
+    starting.values().forEach(starts -> starts.open.values().forEach(Asking::cancel));
   }
 
-  private void start(String parent, Start child, Map<String, Asking> open) {
-    var id = child.getWorkflow();
-    var asking =
-        router.askHome(
-            id,
-            HomeRequest.newBuilder().setChild(child),
-            _ -> {
-              open.remove(id);
-              if (open.isEmpty()) {
-                office.propose(HomeCommand.newBuilder().setChildrenStarted(parent).build());
-              }
-            });
-    open.put(id, asking);
+  private void sendMore(Starts starts) {
+    while (starts.open.size() < WINDOW && starts.unsent.hasNext()) {
+      var child = starts.unsent.next();
+      var id = child.getWorkflow();
+      var request = HomeRequest.newBuilder().setChild(child);
+      starts.open.put(id, router.askHome(id, request, _ -> onStarted(starts, id)));
+    }
+  }
+
+  private void onStarted(Starts starts, String child) {
+    starts.open.remove(child);
+    sendMore(starts);
+    if (starts.open.isEmpty()) {
+      office.propose(HomeCommand.newBuilder().setChildrenStarted(starts.parent).build());
+    }
   }
 }

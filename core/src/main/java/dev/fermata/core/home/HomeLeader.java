@@ -1,5 +1,6 @@
 package dev.fermata.core.home;
 
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.journal.HistoryPages;
 import dev.fermata.core.journal.UndeliveredCalls;
@@ -17,8 +18,6 @@ import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.HomeResponse.Refusal;
-import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
@@ -26,7 +25,6 @@ import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
 import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.ServiceCensus;
-import dev.fermata.core.schema.Start;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +42,7 @@ public final class HomeLeader implements Home.Listener {
   private final Watches watches;
   private final Audience audience;
   private final Vitals vitals;
-  private final Crowds crowds;
+
   private final Inputs inputs;
   private final Dispatcher dispatcher;
   private final List<Duty> duties;
@@ -73,7 +71,7 @@ public final class HomeLeader implements Home.Listener {
     watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::lookAgain);
     audience = new Audience(home.workflows, office, loop);
     vitals = new Vitals(loop, monitor);
-    crowds = new Crowds(loop);
+
     inputs = new Inputs(home.workflows, office, scheduler);
     var callQueue = home.workflows.callQueue();
     dispatcher = new Dispatcher(shard, callQueue, crew, office, router, loop, monitor);
@@ -84,7 +82,6 @@ public final class HomeLeader implements Home.Listener {
             alarms,
             vitals,
             dispatcher,
-            crowds,
             new Owners(home.workflows, crew, router.liveness(), loop),
             watches,
             new Children(router, office));
@@ -115,10 +112,10 @@ public final class HomeLeader implements Home.Listener {
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
     var command = HomeCommand.newBuilder();
     switch (request.getKindCase()) {
-      case START -> start(request.getStart(), reply);
+      case START -> office.propose(command.setStart(request.getStart()).build(), reply);
       case CHILD -> office.propose(command.setStart(request.getChild()).build(), reply);
       case APPEND -> append(request.getAppend(), reply);
-      case INPUT -> admit(request.getInput(), reply);
+      case INPUT -> inputs.serve(request.getInput(), reply);
       case RECLAIM -> office.propose(command.setReclaim(request.getReclaim()).build(), reply);
       case CANCEL -> office.propose(command.setCancel(request.getCancel()).build(), reply);
       case RESOLVE_CALLS ->
@@ -149,6 +146,12 @@ public final class HomeLeader implements Home.Listener {
       case PULSE -> reply.accept(response.setPulse(vitals.pulse(running())).build());
       case KIND_NOT_SET -> reply.accept(response.build());
     }
+  }
+
+  /** The flow in which a workflow's answers are queued. */
+  public int flowOf(String id) {
+    var workflow = home.workflows.find(id);
+    return Flows.of(id, workflow == null ? Flows.NONE : workflow.flow());
   }
 
   public long running() {
@@ -218,15 +221,6 @@ public final class HomeLeader implements Home.Listener {
     }
   }
 
-  private void start(Start start, Consumer<HomeResponse> reply) {
-    if (!office.admitsStart(coordinator.attempts())
-        && home.workflows.find(start.getWorkflow()) == null) {
-      reply.accept(Home.refusal(Refusal.OVERLOADED));
-    } else {
-      office.propose(HomeCommand.newBuilder().setStart(start).build(), reply);
-    }
-  }
-
   private void append(Append asked, Consumer<HomeResponse> reply) {
     var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
     var applied = inputs.beware(append);
@@ -241,10 +235,6 @@ public final class HomeLeader implements Home.Listener {
           }
           reply.accept(response);
         });
-  }
-
-  private void admit(Input input, Consumer<HomeResponse> reply) {
-    crowds.admit(input.getWorkflow(), () -> inputs.serve(input, reply));
   }
 
   private Extracted extract(Extract extract) {

@@ -23,9 +23,4 @@ public interface Office {
 
   /** Shard time, which is what deadlines are in. */
   long now();
-
-  /**
-   * Whether there is room for one more workflow, beside so many open commits. Asking uses some up.
-   */
-  boolean admitsStart(int committing);
 }

@@ -207,7 +207,7 @@ final class Scheduler implements Duty {
     assignment.woken = true;
     assignment.patienceMillis = REMIND_AFTER_MILLIS;
     wake.setWorkflow(workflow.id()).setRevision(workflow.revision());
-    wake.setLookAgain(assignment.lookAgain);
+    wake.setLookAgain(assignment.lookAgain).setFlow(workflow.flow());
     if (workflow.isNew()) {
       wake.setStart(workflow.start());
     }

@@ -166,10 +166,9 @@ public final class Workflow {
     return record.hasConflict() ? record.getConflict() : null;
   }
 
-  /** Empty unless it sleeps: no worker has anything to do for it, and no call is being sent. */
-  public List<Integer> interests() {
-    boolean asleep = isOpen() && !isRunnable() && calls.owners().isEmpty();
-    return asleep ? record.getInterestsList() : List.of();
+  /** The flow in which its answers and wakes are queued. */
+  public int flow() {
+    return record.getFlow();
   }
 
   public Contender contender() {
@@ -238,7 +237,7 @@ public final class Workflow {
     if (append.getParked() && !calls.hasUnseen()) {
       record.clearAnsweredWallMillis();
     }
-    record.clearInterests().addAllInterests(append.getInterestsList());
+    record.setFlow(append.getFlow());
     if (append.hasBlocked()) {
       record.setBlocked(append.getBlocked());
     }
@@ -371,8 +370,7 @@ public final class Workflow {
     if (isDormant()) {
       return null;
     }
-    var agenda = Agenda.newBuilder().setDeadline(calls.deadline()).setActive(isActive());
-    return agenda.addAllInterests(interests()).build();
+    return Agenda.newBuilder().setDeadline(calls.deadline()).setActive(isActive()).build();
   }
 
   /** Writes what has changed under keys of its own, and returns the record that refers to it. */

@@ -1,12 +1,12 @@
 package dev.fermata.core.lane;
 
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Refresher;
 import dev.fermata.core.control.Steward;
 import dev.fermata.core.customs.Customs;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.inspect.Inspector;
-import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
@@ -41,6 +41,7 @@ public final class Lane implements Network.Receiver {
   private final Logs logs;
   private final Detours detours;
   private final Router router;
+  private final LaneScheduler scheduler;
   private final Library library;
   private final Residents residents;
   private final Worker worker;
@@ -72,13 +73,16 @@ public final class Lane implements Network.Receiver {
     this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, detours);
     this.library = new Library(router, loop, commons.programs());
     var positions = new Positions(router, loop);
-    var snapshots = new Snapshots(router, loop, positions);
-    var admission = new Admission(loop);
-    this.residents = new Residents(commons, index, loop, admission, router, logs, positions);
+    this.scheduler =
+        new LaneScheduler(
+            index, loop, commons.settings().budgets(), commons.settings().shard().monitor());
+    var snapshots = new Snapshots(router, loop, scheduler, positions);
+    this.residents = new Residents(commons, index, loop, scheduler, router, logs, positions);
     this.worker =
         new Worker(
             router,
             loop,
+            scheduler,
             outside,
             library::load,
             supervisor,
@@ -88,7 +92,7 @@ public final class Lane implements Network.Receiver {
         new Desk(
             router,
             loop,
-            admission,
+            scheduler,
             library::load,
             supervisor,
             snapshots,
@@ -134,6 +138,10 @@ public final class Lane implements Network.Receiver {
 
   public Router router() {
     return router;
+  }
+
+  public LaneScheduler scheduler() {
+    return scheduler;
   }
 
   /** How many continuations its worker holds. */

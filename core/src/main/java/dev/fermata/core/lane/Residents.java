@@ -4,11 +4,11 @@ import static java.util.function.Predicate.not;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.control.Control;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Steward;
 import dev.fermata.core.control.Views;
-import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
@@ -41,7 +41,7 @@ final class Residents {
   private final Commons commons;
   private final int lane;
   private final Loop loop;
-  private final Admission admission;
+  private final LaneScheduler scheduler;
   private final Router router;
   private final Logs logs;
   private final Positions positions;
@@ -53,14 +53,14 @@ final class Residents {
       Commons commons,
       int lane,
       Loop loop,
-      Admission admission,
+      LaneScheduler scheduler,
       Router router,
       Logs logs,
       Positions positions) {
     this.commons = commons;
     this.lane = lane;
     this.loop = loop;
-    this.admission = admission;
+    this.scheduler = scheduler;
     this.router = router;
     this.logs = logs;
     this.positions = positions;
@@ -122,7 +122,7 @@ final class Residents {
 
   private Shard shard(int shard, Log<Command, Object> log, Store store) {
     return new Shard(
-        shard, log, store, router, loop, admission, positions, commons.settings().shard());
+        shard, log, store, router, loop, scheduler, positions, commons.settings().shard());
   }
 
   private <C extends MessageLite, R> void open(

@@ -1,6 +1,7 @@
 package dev.fermata.core.lane;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.program.Loading;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.schema.NodeInfo;
@@ -27,7 +28,8 @@ public record Settings(
     long dropAbsentAfterMillis,
     Shard.Settings shard,
     Function<ByteString, Loading> loader,
-    int hunchAfter) {
+    int hunchAfter,
+    Budgets budgets) {
   public static final long REBUILD_AFTER_MILLIS = 20_000;
 
   /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
@@ -52,30 +54,69 @@ public record Settings(
         DROP_ABSENT_AFTER_MILLIS,
         Shard.Settings.DEFAULT,
         Loading::of,
-        HUNCH_AFTER);
+        HUNCH_AFTER,
+        Budgets.DEFAULT);
   }
 
   public Settings withRebuildAfterMillis(long millis) {
     return new Settings(
-        self, seeds, lanes, millis, dropAbsentAfterMillis, shard, loader, hunchAfter);
+        self, seeds, lanes, millis, dropAbsentAfterMillis, shard, loader, hunchAfter, budgets);
   }
 
   public Settings withDropAbsentAfterMillis(long millis) {
-    return new Settings(self, seeds, lanes, rebuildAfterMillis, millis, shard, loader, hunchAfter);
+    return new Settings(
+        self, seeds, lanes, rebuildAfterMillis, millis, shard, loader, hunchAfter, budgets);
   }
 
   public Settings withShard(Shard.Settings other) {
     return new Settings(
-        self, seeds, lanes, rebuildAfterMillis, dropAbsentAfterMillis, other, loader, hunchAfter);
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        other,
+        loader,
+        hunchAfter,
+        budgets);
   }
 
   public Settings withLoader(Function<ByteString, Loading> other) {
     return new Settings(
-        self, seeds, lanes, rebuildAfterMillis, dropAbsentAfterMillis, shard, other, hunchAfter);
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        shard,
+        other,
+        hunchAfter,
+        budgets);
   }
 
   public Settings withHunchAfter(int looks) {
     return new Settings(
-        self, seeds, lanes, rebuildAfterMillis, dropAbsentAfterMillis, shard, loader, looks);
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        shard,
+        loader,
+        looks,
+        budgets);
+  }
+
+  public Settings withBudgets(Budgets other) {
+    return new Settings(
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        shard,
+        loader,
+        hunchAfter,
+        other);
   }
 }

@@ -14,6 +14,11 @@ public interface Loop {
   /** Monotonic time from an arbitrary origin. Cheap enough to ask for every message. */
   long millis();
 
+  /** A finer clock, for time slices. Only differences between its values mean anything. */
+  default long micros() {
+    return millis() * 1_000;
+  }
+
   /** The wall clock, which may jump. It is shown to programs and people, and decides nothing. */
   long wallMillis();
 

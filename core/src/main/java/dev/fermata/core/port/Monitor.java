@@ -33,6 +33,9 @@ public interface Monitor {
 
   default void attempted(String service, Attempted outcome) {}
 
+  /** A lane has refused a request of this class of work, for this cause. */
+  default void refused(String work, String cause) {}
+
   /** Said about once a second by a shard's leader. */
   default void leading(int shard, Census census) {}
 

@@ -19,6 +19,7 @@ public final class Asking {
   @Nullable String node;
 
   @Nullable Runnable cutOff;
+  long askedAt;
   long strandedAtTick;
   long resendAt;
   int redirects;
@@ -46,6 +47,14 @@ public final class Asking {
    */
   public void ifCutOff(Runnable giveUp) {
     cutOff = giveUp;
+  }
+
+  /** The request as it is to be sent now: with only what is left of its timeout. */
+  Request requestAt(long now) {
+    long timeout = request.getTimeoutMillis();
+    return timeout == 0 || now == askedAt
+        ? request
+        : request.toBuilder().setTimeoutMillis(Math.max(1, timeout - (now - askedAt))).build();
   }
 
   boolean isBulk() {

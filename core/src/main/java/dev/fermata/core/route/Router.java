@@ -136,6 +136,7 @@ public final class Router {
   /** Asks something that the leader may take up to {@code holdMillis} to answer on purpose. */
   public Asking ask(int group, Request request, long holdMillis, Consumer<Response> answered) {
     var ask = new Asking(this, nextId++, group, request, holdMillis, answered);
+    ask.askedAt = loop.millis();
     asking.put(ask.id, ask);
     dispatch(ask);
     return ask;
@@ -168,7 +169,9 @@ public final class Router {
 
   /** Whether some request to this group meets the condition of {@link Asking#ifCutOff}. */
   public boolean isCutOffFrom(int group) {
-    return cutOffFrom(group).findAny().isPresent();
+    // The first to be stranded has waited longest, so the others need not be looked at.
+    var oldest = stranded.getOrDefault(group, Set.of()).iterator();
+    return oldest.hasNext() && isCutOff(oldest.next()) && hasSilentReplica(group);
   }
 
   /** The requests to a group that this lane waits for or has yet to answer. Slow: for checks. */
@@ -265,7 +268,7 @@ public final class Router {
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
     // A commit has been acknowledged by the time that it is settled.
     packet.setUnhurried(ask.request.getSpace().hasSettle());
-    send(node, packet.setRequest(ask.request).build());
+    send(node, packet.setRequest(ask.requestAt(loop.millis())).build());
   }
 
   private void recall(Asking ask) {
@@ -389,11 +392,17 @@ public final class Router {
   }
 
   private Stream<Asking> cutOffFrom(int group) {
-    if (!isLeaderless(group) || leaders.candidates(group).stream().noneMatch(liveness::isSuspect)) {
-      return Stream.empty();
-    }
-    return stranded.getOrDefault(group, Set.of()).stream()
-        .filter(ask -> ticks - ask.strandedAtTick >= TICKS_UNTIL_CUT_OFF);
+    return hasSilentReplica(group)
+        ? stranded.getOrDefault(group, Set.of()).stream().takeWhile(this::isCutOff)
+        : Stream.empty();
+  }
+
+  private boolean hasSilentReplica(int group) {
+    return leaders.candidates(group).stream().anyMatch(liveness::isSuspect);
+  }
+
+  private boolean isCutOff(Asking ask) {
+    return ticks - ask.strandedAtTick >= TICKS_UNTIL_CUT_OFF;
   }
 
   /** Asks every replica whether it leads: a few small packets, however many requests wait. */

@@ -1,11 +1,11 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.backup.Restoration;
 import dev.fermata.core.backup.Restorer;
 import dev.fermata.core.home.Home;
 import dev.fermata.core.home.Policy;
-import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Machine;
@@ -42,7 +42,7 @@ public final class Shard implements Machine<Command, Object> {
   final Log<Command, Object> log;
   final Router router;
   final Loop loop;
-  final Admission admission;
+  final LaneScheduler scheduler;
   final Sequencer positions;
   final Settings settings;
   final ShardClock clock;
@@ -64,14 +64,14 @@ public final class Shard implements Machine<Command, Object> {
       Store store,
       Router router,
       Loop loop,
-      Admission admission,
+      LaneScheduler scheduler,
       Sequencer positions,
       Settings settings) {
     this.number = number;
     this.log = log;
     this.router = router;
     this.loop = loop;
-    this.admission = admission;
+    this.scheduler = scheduler;
     this.positions = positions;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);

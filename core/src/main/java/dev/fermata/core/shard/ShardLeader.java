@@ -27,14 +27,16 @@ final class ShardLeader implements Server {
   private final HomeLeader home;
   private final ShelfLeader shelf;
   private final BackupLeader backup;
+  private final ShardAdmission admission;
   private final Loop.Timer ticker;
   private long ticks;
 
   ShardLeader(Shard shard, long termNumber) {
     this.shard = shard;
-    term =
-        new Term(shard.log, shard.loop, shard.admission, shard.clock.lead(shard.log.quietMillis()));
-    space = new SpaceLeader(shard.space, shard.loop, shard.router, shard.positions, term);
+    term = new Term(shard.log, shard.loop, shard.clock.lead(shard.log.quietMillis()));
+    space =
+        new SpaceLeader(
+            shard.space, shard.loop, shard.scheduler, shard.router, shard.positions, term);
     shelf = new ShelfLeader(shard.shelf, term);
     home =
         new HomeLeader(
@@ -48,6 +50,7 @@ final class ShardLeader implements Server {
             shard.settings.monitor(),
             shard.positions);
     backup = new BackupLeader(shard.images, new Sitter(shard, term, space), shard.loop);
+    admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
   }
 
@@ -58,10 +61,17 @@ final class ShardLeader implements Server {
 
   @Override
   public void serve(Request request, Consumer<Response> reply) {
+    admission.serve(request, reply);
+  }
+
+  private void dispatch(Request request, Consumer<Response> reply) {
     var response = Response.newBuilder();
     switch (request.getKindCase()) {
       case SPACE ->
-          space.serve(request.getSpace(), r -> reply.accept(response.setSpace(r).build()));
+          space.serve(
+              request.getSpace(),
+              request.getTimeoutMillis(),
+              r -> reply.accept(response.setSpace(r).build()));
       case HOME -> home.serve(request.getHome(), r -> reply.accept(response.setHome(r).build()));
       case PROGRAM ->
           shelf.serve(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
@@ -77,6 +87,7 @@ final class ShardLeader implements Server {
   }
 
   void close() {
+    admission.close();
     term.end();
     ticker.cancel();
     shard.settings.monitor().deposed(shard.number);

@@ -1,7 +1,6 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.home.Office;
-import dev.fermata.core.port.Admission;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ShelfLeader;
@@ -19,10 +18,6 @@ import java.util.function.LongSupplier;
 
 /** One leader's use of the shard's log: it stamps each command with shard time. */
 final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
-  private static final long MOST_BACKLOG_BYTES = 4 << 20;
-
-  /** Longer than a pause of the collector, and far longer than a replicated write. */
-  private static final long MOST_WRITE_MILLIS = 200;
 
   private static final long LEISURE_MILLIS = 8;
 
@@ -30,24 +25,18 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
 
   private final Log<Command, Object> log;
   private final Loop loop;
-  private final Admission admission;
-  private final Ration ration;
+
   private final LongSupplier clock;
   private final List<Proposal> unhurried = new ArrayList<>();
   private boolean leisureEndsSoon;
 
-  /** When the one proposal that is being timed was made, or -1. */
-  private long timedSince = -1;
-
-  private int unapplied;
   private long lastStamp;
   private boolean over;
 
-  Term(Log<Command, Object> log, Loop loop, Admission admission, LongSupplier clock) {
+  Term(Log<Command, Object> log, Loop loop, LongSupplier clock) {
     this.log = log;
     this.loop = loop;
-    this.admission = admission;
-    this.ration = new Ration(loop);
+
     this.clock = clock;
     this.lastStamp = clock.getAsLong();
   }
@@ -97,20 +86,7 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
       return;
     }
     lastStamp = now();
-    boolean timed = timedSince < 0;
-    if (timed) {
-      timedSince = lastStamp;
-    }
-    unapplied++;
-    log.propose(
-        command.setTime(lastStamp).build(),
-        result -> {
-          unapplied--;
-          applied.accept(result);
-          if (timed) {
-            timedSince = -1;
-          }
-        });
+    log.propose(command.setTime(lastStamp).build(), applied);
   }
 
   @Override
@@ -123,19 +99,6 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   @Override
   public long now() {
     return clock.getAsLong();
-  }
-
-  @Override
-  public boolean admitsStart(int committing) {
-    boolean slow = timedSince >= 0 && now() - timedSince > MOST_WRITE_MILLIS;
-    boolean admitted =
-        log.backlogBytes() <= MOST_BACKLOG_BYTES
-            && ration.hasRoom(unapplied + committing)
-            && admission.admits(slow);
-    if (!admitted) {
-      ration.impose();
-    }
-    return admitted;
   }
 
   /** Calls back once all that has been proposed so far is applied. */

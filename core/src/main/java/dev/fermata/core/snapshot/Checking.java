@@ -50,7 +50,7 @@ final class Checking {
     indexes.forEach(index -> check.addClaims(claims.get(index)));
     var request = SpaceRequest.newBuilder().setCheck(check);
     shards.ask(
-        shard, request, response -> onChecked(indexes, response.getChecked()), this::abandon);
+        shard, request, 0, response -> onChecked(indexes, response.getChecked()), this::abandon);
   }
 
   private void onChecked(List<Integer> indexes, Checked checked) {

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * and a read of many does not fetch a full page from each.
  */
 final class Paging {
-  private static final long PATIENCE_MILLIS = 10_000;
 
   /** How often a slow read asks whether this node is cut off, so that another might do better. */
   private static final long DOUBT_MILLIS = 1_250;
@@ -36,6 +35,9 @@ final class Paging {
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int LEGS_AT_ONCE = 64;
   private static final int MOST_BYTES = 8 << 20;
+
+  /** A read of less holds little more than its request does, and never ends for lack of memory. */
+  private static final int SMALL_BYTES = 4 << 10;
 
   private static final class Leg {
     final int query;
@@ -53,6 +55,7 @@ final class Paging {
   private final Shards shards;
   private final Loop loop;
   private final Sequencer sequencer;
+  private final ReadMemory memory;
   private final List<Query> queries;
   private final int limit;
   private final Consumer<Outcome<Snapshots.Reading>> then;
@@ -69,12 +72,20 @@ final class Paging {
   private int room;
   private int bytes;
 
+  /** Of all the shards' pages that it has received, whether it kept them or not. */
+  private long receivedBytes;
+
+  /** Whether it has got past the point at which it began. */
+  private boolean hasAdvanced;
+
   Paging(
       Shards shards,
       Loop loop,
       Sequencer sequencer,
+      ReadMemory memory,
       List<Query> queries,
       int limit,
+      long deadlineMillis,
       Consumer<Outcome<Snapshots.Reading>> then) {
     this.shards = shards;
     this.loop = loop;
@@ -82,7 +93,8 @@ final class Paging {
     this.queries = queries;
     this.limit = limit;
     this.then = then;
-    this.deadlineMillis = loop.millis() + PATIENCE_MILLIS;
+    this.memory = memory;
+    this.deadlineMillis = deadlineMillis;
     this.nextDoubt = loop.after(DOUBT_MILLIS, this::doubt);
   }
 
@@ -121,6 +133,7 @@ final class Paging {
     unasked = first;
     room = limit;
     bytes = 0;
+    hasAdvanced = false;
     searchingSince = NOT_YET;
     asked.clear();
     results.clear();
@@ -150,13 +163,27 @@ final class Paging {
             .setAfter(leg.after);
     var request = SpaceRequest.newBuilder().setRead(read);
     shards.ask(
-        leg.shard, request, response -> onPage(leg, response.getPage()), () -> ask(leg, rows));
+        leg.shard,
+        request,
+        Math.max(1, deadlineMillis - loop.millis()),
+        response -> onPage(leg, response.getPage()),
+        () -> ask(leg, rows));
   }
 
   private void onPage(Leg leg, Page page) {
-    if (!page.getExpired()) {
+    if (page.getOverloaded()) {
+      endEarly();
+    } else if (!page.getExpired()) {
       leg.answer = page;
+      receivedBytes += page.getSerializedSize();
+      memory.add(page.getSerializedSize());
       collect();
+      if (!isFinished && memory.isFullBeside(receivedBytes) && receivedBytes > SMALL_BYTES) {
+        if (!hasAdvanced) {
+          memory.countRefusal();
+        }
+        endEarly();
+      }
     } else if (isContinued) {
       var why = "That snapshot is no longer kept. Leave out \"after\" to start a new one.";
       finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
@@ -190,6 +217,7 @@ final class Paging {
 
   private void keep(Leg leg, Page page) {
     results.get(leg.query).addAll(page.getRowsList());
+    hasAdvanced = true;
     bytes += page.getSerializedSize();
     room = bytes < MOST_BYTES ? room - page.getRowsCount() : 0;
   }
@@ -200,8 +228,21 @@ final class Paging {
     }
     if (room > 0 && loop.millis() - searchingSince < LONGEST_SEARCH_MILLIS) {
       ask(leg, room);
-      return;
+    } else {
+      endAt(leg);
     }
+  }
+
+  /** Ends the page under overload. A large read keeps what it has, since that was dear to get. */
+  private void endEarly() {
+    if (hasAdvanced && (receivedBytes > SMALL_BYTES || searchingSince != NOT_YET)) {
+      endAt(asked.element());
+    } else {
+      finish(Snapshots.overloaded());
+    }
+  }
+
+  private void endAt(Leg leg) {
     var cursor =
         ReadCursor.newBuilder()
             .setPosition(position)
@@ -255,6 +296,7 @@ final class Paging {
 
   private void finish(Outcome<Snapshots.Reading> outcome) {
     isFinished = true;
+    memory.add(-receivedBytes);
     nextDoubt.cancel();
     shards.cancelAll();
     then.accept(outcome);

@@ -4,6 +4,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import java.util.LinkedHashMap;
@@ -44,9 +45,17 @@ final class Shards {
     return router.isCutOffFrom(Groups.CONTROL);
   }
 
-  /** If the shard is held up by undecided holds, calls {@code again} after a pause instead. */
+  /**
+   * If the shard is held up by undecided holds, calls {@code again} after a pause instead.
+   *
+   * @param timeoutMillis how much longer the asker waits, or 0 for ever
+   */
   void ask(
-      int shard, SpaceRequest.Builder request, Consumer<SpaceResponse> answered, Runnable again) {
+      int shard,
+      SpaceRequest.Builder request,
+      long timeoutMillis,
+      Consumer<SpaceResponse> answered,
+      Runnable again) {
     long number = nextNumber++;
     Consumer<SpaceResponse> onAnswer =
         answer -> {
@@ -57,7 +66,10 @@ final class Shards {
             answered.accept(answer);
           }
         };
-    cancellations.put(number, router.askSpace(shard, request, 0, onAnswer)::cancel);
+    var whole = Request.newBuilder().setSpace(request).setTimeoutMillis(timeoutMillis).build();
+    var asking =
+        router.ask(Groups.ofShard(shard), whole, response -> onAnswer.accept(response.getSpace()));
+    cancellations.put(number, asking::cancel);
   }
 
   void cancelAll() {

@@ -1,5 +1,9 @@
 package dev.fermata.core.snapshot;
 
+import dev.fermata.core.admission.Cause;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Outcome;
@@ -10,6 +14,7 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.ChannelHashes;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,16 +31,21 @@ public final class Snapshots {
   public record Reading(Position position, List<List<Row>> results, @Nullable String next) {}
 
   public static final int MOST_ROWS = 10_000;
+  private static final long READ_TIMEOUT_MILLIS = 10_000;
 
   /** A read that gives up stays in the sequencer's queue, so that queue needs a bound here. */
   private static final int MOST_READS_AWAITING_POSITIONS = 20_000;
 
   private final Router router;
   private final Loop loop;
+  private final LaneScheduler scheduler;
+  private final ReadMemory memory;
   private final Sequencer sequencer;
   private int readsAwaitingPositions;
 
-  public Snapshots(Router router, Loop loop, Sequencer sequencer) {
+  public Snapshots(Router router, Loop loop, LaneScheduler scheduler, Sequencer sequencer) {
+    this.scheduler = scheduler;
+    this.memory = new ReadMemory(scheduler);
     this.router = router;
     this.loop = loop;
     this.sequencer = sequencer;
@@ -84,12 +94,33 @@ public final class Snapshots {
     } else if (after != null && cursor == null) {
       refuse(Cursors.NOT_OURS, then);
     } else if (readsAwaitingPositions >= MOST_READS_AWAITING_POSITIONS) {
-      var why = "Too many reads wait for the control group. Send the same request again shortly.";
-      loop.soon(() -> then.accept(new Outcome.Refused<>(Outcome.Why.OVERLOADED, why)));
+      scheduler.countRefusal(Priority.READ, Cause.NO_POSITION);
+      loop.soon(() -> then.accept(overloaded()));
     } else {
-      new Paging(new Shards(router, loop), loop, this::nextForRead, queries, limit, then)
-          .start(cursor);
+      long deadline = loop.millis() + READ_TIMEOUT_MILLIS;
+      scheduler.submit(
+          Priority.READ,
+          queries.isEmpty() ? Flows.NONE : ChannelHashes.of(queries.getFirst()),
+          READ_TIMEOUT_MILLIS,
+          queries.stream().mapToInt(Query::getSerializedSize).sum(),
+          permit ->
+              new Paging(
+                      new Shards(router, loop),
+                      loop,
+                      this::nextForRead,
+                      memory,
+                      queries,
+                      limit,
+                      deadline,
+                      permit.releasing(then))
+                  .start(cursor),
+          _ -> then.accept(overloaded()));
     }
+  }
+
+  static Outcome<Reading> overloaded() {
+    var why = "The cluster has no room for this read. Send the same request again shortly.";
+    return new Outcome.Refused<>(Outcome.Why.OVERLOADED, why);
   }
 
   private void nextForRead(Consumer<Position> then) {

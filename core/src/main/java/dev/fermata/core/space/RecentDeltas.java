@@ -2,6 +2,7 @@ package dev.fermata.core.space;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;
@@ -10,6 +11,7 @@ import dev.fermata.core.schema.DeltaSegment;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.SegmentSummary;
+import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.space.channel.Tables;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.SerialOrder;
@@ -20,9 +22,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They go to the store in segments, which are cut by shard time so that all replicas have the
  * same. Nearly every snapshot is only milliseconds old, so just the last two segments stay in
- * memory, and a summary of the others.
+ * memory, and a summary of the others. Those that late snapshots need are cached as {@link
+ * SegmentIndex indexes}.
  */
 public final class RecentDeltas {
   /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
@@ -40,7 +40,7 @@ public final class RecentDeltas {
   private static final int MOST_SEGMENT_BYTES = 1 << 20;
 
   /** Seconds of a busy shard. Readers that are late would otherwise make each other later. */
-  private static final int MOST_REREAD_BYTES = 4 << 20;
+  private static final int MOST_REREAD_BYTES = 8 << 20;
 
   /**
    * A commit, and the highest position that had been applied with it. Commits arrive out of order,
@@ -63,7 +63,79 @@ public final class RecentDeltas {
   }
 
   /** A stored segment that has been read back. */
-  private record Reread(List<AppliedCommit> commits, int bytes) {}
+  private record Reread(SegmentIndex index, int bytes) {}
+
+  /** Is told a change, or the sum of several, to the copies of a tuple under a key. */
+  public interface Visitor {
+    void visit(String key, ByteString tuple, long change);
+  }
+
+  /** A walk through the deltas above a position that are on a query's channels. */
+  public final class Walk {
+    private final Position position;
+    private final Query query;
+    private long nextSegment;
+
+    private Walk(Position position, Query query) {
+      this.position = position;
+      this.query = query;
+    }
+
+    /**
+     * Visits whole segments until the slice is used up, and says whether it has seen all deltas up
+     * to now. They must still {@link #reachBackTo} its position.
+     */
+    public boolean advance(Slice slice, Visitor visitor) {
+      Visitor charging =
+          (key, tuple, change) -> {
+            slice.spend(tuple.size());
+            visitor.visit(key, tuple, change);
+          };
+      int hash = ChannelHashes.of(query);
+      for (var segment : segmentsLeft()) {
+        if (segment == segments.getLast() && !lastStored.isEmpty()) {
+          walkBack(lastStored, visitor);
+        } else if (slice.isUsedUp()) {
+          return false;
+        } else if (segment.hashes == null || Arrays.binarySearch(segment.hashes, hash) >= 0) {
+          indexOf(segment, slice).visitAbove(position, query, charging);
+        }
+        nextSegment = segment.number + 1;
+      }
+      walkBack(open, visitor);
+      return true;
+    }
+
+    private Deque<Segment> segmentsLeft() {
+      var left = new ArrayDeque<Segment>(1);
+      for (var segment : segments.reversed()) {
+        if (segment.number < nextSegment
+            || !SerialOrder.isBefore(position, segment.summary.getHighest())) {
+          break;
+        }
+        left.addFirst(segment);
+      }
+      return left;
+    }
+
+    private void walkBack(List<Entry> entries, Visitor visitor) {
+      var wanted = query.getPattern().getChannel();
+      for (int i = entries.size() - 1;
+          i >= 0 && SerialOrder.isBefore(position, entries.get(i).highest());
+          i--) {
+        var commit = entries.get(i).commit();
+        if (SerialOrder.isBefore(position, commit.getPosition())) {
+          for (var delta : commit.getDeltasList()) {
+            var channel = delta.getChannel();
+            if (channel.getName().equals(wanted.getName())
+                && (query.getEveryKey() || channel.getKey().equals(wanted.getKey()))) {
+              visitor.visit(channel.getKey(), delta.getTuple(), delta.getChange());
+            }
+          }
+        }
+      }
+    }
+  }
 
   private final Store store;
   private final SequencedMap<Segment, Reread> reread = new LinkedHashMap<>();
@@ -118,15 +190,8 @@ public final class RecentDeltas {
     return !SerialOrder.isBefore(position, horizon);
   }
 
-  /** Visits the deltas above a position that may matter to a query, and perhaps others. */
-  public void above(Position position, Query query, Consumer<Delta> visitor) {
-    int hash = ChannelHashes.of(query);
-    above(position, hashes -> Arrays.binarySearch(hashes, hash) >= 0, visitor);
-  }
-
-  /** Visits all deltas above a position. */
-  public void above(Position position, Consumer<Delta> visitor) {
-    above(position, _ -> true, visitor);
+  public Walk above(Position position, Query query) {
+    return new Walk(position, query);
   }
 
   void trim(long time) {
@@ -175,64 +240,28 @@ public final class RecentDeltas {
     openChanged = false;
   }
 
-  private void above(Position position, Predicate<int[]> mayMatter, Consumer<Delta> visitor) {
-    Consumer<AppliedCommit> ifAbove =
-        commit -> {
-          if (SerialOrder.isBefore(position, commit.getPosition())) {
-            commit.getDeltasList().forEach(visitor);
-          }
-        };
-    walkBack(open, position, ifAbove);
-    for (var segment : segments.reversed()) {
-      if (!SerialOrder.isBefore(position, segment.summary.getHighest())) {
-        return;
-      }
-      if (segment == segments.getLast() && !lastStored.isEmpty()) {
-        walkBack(lastStored, position, ifAbove);
-      } else if (segment.hashes == null || mayMatter.test(segment.hashes)) {
-        read(segment).forEach(ifAbove);
-      }
-    }
-  }
-
-  private List<AppliedCommit> read(Segment segment) {
+  private SegmentIndex indexOf(Segment segment, Slice slice) {
     var known = reread.get(segment);
     if (known != null) {
-      return known.commits;
+      return known.index;
     }
     var record = requireNonNull(store.get(Tables.RECENT.and(segment.number).bytes()));
-    var commits = Stored.parse(DeltaSegment.parser(), record).getCommitsList();
-    reread.put(segment, new Reread(commits, record.length));
+    slice.spend(record.length);
+    var index = new SegmentIndex(Stored.parse(DeltaSegment.parser(), record).getCommitsList());
+    reread.put(segment, new Reread(index, record.length));
     rereadBytes += record.length;
     while (rereadBytes > MOST_REREAD_BYTES) {
       forget(reread.firstEntry().getKey());
     }
     if (segment.hashes == null) {
-      segment.hashes =
-          commits.stream()
-              .flatMap(commit -> commit.getDeltasList().stream())
-              .map(Delta::getChannel)
-              .flatMapToInt(
-                  channel ->
-                      IntStream.of(ChannelHashes.of(channel), ChannelHashes.ofEveryKey(channel)))
-              .sorted()
-              .distinct()
-              .toArray();
+      segment.hashes = index.hashes();
     }
-    return commits;
+    return index;
   }
 
   private void forget(Segment segment) {
     var known = reread.remove(segment);
     rereadBytes -= known == null ? 0 : known.bytes;
-  }
-
-  private static void walkBack(List<Entry> entries, Position to, Consumer<AppliedCommit> visitor) {
-    for (int i = entries.size() - 1;
-        i >= 0 && SerialOrder.isBefore(to, entries.get(i).highest());
-        i--) {
-      visitor.accept(entries.get(i).commit());
-    }
   }
 
   private void append(AppliedCommit commit) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.worker;
 
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
@@ -36,6 +37,7 @@ final class Run {
   final String id;
   final Inbox inbox = new Inbox();
   final Supervision supervision;
+  final RunPermit permit = new RunPermit();
   boolean scheduled;
   boolean yielded;
   boolean parkNow;
@@ -72,6 +74,7 @@ final class Run {
 
   void stop() {
     stopped = true;
+    permit.release();
     contest.leave();
     looks.stop();
     drop();
@@ -132,6 +135,7 @@ final class Run {
 
   private void proceed(ExecutionHandle execution) {
     if (parked) {
+      permit.release();
       worker.rest(this);
       return;
     }
@@ -179,10 +183,10 @@ final class Run {
       boolean recheck = doubtful && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));
     } else if (parkNow || execution.mustAppend()) {
-      var interests = Interests.of(execution.claims());
-      checkAndAppend(
-          execution, false, Append.newBuilder().setParked(true).addAllInterests(interests));
+      int flow = Flows.of(execution.claims());
+      checkAndAppend(execution, false, Append.newBuilder().setParked(true).setFlow(flow));
     } else {
+      permit.release();
       worker.parkLater(this);
     }
   }
@@ -202,6 +206,7 @@ final class Run {
     if (verdict == Verdict.OVERFLOW) {
       end(execution, Endings.OVERFLOW);
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
+      permit.release();
       contest.queue(contested.get(), then(stale -> takeTurn(execution, stale)));
     } else if (conflict == null && worker.hunches.distrusts(execution.claims())) {
       // A check costs a fraction of an attempt that fails.

@@ -1,6 +1,8 @@
 package dev.fermata.core.worker;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.calls.Caller;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
@@ -39,6 +41,7 @@ public final class Worker {
   final Supervisor supervisor;
   final Snapshots snapshots;
   final Hunches hunches;
+  private final LaneScheduler scheduler;
 
   private final Map<String, Run> runs = new HashMap<>();
 
@@ -57,6 +60,7 @@ public final class Worker {
   public Worker(
       Router router,
       Loop loop,
+      LaneScheduler scheduler,
       Outside outside,
       BiConsumer<ByteString, Consumer<Program>> library,
       Supervisor supervisor,
@@ -64,6 +68,7 @@ public final class Worker {
       int hunchAfter) {
     this.router = router;
     this.loop = loop;
+    this.scheduler = scheduler;
     this.caller = new Caller(router, loop, outside);
     this.library = library;
     this.supervisor = supervisor;
@@ -89,7 +94,8 @@ public final class Worker {
     } else {
       var run = runs.computeIfAbsent(id, _ -> new Run(id, this));
       run.inbox.add(wake);
-      schedule(run);
+      resting.remove(run);
+      run.permit.acquire(scheduler, Flows.of(id, wake.getFlow()), () -> resume(run));
     }
   }
 
@@ -107,6 +113,14 @@ public final class Worker {
   /** The workflows whose continuations are in memory here. */
   public int size() {
     return runs.size();
+  }
+
+  private void resume(Run run) {
+    if (runs.get(run.id) == run) {
+      schedule(run);
+    } else {
+      run.permit.release();
+    }
   }
 
   void schedule(Run run) {

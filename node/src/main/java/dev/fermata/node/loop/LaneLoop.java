@@ -207,6 +207,11 @@ public final class LaneLoop implements Loop, Turns, Executor {
   }
 
   @Override
+  public long micros() {
+    return (System.nanoTime() - originNanos) / 1_000;
+  }
+
+  @Override
   public long wallMillis() {
     return System.currentTimeMillis();
   }

@@ -2,6 +2,7 @@ package dev.fermata.node.process;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.lane.Commons;
 import dev.fermata.core.port.Monitor;
@@ -46,6 +47,7 @@ final class Metrics implements Monitor {
   private final Map<String, Counters> types = new ConcurrentHashMap<>();
   private final Map<Integer, Census> censuses = new ConcurrentHashMap<>();
   private final Map<Integer, List<Gauge>> shards = new ConcurrentHashMap<>();
+  private final Map<List<String>, Counter> refusals = new ConcurrentHashMap<>();
   private volatile boolean ready;
 
   Metrics(MeterRegistry registry) {
@@ -124,6 +126,37 @@ final class Metrics implements Monitor {
   @Override
   public void acknowledged(long millis) {
     answerToAck.record(millis, MILLISECONDS);
+  }
+
+  @Override
+  public void refused(String work, String cause) {
+    refusals
+        .computeIfAbsent(
+            List.of(work, cause),
+            _ ->
+                Counter.builder("fermata.refusals")
+                    .description("Requests that a lane refused for overload")
+                    .tags("work", work, "cause", cause)
+                    .register(registry))
+        .increment();
+  }
+
+  /** Adds the gauges of a lane's scheduler. They are read from another thread, and may lag. */
+  void watch(int lane, LaneScheduler scheduler) {
+    laneGauge(lane, "waiting", "Tasks in a lane's queues", scheduler::waiting);
+    laneGauge(lane, "limit", "A lane's concurrency limit", scheduler::limit);
+    laneGauge(
+        lane,
+        "overloaded",
+        "1 if a lane has refused work in the last second",
+        () -> scheduler.isOverloaded() ? 1 : 0);
+  }
+
+  private void laneGauge(int lane, String name, String description, Supplier<Number> value) {
+    Gauge.builder("fermata.lane." + name, value)
+        .description(description)
+        .tag("lane", Integer.toString(lane))
+        .register(registry);
   }
 
   @Override

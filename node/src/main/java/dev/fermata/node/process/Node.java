@@ -110,6 +110,7 @@ final class Node {
     }
     for (int lane = 0; lane < options.lanes().count(); lane++) {
       lanes.add(startLane(lane, commons, storage, transport));
+      metrics.watch(lane, lanes.getLast().scheduler());
     }
     serve(own, outcomeOf(metering));
     metrics.watch(transport);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Channels {
   public static final int USUAL_CAPACITY = 4_096;
+
+  /** For a step of an index that names no size, as none did in older logs. */
+  private static final int USUAL_STEP_TUPLES = 256;
 
   private static final class Channel {
     final ChannelId id;
@@ -64,7 +68,10 @@ public final class Channels {
     return channel(id).contents.distinct();
   }
 
-  /** The copies that match. Only a pattern with conditions costs more the more it matches. */
+  /**
+   * The copies that match. A pattern with conditions and no counter costs a step for each
+   * candidate, so a leader first asks for {@link #lackingCounter}.
+   */
   public long count(Pattern pattern) {
     var channel = channel(pattern.getChannel());
     if (Patterns.isExact(pattern)) {
@@ -74,19 +81,13 @@ public final class Channels {
     if (Patterns.isWildcard(pattern)) {
       return channel.total;
     }
-    long[] count = {0};
-    channel.contents.oldestFirst(
-        pattern,
-        0,
-        stored -> {
-          count[0] += stored.getCount();
-          return true;
-        });
-    return count[0];
+    return channel.contents.count(pattern);
   }
 
-  public void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
-    channel(pattern.getChannel()).contents.oldestFirst(pattern, fromAge, visitor);
+  /** Visits the tuples that match. If the slice runs out first, returns the age to go on from. */
+  public OptionalLong oldestFirst(
+      Pattern pattern, long fromAge, Slice slice, Predicate<StoredTuple> visitor) {
+    return channel(pattern.getChannel()).contents.oldestFirst(pattern, fromAge, slice, visitor);
   }
 
   /** Visits the tuples that match and perhaps others, so that the visitor can bound the work. */
@@ -124,22 +125,47 @@ public final class Channels {
 
   /**
    * The next step towards an index for this pattern, unless it has all that it needs or can get.
+   *
+   * @param forRead a client's read asks, which may use up only some of a channel's indexes
    */
-  public @Nullable ExtendIndex lackingIndex(Pattern pattern) {
-    if (Patterns.isExact(pattern) || Patterns.isWildcard(pattern)) {
-      return null;
-    }
-    return channel(pattern.getChannel()).contents instanceof Many many
-        ? many.lackingIndex(pattern)
-        : null;
+  public @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
+    var many = manyToSearch(pattern);
+    return many == null ? null : many.lackingIndex(pattern, forRead);
   }
 
-  public void extend(ExtendIndex index) {
-    var channel = channel(index.getChannel());
+  /** The next step towards a counter, if counting the pattern would take more than a slice. */
+  public @Nullable ExtendIndex lackingCounter(Pattern pattern, int maxTuples, int maxBytes) {
+    var many = manyToSearch(pattern);
+    return many == null || !many.lacksCounter(pattern, maxTuples, maxBytes)
+        ? null
+        : ExtendIndex.newBuilder()
+            .setChannel(pattern.getChannel())
+            .addAllCounted(pattern.getConditionsList())
+            .build();
+  }
+
+  public void extend(ExtendIndex step) {
+    var channel = channel(step.getChannel());
     if (channel.contents instanceof Many many) {
-      many.extendIndex(index);
+      var slice =
+          step.getMaxTuples() == 0
+              ? new Slice(USUAL_STEP_TUPLES, Long.MAX_VALUE)
+              : new Slice(step.getMaxTuples(), step.getMaxBytes());
+      if (step.getCountedCount() > 0) {
+        many.extendCounter(
+            Pattern.newBuilder().addAllConditions(step.getCountedList()).build(), slice);
+      } else {
+        many.extendIndex(step, slice);
+      }
       changed.add(channel);
     }
+  }
+
+  private @Nullable Many manyToSearch(Pattern pattern) {
+    boolean hasConditions = !Patterns.isExact(pattern) && !Patterns.isWildcard(pattern);
+    return hasConditions && channel(pattern.getChannel()).contents instanceof Many many
+        ? many
+        : null;
   }
 
   public void save() {

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Patterns;
+import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -20,12 +22,35 @@ sealed interface Contents permits Few, Many {
   /** Changes a tuple's count, and gives it a new age if it had no copies. */
   void change(ByteString tuple, long change, LongSupplier newAge);
 
-  void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor);
+  /** The copies that meet a pattern's conditions. */
+  long count(Pattern pattern);
+
+  /** Visits the tuples that match and perhaps others. */
+  void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor);
 
   void candidatesByName(
       Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor);
 
   void describeIn(StoredChannel.Builder record);
+
+  /** Visits the tuples that match. If the slice runs out first, returns the age to go on from. */
+  default OptionalLong oldestFirst(
+      Pattern pattern, long fromAge, Slice slice, Predicate<StoredTuple> visitor) {
+    var matches = Patterns.matcher(pattern);
+    OptionalLong[] next = {OptionalLong.empty()};
+    candidatesByAge(
+        pattern,
+        fromAge,
+        stored -> {
+          if (slice.isUsedUp()) {
+            next[0] = OptionalLong.of(stored.getAge());
+            return false;
+          }
+          slice.spend(stored.getTuple().size());
+          return !matches.test(stored.getTuple()) || visitor.test(stored);
+        });
+    return next[0];
+  }
 
   /** What a tuple's record becomes with a change. */
   static StoredTuple changed(

@@ -64,10 +64,19 @@ final class Few implements Contents {
   }
 
   @Override
-  public void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+  public long count(Pattern pattern) {
     var matches = Patterns.matcher(pattern);
+    long count = 0;
     for (var stored : oldestFirst) {
-      if (stored.getAge() >= fromAge && matches.test(stored.getTuple()) && !visitor.test(stored)) {
+      count += matches.test(stored.getTuple()) ? stored.getCount() : 0;
+    }
+    return count;
+  }
+
+  @Override
+  public void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+    for (var stored : oldestFirst) {
+      if (stored.getAge() >= fromAge && !visitor.test(stored)) {
         return;
       }
     }

@@ -26,6 +26,7 @@ final class FieldIndex {
 
   private static final int MOST_TEXT_BYTES = 128;
   private static final int MOST_RUNS = 64;
+  private static final int MAX_SORTED = 8_192;
   private static final byte[] NUMBERS = {1};
   private static final byte[] TEXTS = {2};
   private static final byte[] OTHERS = {3};
@@ -80,8 +81,11 @@ final class FieldIndex {
     return range;
   }
 
-  /** Costs a step for each tuple in the range, since they must be sorted by age. */
-  Listing within(Range range) {
+  /**
+   * Costs a step for each tuple in the range, since they must be sorted by age. For a range that is
+   * too wide for that, it lists all tuples.
+   */
+  Listing within(Range range, Listing all) {
     var low = keyOfBound(range.getLow());
     var high = keyOfBound(range.getHigh());
     return (fromAge, visitor) -> {
@@ -92,8 +96,12 @@ final class FieldIndex {
             high.end(),
             (key, name) -> {
               byAge.put(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), name);
-              return true;
+              return byAge.size() <= MAX_SORTED;
             });
+      }
+      if (byAge.size() > MAX_SORTED) {
+        all.visit(fromAge, visitor);
+        return;
       }
       for (var entry : byAge.tailMap(fromAge).entrySet()) {
         if (!visitor.visit(entry.getKey(), entry.getValue())) {

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.StoredIndex;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Json;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,10 @@ final class Indexes {
   /** So many tuples are quicker to look through than to index. */
   static final int GLANCE = 32;
 
-  private static final int MOST = 16;
-  private static final int TUPLES_IN_A_STEP = 256;
+  private static final int MOST = 24;
+
+  /** Reads get no new index once there are this many, so workflows always have 16 to choose. */
+  private static final int MAX_FOR_READS = 8;
 
   /** What an index sorts by. */
   private record Field(List<String> path, Range.Order order) {
@@ -61,10 +64,10 @@ final class Indexes {
   }
 
   /** A field that the pattern would like indexed, and that is not yet but could be. */
-  @Nullable ExtendIndex lacking(Pattern pattern) {
+  @Nullable ExtendIndex lacking(Pattern pattern, boolean forRead) {
     for (var condition : telling(pattern)) {
       var index = byField.get(Field.of(condition));
-      if (index == null ? byField.size() < MOST : !index.isComplete()) {
+      if (index == null ? byField.size() < (forRead ? MAX_FOR_READS : MOST) : !index.isComplete()) {
         return ExtendIndex.newBuilder()
             .setChannel(channel)
             .addAllPath(condition.getPathList())
@@ -76,17 +79,27 @@ final class Indexes {
   }
 
   /** Takes one step in building the index of a field. */
-  void extend(ExtendIndex wanted, Function<byte[], StoredTuple> tupleNamed) {
+  void extend(ExtendIndex wanted, Function<byte[], StoredTuple> tupleNamed, Slice slice) {
     var field = new Field(wanted.getPathList(), wanted.getOrder());
     if (!byField.containsKey(field) && byField.size() < MOST) {
       open(StoredIndex.newBuilder().addAllPath(field.path()).setOrder(field.order()).build());
     }
     var index = byField.get(field);
     if (index != null && !index.isComplete()) {
-      var step = oldest(index.record().getCoveredBelow(), TUPLES_IN_A_STEP);
-      step.forEach(
-          (age, name) -> index.add(Json.parse(tupleNamed.apply(name).getTuple()), age, name));
-      index.coverBelow(step.size() < TUPLES_IN_A_STEP ? FieldIndex.ALL : step.lastKey() + 1);
+      var step = new ArrayList<Map.Entry<byte[], StoredTuple>>();
+      ages.visit(
+          index.record().getCoveredBelow(),
+          (_, name) -> {
+            var stored = tupleNamed.apply(name);
+            step.add(Map.entry(name, stored));
+            slice.spend(stored.getTuple().size());
+            return !slice.isUsedUp();
+          });
+      for (var named : step) {
+        index.add(
+            Json.parse(named.getValue().getTuple()), named.getValue().getAge(), named.getKey());
+      }
+      index.coverBelow(slice.isUsedUp() ? step.getLast().getValue().getAge() + 1 : FieldIndex.ALL);
     }
   }
 
@@ -99,7 +112,7 @@ final class Indexes {
         var listing =
             condition.hasEqual()
                 ? index.equalTo(condition.getEqual(), ages.head())
-                : afterAGlance(index.within(condition.getRange()));
+                : afterAGlance(index.within(condition.getRange(), ages));
         best = best == ages || listing.sizeUpTo(GLANCE) < best.sizeUpTo(GLANCE) ? listing : best;
       }
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tuples of a channel that may outgrow memory. Each has a record under its name and an entry
- * under its age. Fields get {@link Indexes} on demand.
+ * under its age. Fields get {@link Indexes}, and patterns {@link Counters}, on demand.
  */
 final class Many implements Contents {
   private static final int MOST_NAMES_TO_SORT = 1_024;
@@ -29,14 +29,18 @@ final class Many implements Contents {
   private final Key tuples;
   private final AgeRange ages;
   private final Indexes indexes;
+  private final Counters counters;
   private long distinct;
+  private int largestBytes;
 
   Many(Store store, ChannelId id, StoredMany record) {
     this.store = store;
     this.tuples = Tables.within(Tables.TUPLES, id);
     this.ages = new AgeRange(store, Tables.within(Tables.AGES, id), record.getHead());
     this.indexes = new Indexes(store, id, ages, record.getIndexesList());
+    this.counters = new Counters(record.getCountersList());
     this.distinct = record.getDistinct();
+    this.largestBytes = record.getLargestBytes();
   }
 
   @Override
@@ -54,6 +58,7 @@ final class Many implements Contents {
     var name = nameOf(tuple);
     var before = named(name);
     var after = Contents.changed(before, tuple, change, newAge);
+    counters.changed(after, change);
     if (before == null) {
       add(name, after);
     } else if (after.getCount() == 0) {
@@ -63,12 +68,55 @@ final class Many implements Contents {
     }
   }
 
-  @Nullable ExtendIndex lackingIndex(Pattern pattern) {
-    return distinct > Indexes.GLANCE ? indexes.lacking(pattern) : null;
+  @Override
+  public long count(Pattern pattern) {
+    return counters.count(pattern).orElseGet(() -> countByScan(pattern));
   }
 
-  void extendIndex(ExtendIndex index) {
-    indexes.extend(index, this::listed);
+  @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
+    return distinct > Indexes.GLANCE ? indexes.lacking(pattern, forRead) : null;
+  }
+
+  /** Whether counting the pattern would examine more than so many tuples or bytes. */
+  boolean lacksCounter(Pattern pattern, int maxTuples, int maxBytes) {
+    int affordable = Math.clamp(maxBytes / Math.max(largestBytes, 1), 1, maxTuples);
+    return distinct > affordable
+        && counters.count(pattern).isEmpty()
+        && indexes.candidates(pattern).sizeUpTo(affordable + 1) > affordable;
+  }
+
+  void extendIndex(ExtendIndex index, Slice slice) {
+    indexes.extend(index, this::listed, slice);
+  }
+
+  void extendCounter(Pattern pattern, Slice slice) {
+    var counter = counters.open(pattern.getConditionsList());
+    if (counter.coveredBelow != FieldIndex.ALL) {
+      counter.coveredBelow =
+          oldestFirst(
+                  pattern,
+                  counter.coveredBelow,
+                  slice,
+                  stored -> {
+                    counter.count += stored.getCount();
+                    return true;
+                  })
+              .orElse(FieldIndex.ALL);
+    }
+  }
+
+  private long countByScan(Pattern pattern) {
+    long[] count = {0};
+    var _ =
+        oldestFirst(
+            pattern,
+            0,
+            Slice.unlimited(),
+            stored -> {
+              count[0] += stored.getCount();
+              return true;
+            });
+    return count[0];
   }
 
   /** Takes over a tuple that is not here yet. */
@@ -77,7 +125,7 @@ final class Many implements Contents {
   }
 
   @Override
-  public void oldestFirst(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+  public void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
     if (Patterns.isExact(pattern)) {
       var stored = find(pattern.getExact());
       if (stored != null && stored.getAge() >= fromAge) {
@@ -85,15 +133,7 @@ final class Many implements Contents {
       }
       return;
     }
-    var matches = Patterns.matcher(pattern);
-    indexes
-        .candidates(pattern)
-        .visit(
-            fromAge,
-            (_, name) -> {
-              var stored = listed(name);
-              return !matches.test(stored.getTuple()) || visitor.test(stored);
-            });
+    indexes.candidates(pattern).visit(fromAge, (_, name) -> visitor.test(listed(name)));
   }
 
   @Override
@@ -124,11 +164,14 @@ final class Many implements Contents {
         StoredMany.newBuilder()
             .setDistinct(distinct)
             .setHead(ages.head())
-            .addAllIndexes(indexes.records()));
+            .setLargestBytes(largestBytes)
+            .addAllIndexes(indexes.records())
+            .addAllCounters(counters.records()));
   }
 
   private void add(byte[] name, StoredTuple stored) {
     distinct++;
+    largestBytes = Math.max(largestBytes, stored.getTuple().size());
     store.put(tuples.andRaw(name).bytes(), stored.toByteArray());
     ages.add(stored.getAge(), name);
     indexes.add(stored, name);

@@ -1,11 +1,13 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.space.Escrow;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.Patterns;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,10 +41,12 @@ final class Finder {
 
   private final Space space;
   private final Agenda agenda;
+  private final Budgets budgets;
   private final LinkedHashMap<Long, Offer> offersByAge = new LinkedHashMap<>();
   private final LinkedHashMap<Search, Start> starts = new LinkedHashMap<>();
 
-  Finder(Space space, Agenda agenda) {
+  Finder(Space space, Agenda agenda, Budgets budgets) {
+    this.budgets = budgets;
     this.space = space;
     this.agenda = agenda;
   }
@@ -59,8 +63,16 @@ final class Finder {
       return found;
     }
     var page = new FoundPage(find);
-    space.channels.oldestFirst(pattern, from, stored -> page.add(stored, stored.getCount()));
+    space
+        .channels
+        .oldestFirst(pattern, from, slice(), stored -> page.add(stored, stored.getCount()))
+        .ifPresent(page::continueAt);
     return page.found(false);
+  }
+
+  /** A page ends when it has examined this much, even if it has found nothing. */
+  private Slice slice() {
+    return new Slice(budgets.sliceTuples(), budgets.sliceBytes());
   }
 
   private boolean isSteerable(Find find) {
@@ -86,21 +98,25 @@ final class Finder {
     var page = new FoundPage(find);
     var escrow = space.holds.on(find.getPattern().getChannel());
     boolean[] skipped = {startAge > from};
-    space.channels.oldestFirst(
-        find.getPattern(),
-        Math.max(from, startAge),
-        stored -> {
-          long free = stored.getCount() - spokenFor(stored, find, escrow);
-          skipped[0] |= free <= 0;
-          return free <= 0 || page.add(stored, free);
-        });
-    if (!page.isFull()) {
+    var unexamined =
+        space.channels.oldestFirst(
+            find.getPattern(),
+            Math.max(from, startAge),
+            slice(),
+            stored -> {
+              long free = stored.getCount() - spokenFor(stored, find, escrow);
+              skipped[0] |= free <= 0;
+              return free <= 0 || page.add(stored, free);
+            });
+    if (!page.isFull() && unexamined.isEmpty()) {
       return null;
     }
+    unexamined.ifPresent(page::continueAt);
 
     offer(page.tuples(), find, now);
     if (known == null && from == 0) {
-      long age = page.tuples().getFirst().getAge();
+      long age =
+          page.tuples().isEmpty() ? unexamined.orElseThrow() : page.tuples().getFirst().getAge();
       starts.putLast(own, new Start(age, now + OFFER_MILLIS));
       starts.putLast(
           newcomers, new Start(age, start == null ? now + SWEEP_MILLIS : start.lapsesAt()));

@@ -38,10 +38,14 @@ final class FoundPage {
     copies += usable;
     bytes += stored.getTuple().size();
     if (isFull() && !Patterns.isExact(find.getPattern())) {
-      next =
-          ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(stored.getAge() + 1).array());
+      continueAt(stored.getAge() + 1);
     }
     return !isFull();
+  }
+
+  /** The next page is to begin at this age. */
+  void continueAt(long age) {
+    next = ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(age).array());
   }
 
   boolean isFull() {

@@ -1,162 +1,164 @@
 package dev.fermata.core.space.leader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
-import dev.fermata.core.schema.Delta;
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.space.channel.TupleName;
+import dev.fermata.core.space.leader.Undo.Copies;
 import dev.fermata.core.tuple.Patterns;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one page of a snapshot: the current rows, less the deltas above its position. Rows come in
- * the order of their key and their tuple's name, which no commit changes, so a cursor stays good
- * while the channels change under it, and on another replica.
+ * Makes one page of a snapshot: the current rows, less the deltas above its position. It gathers
+ * those deltas a slice at a time, and then merges them with one slice of the stored tuples.
  */
 final class Pager {
-  private static final int MOST_ROWS = 2_000;
-  private static final int MOST_BYTES = 1 << 20;
-  private static final int MOST_EXAMINED = 4_000;
-  private static final int MOST_KEYS = 1_000;
-  private static final Comparator<String> BY_CODE_POINT =
-      Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
-
-  /** Copies of a tuple, which are negative where they undo a put. */
-  private record Copies(ByteString tuple, long count) {
-    Copies plus(Copies other) {
-      return new Copies(tuple, count + other.count);
-    }
-  }
+  private record Changed(String key, ByteString tuple) {}
 
   private final Space space;
+  private final Read read;
   private final Query query;
+  private final Budgets budgets;
   private final Predicate<ByteString> matches;
-  private final int limit;
-  private final Map<String, Map<ByteString, Long>> laterByKey = new LinkedHashMap<>();
+  private final RowId from;
+  private final RecentDeltas.Walk later;
+  private final Undo undo;
   private final Page.Builder page = Page.newBuilder();
-  private int bytes;
-  private int examined;
-
-  private Pager(Space space, Read read) {
-    this.space = space;
-    this.query = read.getQuery();
-    this.matches = Patterns.matcher(query.getPattern());
-    this.limit = Math.clamp(read.getLimit(), 1, MOST_ROWS);
-    space.recent.above(read.getPosition(), query, this::noteLater);
-  }
 
   /** The caller has seen to it that no hold below the position is left. */
-  static Page page(Space space, Read read) {
-    var after = read.getAfter();
-    var pager = new Pager(space, read);
-    if (after.size() < TupleName.BYTES) {
-      pager.fill("", TupleName.FIRST);
-    } else {
-      var name = new TupleName(after.substring(0, TupleName.BYTES));
-      pager.fill(after.substring(TupleName.BYTES).toStringUtf8(), name);
-    }
-    return pager.page.build();
+  Pager(Space space, Read read, Budgets budgets) {
+    this.space = space;
+    this.read = read;
+    this.query = read.getQuery();
+    this.budgets = budgets;
+    this.matches = Patterns.matcher(query.getPattern());
+    var cursor = RowId.ofCursor(read.getAfter());
+    var ownKey = query.getPattern().getChannel().getKeyBytes();
+    this.from = query.getEveryKey() ? cursor : new RowId(ownKey, cursor.name());
+    this.later = space.recent.above(read.getPosition(), query);
+    this.undo = new Undo(from, budgets);
   }
 
-  private void noteLater(Delta delta) {
-    var wanted = query.getPattern().getChannel();
-    var channel = delta.getChannel();
-    if (query.getEveryKey() ? channel.getName().equals(wanted.getName()) : channel.equals(wanted)) {
-      laterByKey
-          .computeIfAbsent(channel.getKey(), _ -> new LinkedHashMap<>())
-          .merge(delta.getTuple(), delta.getChange(), Long::sum);
+  /** Does one slice of work, and returns the page if that has finished it. */
+  @Nullable Page advance() {
+    if (!space.recent.reachBackTo(read.getPosition())) {
+      return page.setExpired(true).build();
     }
+    if (!gatherLaterChanges()) {
+      return null;
+    }
+    var slice = slice();
+    boolean sawAll = query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);
+    if (sawAll && emitBefore(null) && undo.end() instanceof RowId end) {
+      page.setNext(end.cursor());
+    }
+    return page.build();
   }
 
-  private void fill(String fromKey, TupleName fromName) {
-    var channel = query.getPattern().getChannel();
-    if (!query.getEveryKey()) {
-      fillFrom(channel.getKey(), fromName);
-      return;
-    }
-    // A key that has lost its last tuple since the snapshot is known only to the deltas.
-    var keys = new TreeSet<>(BY_CODE_POINT);
-    int most = Math.min(limit + 2, MOST_KEYS);
-    keys.addAll(space.channels.keys(channel.getName(), fromKey, most + 1));
-    keys.addAll(laterByKey.keySet());
-    for (var key : keys.tailSet(fromKey)) {
-      if (most-- == 0) {
-        stopAt(key, TupleName.FIRST);
-        return;
-      }
-      if (!fillFrom(key, key.equals(fromKey) ? fromName : TupleName.FIRST)) {
-        return;
-      }
-    }
+  private Slice slice() {
+    return new Slice(budgets.sliceTuples(), budgets.sliceBytes());
   }
 
-  /** Adds the rows of one key, and says whether that was all of them. */
-  private boolean fillFrom(String key, TupleName from) {
-    var channel = query.getPattern().getChannel().toBuilder().setKey(key);
-    var pattern = query.getPattern().toBuilder().setChannel(channel).build();
-    var rows = undoing(key).tailMap(from, true);
-    space.channels.candidatesByName(
-        pattern,
-        from,
-        (name, stored) -> {
-          if (!emit(key, rows.headMap(name, false))) {
-            return false;
+  /** It adds up before it names the tuples, since naming one may take a hash. */
+  private boolean gatherLaterChanges() {
+    Map<Changed, Long> sums = new LinkedHashMap<>();
+    boolean done =
+        later.advance(
+            slice(),
+            (key, tuple, change) -> sums.merge(new Changed(key, tuple), change, Long::sum));
+    sums.forEach(
+        (changed, sum) -> {
+          if (sum != 0 && matches.test(changed.tuple)) {
+            var row =
+                new RowId(ByteString.copyFromUtf8(changed.key), TupleName.ofTuple(changed.tuple));
+            undo.add(row, changed.tuple, sum);
           }
-          if (++examined > MOST_EXAMINED) {
-            stopAt(key, name);
-            return false;
-          }
-          if (matches.test(stored.getTuple())) {
-            rows.merge(name, new Copies(stored.getTuple(), stored.getCount()), Copies::plus);
-          }
-          return emit(key, rows.headMap(name, true));
         });
-    return page.getNext().isEmpty() && emit(key, rows);
+    return done;
   }
 
-  private NavigableMap<TupleName, Copies> undoing(String key) {
-    var undoing = new TreeMap<TupleName, Copies>();
-
-    for (var later : laterByKey.getOrDefault(key, Map.of()).entrySet()) {
-      var tuple = later.getKey();
-      if (matches.test(tuple)) {
-        undoing.put(TupleName.ofTuple(tuple), new Copies(tuple, -later.getValue()));
+  /** Says whether it got past the last stored tuple. */
+  private boolean fillFromEveryKey(Slice slice) {
+    int most = Math.clamp(read.getLimit() + 2L, 1, budgets.sliceTuples());
+    var name = query.getPattern().getChannel().getName();
+    for (var key : space.channels.keys(name, from.key().toStringUtf8(), most + 1)) {
+      var first = RowId.firstOf(key);
+      if (most-- == 0) {
+        return stopAt(first);
       }
-    }
-    return undoing;
-  }
-
-  /** Moves rows to the page, and says whether they all fitted. */
-  private boolean emit(String key, NavigableMap<TupleName, Copies> rows) {
-    for (var row = rows.pollFirstEntry(); row != null; row = rows.pollFirstEntry()) {
-      var copies = row.getValue();
-      // Only a position that the sequencer never gave out could make a count negative.
-      if (copies.count() <= 0) {
-        continue;
-      }
-      if (page.getRowsCount() == limit || bytes >= MOST_BYTES) {
-        stopAt(key, row.getKey());
+      if (!fillFrom(first.key().equals(from.key()) ? from : first, slice)) {
         return false;
       }
-      page.addRows(Row.newBuilder().setKey(key).setTuple(copies.tuple()).setCount(copies.count()));
-      bytes += key.length() + copies.tuple().size();
     }
     return true;
   }
 
-  private void stopAt(String key, TupleName name) {
-    page.setNext(name.bytes().concat(ByteString.copyFromUtf8(key)));
+  /** Adds the rows of one key, and says whether it got past the last that is stored. */
+  private boolean fillFrom(RowId first, Slice slice) {
+    var channel = query.getPattern().getChannel().toBuilder().setKeyBytes(first.key());
+    var pattern = query.getPattern().toBuilder().setChannel(channel).build();
+    space.channels.candidatesByName(
+        pattern,
+        first.name(),
+        (name, stored) -> {
+          var row = new RowId(first.key(), name);
+          if (slice.isUsedUp() || !undo.covers(row)) {
+            return stopAt(row);
+          }
+          slice.spend(stored.getTuple().size());
+          if (!matches.test(stored.getTuple())) {
+            return true;
+          }
+          undo.rows.merge(row, new Copies(stored.getTuple(), stored.getCount()), Copies::plus);
+          return emitBefore(row) && emitFirst();
+        });
+    return page.getNext().isEmpty();
+  }
+
+  /** Ends the page before this row, or earlier where the later changes are not known. */
+  private boolean stopAt(RowId row) {
+    var end = undo.covers(row) ? row : undo.end();
+    if (emitBefore(end) && end != null) {
+      page.setNext(end.cursor());
+    }
+    return false;
+  }
+
+  /** Moves the rows before this one, or all for null, to the page. Says whether they fitted. */
+  private boolean emitBefore(@Nullable RowId row) {
+    while (!undo.rows.isEmpty() && (row == null || undo.rows.firstKey().compareTo(row) < 0)) {
+      if (!emitFirst()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean emitFirst() {
+    var first = undo.rows.pollFirstEntry();
+    var copies = first.getValue();
+    // Only a position that the sequencer never gave out could make a count negative.
+    if (copies.count() <= 0) {
+      return true;
+    }
+    if (page.getRowsCount() >= Math.max(read.getLimit(), 1)) {
+      page.setNext(first.getKey().cursor());
+      return false;
+    }
+    page.addRows(
+        Row.newBuilder()
+            .setKeyBytes(first.getKey().key())
+            .setTuple(copies.tuple())
+            .setCount(copies.count()));
+    return true;
   }
 }

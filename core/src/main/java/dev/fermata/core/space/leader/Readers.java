@@ -3,18 +3,22 @@ package dev.fermata.core.space.leader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
-import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.space.Bounds;
 import dev.fermata.core.space.Hold;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.space.channel.Slice;
+import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,11 +72,14 @@ final class Readers {
 
   private final Space space;
   private final Agenda agenda;
+  private final LaneScheduler scheduler;
   private final Footprints footprints;
   private final Map<Long, Set<Waiting>> byHold = new HashMap<>();
   private int waiting;
+  private boolean closed;
 
-  Readers(Space space, Agenda agenda, Footprints footprints) {
+  Readers(Space space, Agenda agenda, LaneScheduler scheduler, Footprints footprints) {
+    this.scheduler = scheduler;
     this.space = space;
     this.agenda = agenda;
     this.footprints = footprints;
@@ -89,11 +96,16 @@ final class Readers {
         () -> reply.accept(Checked.newBuilder().setHeldUp(true).build()));
   }
 
-  void read(Read read, Consumer<Page> reply) {
+  void read(Read read, long timeoutMillis, Consumer<Page> reply) {
+    long deadline = agenda.millis() + (timeoutMillis == 0 ? PATIENCE_MILLIS : timeoutMillis);
     footprints.read(read);
     start(
-        mark -> tryRead(read, mark, reply),
+        mark -> tryRead(read, mark, deadline, reply),
         () -> reply.accept(Page.newBuilder().setHeldUp(true).build()));
+  }
+
+  void close() {
+    closed = true;
   }
 
   void released(Hold hold) {
@@ -127,16 +139,34 @@ final class Readers {
     }
   }
 
-  private long tryRead(Read read, long mark, Consumer<Page> reply) {
-    if (!space.recent.reachBackTo(read.getPosition())) {
-      reply.accept(Page.newBuilder().setExpired(true).build());
-      return 0;
-    }
+  private long tryRead(Read read, long mark, long deadline, Consumer<Page> reply) {
     long awaited = space.holds.youngestOverlapping(read.getQuery(), mark);
     if (awaited == 0) {
-      reply.accept(Pager.page(space, read));
+      pageSoon(new Pager(space, read, scheduler.budgets()), read, deadline, reply);
     }
     return awaited;
+  }
+
+  /** Whatever commits meanwhile lies above the read's position, and is undone like the rest. */
+  private void pageSoon(Pager pager, Read read, long deadline, Consumer<Page> reply) {
+    scheduler.submit(
+        Priority.SCAN,
+        ChannelHashes.of(read.getQuery()),
+        Math.max(1, deadline - agenda.millis()),
+        read.getSerializedSize(),
+        permit -> {
+          permit.release();
+          if (closed) {
+            return;
+          }
+          var page = pager.advance();
+          if (page == null) {
+            pageSoon(pager, read, deadline, reply);
+          } else {
+            reply.accept(page);
+          }
+        },
+        _ -> reply.accept(Page.newBuilder().setOverloaded(true).build()));
   }
 
   /** Without a position nobody can tell which holds count, so a claim must be sure either way. */
@@ -160,7 +190,7 @@ final class Readers {
       reply.accept(Checked.newBuilder().setExpired(true).build());
       return 0;
     }
-    var later = changesAbove(check);
+    var later = new Later(check.getPosition());
     var checked = Checked.newBuilder();
     for (int i = 0; i < check.getClaimsCount(); i++) {
       var pattern = check.getClaims(i).getPattern();
@@ -183,28 +213,29 @@ final class Readers {
     return 0;
   }
 
-  private Later changesAbove(Check check) {
-    var later = new Later(new HashMap<>());
-    for (var claim : check.getClaimsList()) {
-      later
-          .byChannel()
-          .computeIfAbsent(claim.getPattern().getChannel(), _ -> new LinkedHashMap<>());
-    }
-    space.recent.above(check.getPosition(), later::add);
-    return later;
-  }
+  /** The net changes that were committed above a position, on the channels that are asked about. */
+  private final class Later {
+    private final Position position;
+    private final Map<ChannelId, Map<ByteString, Long>> byChannel = new HashMap<>();
 
-  /** The net changes that were committed above a position, on the channels that matter. */
-  private record Later(Map<ChannelId, Map<ByteString, Long>> byChannel) {
-    void add(Delta delta) {
-      var changes = byChannel.get(delta.getChannel());
-      if (changes != null) {
-        changes.merge(delta.getTuple(), delta.getChange(), Long::sum);
-      }
+    Later(Position position) {
+      this.position = position;
+    }
+
+    private Map<ByteString, Long> changesTo(ChannelId channel) {
+      var changes = new LinkedHashMap<ByteString, Long>();
+      var query = Query.newBuilder().setPattern(Patterns.any(channel)).build();
+      var _ =
+          space
+              .recent
+              .above(position, query)
+              .advance(
+                  Slice.unlimited(), (_, tuple, change) -> changes.merge(tuple, change, Long::sum));
+      return changes;
     }
 
     long net(Pattern pattern) {
-      var changes = byChannel.getOrDefault(pattern.getChannel(), Map.of());
+      var changes = byChannel.computeIfAbsent(pattern.getChannel(), this::changesTo);
       if (changes.isEmpty() || Patterns.isExact(pattern)) {
         return changes.getOrDefault(pattern.getExact(), 0L);
       }

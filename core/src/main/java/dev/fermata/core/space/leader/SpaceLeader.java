@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Router;
@@ -42,16 +43,22 @@ public final class SpaceLeader {
   private final Deque<Release> releases = new ArrayDeque<>();
   private boolean closed;
 
-  public SpaceLeader(Space space, Loop loop, Router router, Sequencer sequencer, Host host) {
+  public SpaceLeader(
+      Space space,
+      Loop loop,
+      LaneScheduler scheduler,
+      Router router,
+      Sequencer sequencer,
+      Host host) {
     var events = new Events();
     this.space = space;
     this.loop = loop;
     this.host = host;
     this.agenda = new Agenda(loop);
-    this.indexer = new Indexer(space.channels, host);
-    this.finder = new Finder(space, agenda);
+    this.indexer = new Indexer(space.channels, scheduler, host);
+    this.finder = new Finder(space, agenda, scheduler.budgets());
     this.footprints = new Footprints(sequencer);
-    this.readers = new Readers(space, agenda, footprints);
+    this.readers = new Readers(space, agenda, scheduler, footprints);
     this.watchers = new Watchers(space, agenda);
     this.subscribers = new Subscribers(watchers, agenda, loop);
     this.inquiries = new Inquiries(space.holds, agenda, router, events);
@@ -59,8 +66,9 @@ public final class SpaceLeader {
     space.observe(events);
   }
 
-  public void serve(SpaceRequest request, Consumer<SpaceResponse> reply) {
-    indexer.whenReadyFor(request, () -> answer(request, reply));
+  /** A read is refused if it cannot be served within the timeout, unless that is 0. */
+  public void serve(SpaceRequest request, long timeoutMillis, Consumer<SpaceResponse> reply) {
+    indexer.whenReadyFor(request, () -> answer(request, timeoutMillis, reply));
   }
 
   /** A backup reads everything, at a position that is not known when it begins. */
@@ -77,10 +85,11 @@ public final class SpaceLeader {
     closed = true;
     space.observe(Space.NOBODY);
     agenda.close();
+    readers.close();
     inquiries.close();
   }
 
-  private void answer(SpaceRequest request, Consumer<SpaceResponse> reply) {
+  private void answer(SpaceRequest request, long timeoutMillis, Consumer<SpaceResponse> reply) {
     var response = SpaceResponse.newBuilder();
     switch (request.getKindCase()) {
       case FIND -> reply.accept(response.setFound(finder.find(request.getFind())).build());
@@ -93,7 +102,9 @@ public final class SpaceLeader {
           host.confirm(
               () ->
                   readers.read(
-                      request.getRead(), it -> reply.accept(response.setPage(it).build())));
+                      request.getRead(),
+                      timeoutMillis,
+                      it -> reply.accept(response.setPage(it).build())));
       case SUBSCRIBE ->
           reply.accept(
               response.setSubscription(subscribers.update(request.getSubscribe())).build());

@@ -2,6 +2,9 @@ package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Lanes;
@@ -41,6 +44,7 @@ public final class Rig {
   public final VirtualLoop loop;
   public final Router router;
   public final Snapshots snapshots;
+  final LaneScheduler scheduler;
 
   /** What the homes will tell an inquiry. */
   final Map<AttemptId, Decision> decided = new HashMap<>();
@@ -61,7 +65,7 @@ public final class Rig {
       this.group = Groups.ofShard(shard);
       this.store = store;
       this.space = new Space(store);
-      this.leader = new SpaceLeader(space, loop, router, Rig.this::nextPosition, this);
+      this.leader = new SpaceLeader(space, loop, scheduler, router, Rig.this::nextPosition, this);
       router.host(group, this::serve);
     }
 
@@ -75,7 +79,10 @@ public final class Rig {
         reply.accept(
             response.setDecisions(Decisions.newBuilder().addAllDecisions(known.toList())).build());
       } else {
-        leader.serve(request.getSpace(), it -> reply.accept(response.setSpace(it).build()));
+        leader.serve(
+            request.getSpace(),
+            request.getTimeoutMillis(),
+            it -> reply.accept(response.setSpace(it).build()));
       }
     }
 
@@ -98,10 +105,15 @@ public final class Rig {
   }
 
   public Rig(long seed, int shards) {
+    this(seed, shards, Budgets.DEFAULT);
+  }
+
+  public Rig(long seed, int shards, Budgets budgets) {
     loop = new VirtualLoop(seed);
     router =
         new Router(Owner.newBuilder().setNode("n1").build(), Lanes.ONE, 0, loop, new NoPeers());
-    snapshots = new Snapshots(router, loop, this::nextPosition);
+    scheduler = new LaneScheduler(0, loop, budgets, Monitor.NONE);
+    snapshots = new Snapshots(router, loop, scheduler, this::nextPosition);
     var view = View.newBuilder().setVersion(1);
     for (int group = 0; group <= shards; group++) {
       view.addGroupsBuilder().addReplicas("n1");

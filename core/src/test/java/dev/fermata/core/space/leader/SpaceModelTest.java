@@ -3,12 +3,17 @@ package dev.fermata.core.space.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Query;
@@ -33,8 +38,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random commands against {@link NaiveSpace}. Indexes are built at random moments. The follower has
- * a cache of two channels, and keeps being rebuilt from its last save and the log.
+ * Random commands against {@link NaiveSpace}. Indexes and counters are built at random moments, and
+ * most seeds have tiny slices. The follower has a cache of two channels, and keeps being rebuilt
+ * from its last save and the log.
  */
 class SpaceModelTest {
   static LongStream seeds() {
@@ -64,10 +70,12 @@ class SpaceModelTest {
     final Set<Verdict> verdicts = new HashSet<>();
     private final Random random;
     private final RandomTerms terms;
+    private final Budgets budgets;
     private final NaiveSpace model = new NaiveSpace();
     private final Space leader = new Space(new CountingStore());
     private final List<Logged> sinceSave = new ArrayList<>();
     private final List<Prepare> prepares = new ArrayList<>();
+    private final List<Pattern> counted = new ArrayList<>();
     private final Map<AttemptId, Position> positions = new HashMap<>();
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final Deque<OpenRead> reads = new ArrayDeque<>();
@@ -79,6 +87,7 @@ class SpaceModelTest {
 
     Run(long seed) {
       random = new Random(seed);
+      budgets = Terms.slicesOf(List.of(1, 7, 512).get((int) (seed % 3)));
       terms = new RandomTerms(random, List.of(2, 12, 300, 5_000).get((int) (seed % 4)));
       snapshots.add(new Snapshot(Terms.position(++lastPosition), 0));
     }
@@ -178,9 +187,24 @@ class SpaceModelTest {
     }
 
     private void extendAnIndex() {
-      var index = leader.channels.lackingIndex(terms.pattern());
+      var pattern = terms.pattern();
+      var index = leader.channels.lackingIndex(pattern, false);
+      var counter = leader.channels.lackingCounter(pattern, 1, 1);
       if (index != null) {
         apply(SpaceCommand.newBuilder().setExtendIndex(index).build());
+      }
+      if (counter != null) {
+        counted.add(pattern);
+      }
+      for (var known : counted.subList(Math.max(0, counted.size() - 3), counted.size())) {
+        if (leader.channels.lackingCounter(known, 1, 1) instanceof ExtendIndex step) {
+          var sized = step.toBuilder().setMaxTuples(1 + random.nextInt(30)).setMaxBytes(1 << 20);
+          apply(SpaceCommand.newBuilder().setExtendIndex(sized).build());
+        }
+      }
+      for (var known : counted) {
+        assertThat(eitherReplica().channels.count(known))
+            .isEqualTo(NaiveSpace.count(model.counts, known));
       }
     }
 
@@ -214,7 +238,7 @@ class SpaceModelTest {
       var find = Find.newBuilder().setPattern(terms.pattern()).setCopies(random.nextInt(20));
       var rows = new ArrayList<Row>();
       do {
-        var found = new Finder(eitherReplica(), agenda()).find(find.build());
+        var found = new Finder(eitherReplica(), agenda(), budgets).find(find.build());
         rows.addAll(found.getRowsList());
         find.setAfter(found.getNext());
       } while (!find.getAfter().isEmpty());
@@ -228,7 +252,9 @@ class SpaceModelTest {
       var claim = claimNear(model.at(snapshot.position()));
       var check = Check.newBuilder().setPosition(snapshot.position()).addClaims(claim).build();
       var answers = new ArrayList<Checked>();
-      new Readers(eitherReplica(), agenda(), new Footprints(_ -> {})).check(check, answers::add);
+      var scheduler = new LaneScheduler(0, new VirtualLoop(0), budgets, Monitor.NONE);
+      new Readers(eitherReplica(), agenda(), scheduler, new Footprints(_ -> {}))
+          .check(check, answers::add);
       if (!answers.isEmpty() && !hasExpired(snapshot, answers.getFirst().getExpired())) {
         settleBelow(snapshot);
         long count = NaiveSpace.count(model.at(snapshot.position()), claim.getPattern());
@@ -254,7 +280,18 @@ class SpaceModelTest {
       }
       int limit = 1 + random.nextInt(2 + model.counts.size() / 4);
       var read = Read.newBuilder().setPosition(position).setQuery(open.query()).setLimit(limit);
-      var page = Pager.page(space, read.setAfter(open.after()).build());
+      var pager = new Pager(space, read.setAfter(open.after()).build(), budgets);
+      var page = pager.advance();
+      for (; page == null; page = pager.advance()) {
+        // Commits come between the slices too.
+        if (random.nextInt(8) == 0) {
+          prepare();
+          settle();
+        }
+      }
+      if (hasExpired(open.snapshot(), page.getExpired())) {
+        return;
+      }
       assertThat(page.getRowsCount()).isLessThanOrEqualTo(limit);
       open.rows().addAll(page.getRowsList());
       if (page.getNext().isEmpty()) {

@@ -2,6 +2,7 @@ package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoreWorkTest {
   private final CountingStore store = new CountingStore();
   private final Space space = new Space(store);
-  private final Finder finder = new Finder(space, new Agenda(new VirtualLoop(0)));
+  private final Finder finder = new Finder(space, new Agenda(new VirtualLoop(0)), Budgets.DEFAULT);
   private long commits;
 
   @Test
@@ -133,7 +134,7 @@ class StoreWorkTest {
   }
 
   private boolean extendIndex(Pattern pattern) {
-    var step = space.channels.lackingIndex(pattern);
+    var step = space.channels.lackingIndex(pattern, false);
     if (step != null) {
       space.apply(SpaceCommand.newBuilder().setExtendIndex(step).build(), 0);
     }

@@ -1,6 +1,7 @@
 package dev.fermata.core.space.leader;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
@@ -78,5 +79,18 @@ public final class Terms {
 
   static SpaceCommand lowWater(AttemptId attempt) {
     return SpaceCommand.newBuilder().setSettle(Settle.newBuilder().setLowWater(attempt)).build();
+  }
+
+  /** The usual budgets, but with slices of this many tuples. */
+  public static Budgets slicesOf(int tuples) {
+    var usual = Budgets.DEFAULT;
+    return new Budgets(
+        usual.minLimit(),
+        usual.restingLimit(),
+        usual.maxLimit(),
+        usual.queueBytes(),
+        tuples,
+        usual.sliceBytes(),
+        usual.readBytes());
   }
 }

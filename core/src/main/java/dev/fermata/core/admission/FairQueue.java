@@ -1,0 +1,129 @@
+package dev.fermata.core.admission;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The waiting tasks of one class. Flows are served round-robin (Nagle, RFC 970), and each in order
+ * of arrival. A flow that has its share in progress is passed over.
+ */
+final class FairQueue {
+  /** Exists while it has a task that waits or is in progress. */
+  static final class Flow {
+    private final int key;
+    private final Queue<Task> waiting = new ArrayDeque<>(2);
+    private int inProgress;
+
+    private Flow(int key) {
+      this.key = key;
+    }
+  }
+
+  final Priority priority;
+  private final Map<Integer, Flow> flows = new HashMap<>();
+
+  /** Each flow with a waiting task is in just one of these two. */
+  private final SequencedSet<Flow> ready = new LinkedHashSet<>();
+
+  private final SequencedSet<Flow> atShare = new LinkedHashSet<>();
+
+  /** Each waiting task is in just one of these two, oldest first. */
+  private final SequencedSet<Task> refusable = new LinkedHashSet<>();
+
+  private final SequencedSet<Task> promised = new LinkedHashSet<>();
+  private long refusableBytes;
+
+  FairQueue(Priority priority) {
+    this.priority = priority;
+  }
+
+  int size() {
+    return refusable.size() + promised.size();
+  }
+
+  long refusableBytes() {
+    return refusableBytes;
+  }
+
+  @Nullable Task oldestRefusable() {
+    return refusable.isEmpty() ? null : refusable.getFirst();
+  }
+
+  boolean hasTaskFromBefore(long millis) {
+    return (!promised.isEmpty() && promised.getFirst().arrivedAtMillis < millis)
+        || (!refusable.isEmpty() && refusable.getFirst().arrivedAtMillis < millis);
+  }
+
+  void add(int key, long now, Consumer<Permit> work, Task.@Nullable Refusable terms) {
+    var flow = flows.computeIfAbsent(key, Flow::new);
+    var task = new Task(flow, now, work, terms);
+    if (flow.waiting.isEmpty()) {
+      ready.add(flow);
+    }
+    flow.waiting.add(task);
+    (terms == null ? promised : refusable).add(task);
+    refusableBytes += terms == null ? 0 : terms.bytes();
+  }
+
+  /** Takes the next task of a flow with fewer than {@code share} in progress, and counts it so. */
+  @Nullable Task start(double share) {
+    while (!ready.isEmpty()) {
+      var flow = ready.removeFirst();
+      if (flow.inProgress >= share) {
+        atShare.add(flow);
+        continue;
+      }
+      var task = flow.waiting.remove();
+      flow.inProgress++;
+      if (!flow.waiting.isEmpty()) {
+        ready.add(flow);
+      }
+      unlist(task);
+      return task;
+    }
+    return null;
+  }
+
+  void finished(Flow flow) {
+    flow.inProgress--;
+    if (atShare.remove(flow)) {
+      ready.add(flow);
+    }
+    forgetIfIdle(flow);
+  }
+
+  /** Takes out a task that will not be started. */
+  void remove(Task task) {
+    var flow = task.flow;
+    flow.waiting.remove(task);
+    unlist(task);
+    if (flow.waiting.isEmpty()) {
+      ready.remove(flow);
+      atShare.remove(flow);
+      forgetIfIdle(flow);
+    }
+  }
+
+  /** The share has changed, so all flows are to be tried again. */
+  void reconsider() {
+    ready.addAll(atShare);
+    atShare.clear();
+  }
+
+  private void unlist(Task task) {
+    (task.refusable == null ? promised : refusable).remove(task);
+    refusableBytes -= task.refusable == null ? 0 : task.refusable.bytes();
+  }
+
+  private void forgetIfIdle(Flow flow) {
+    if (flow.inProgress == 0 && flow.waiting.isEmpty()) {
+      flows.remove(flow.key);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.fermata.core.admission;
+
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.tuple.ChannelHashes;
+import java.util.List;
+
+/**
+ * Names the flow that a task belongs to. As in fair queueing, a flow is a hash: that of the first
+ * channel that the work depends on, so that a crowd for one item is one flow.
+ */
+public final class Flows {
+  /** For work that depends on no channel. */
+  public static final int NONE = 0;
+
+  private Flows() {}
+
+  public static int of(List<Claim> claims) {
+    return claims.isEmpty() ? NONE : ChannelHashes.of(claims.getFirst().getPattern().getChannel());
+  }
+
+  public static int of(Part part) {
+    return part.getClaimsCount() == 0 && part.getDeltasCount() > 0
+        ? ChannelHashes.of(part.getDeltas(0).getChannel())
+        : of(part.getClaimsList());
+  }
+
+  /** A workflow that depends on no channel is a flow of its own. */
+  public static int of(String workflow, int flow) {
+    return flow == NONE ? workflow.hashCode() : flow;
+  }
+}

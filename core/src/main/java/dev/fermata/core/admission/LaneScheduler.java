@@ -1,0 +1,282 @@
+package dev.fermata.core.admission;
+
+import dev.fermata.core.port.DamagedStoreException;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Decides which of a lane's waiting work runs next, and which is refused. It serves the {@link
+ * Priority classes} in order, and the {@link Flows flows} of a class in turn. While there is room,
+ * a task runs in the turn of the event loop in which it was submitted.
+ *
+ * <p>There is room while the work in progress is below the {@link ConcurrencyLimit}, and the turn's
+ * time slice is not used up. New work is refused by its time in the queue, as in CoDel (Nichols and
+ * Jacobson) in the form that Maurer gives for servers in "Fail at Scale": a burst may wait for
+ * long, but a queue that does not drain is kept short.
+ *
+ * <p>Invariant: each task is either started or refused, exactly once. See journal/scheduler.md.
+ */
+public final class LaneScheduler {
+  /** How long queued work may keep the sockets waiting, and with them replication. */
+  private static final long TIME_SLICE_MICROS = 1_000;
+
+  /** What these give rise to is done before more are started, and uses the same time slice. */
+  private static final int TASKS_IN_A_BATCH = 8;
+
+  /**
+   * Work that takes longer waits for something other than this lane, such as a shard without a
+   * leader. Its permit lapses, so that it cannot keep other work out.
+   */
+  private static final long PERMIT_MILLIS = 250;
+
+  /** New work is held back while accepted work has waited for this long. */
+  private static final long BACKLOG_MILLIS = 1_000;
+
+  /** A queue that does not drain allows only this fraction of its class's longest wait. */
+  private static final int STANDING_QUEUE_DIVISOR = 20;
+
+  /** About what a waiting request holds besides its message. */
+  private static final int TASK_BYTES = 1_024;
+
+  private final class Lease implements Permit {
+    final FairQueue queue;
+    final FairQueue.Flow flow;
+    final long lapsesAt;
+
+    Lease(FairQueue queue, FairQueue.Flow flow, long lapsesAt) {
+      this.queue = queue;
+      this.flow = flow;
+      this.lapsesAt = lapsesAt;
+    }
+
+    @Override
+    public void release() {
+      if (inProgress.remove(this)) {
+        queue.finished(flow);
+        serveSoon();
+      }
+    }
+  }
+
+  private final Loop loop;
+  private final Budgets budgets;
+  private final ConcurrencyLimit limit;
+  private final Refusals refusals;
+  private final List<FairQueue> queues = Stream.of(Priority.values()).map(FairQueue::new).toList();
+
+  /** Oldest first. */
+  private final SequencedSet<Lease> inProgress = new LinkedHashSet<>();
+
+  private int waiting;
+  private boolean serving;
+  private boolean timerIsSet;
+
+  public LaneScheduler(int lane, Loop loop, Budgets budgets, Monitor monitor) {
+    this.loop = loop;
+    this.budgets = budgets;
+    this.limit = new ConcurrencyLimit(budgets, loop.millis());
+    this.refusals = new Refusals(lane, loop, monitor);
+  }
+
+  public Budgets budgets() {
+    return budgets;
+  }
+
+  /** Queues work that is never refused. Whoever submits it must bound how much there is. */
+  public void submit(Priority priority, int flow, Consumer<Permit> work) {
+    queues.get(priority.ordinal()).add(flow, loop.millis(), work, null);
+    waiting++;
+    serveSoon();
+  }
+
+  /**
+   * Queues work for a sender who can be told to ask again.
+   *
+   * @param timeoutMillis how much longer the sender waits. 0 is for ever, and never refused
+   * @param bytes the size of the request
+   * @param refused is called in place of the work, perhaps before this returns
+   */
+  public void submit(
+      Priority priority,
+      int flow,
+      long timeoutMillis,
+      int bytes,
+      Consumer<Permit> work,
+      Consumer<Cause> refused) {
+    var queue = queues.get(priority.ordinal());
+    if (timeoutMillis <= 0) {
+      submit(priority, flow, work);
+    } else if (queue.refusableBytes() >= budgets.queueBytes()) {
+      refusals.count(priority, Cause.QUEUE_FULL);
+      refused.accept(Cause.QUEUE_FULL);
+    } else {
+      long now = loop.millis();
+      var terms = new Task.Refusable(now + timeoutMillis, bytes + TASK_BYTES, refused);
+      queue.add(flow, now, work, terms);
+      waiting++;
+      serveSoon();
+    }
+  }
+
+  /** Runs one slice of long work when the lane has nothing more urgent. It is never refused. */
+  public void slice(int flow, Runnable slice) {
+    submit(
+        Priority.SCAN,
+        flow,
+        permit -> {
+          permit.release();
+          slice.run();
+        });
+  }
+
+  /** Counts a refusal by the bound of some queue that lies beyond this one. */
+  public void countRefusal(Priority priority, Cause cause) {
+    refusals.count(priority, cause);
+  }
+
+  public int waiting() {
+    return waiting;
+  }
+
+  public int limit() {
+    return (int) limit.value();
+  }
+
+  public boolean isOverloaded() {
+    return refusals.isOverloaded();
+  }
+
+  private void serveSoon() {
+    if (!serving && waiting > 0) {
+      serving = true;
+      loop.soon(() -> serve(loop.micros(), 0));
+    }
+  }
+
+  /**
+   * Serves a batch of the time slice that began at the given time.
+   *
+   * @param gapMicros how long the event loop took over other work before this slice. Accepted work
+   *     may take as long, or a flood of requests that are only refused would starve it
+   */
+  private void serve(long beganAtMicros, long gapMicros) {
+    long now = loop.millis();
+    followLimit(now);
+    for (int i = 0; i < TASKS_IN_A_BATCH; i++) {
+      long usedMicros = loop.micros() - beganAtMicros;
+      boolean extended = usedMicros >= TIME_SLICE_MICROS;
+      if (waiting == 0) {
+        serving = false;
+        return;
+      }
+      if (extended && (usedMicros >= gapMicros || !serveOne(now, true))) {
+        yieldToLoop();
+        return;
+      }
+      if (!extended && !serveOne(now, false)) {
+        awaitRoom();
+        return;
+      }
+    }
+    loop.soon(() -> serve(beganAtMicros, gapMicros));
+  }
+
+  private void yieldToLoop() {
+    long yieldedAtMicros = loop.micros();
+    loop.after(
+        0,
+        () -> {
+          long micros = loop.micros();
+          serve(micros, micros - yieldedAtMicros);
+        });
+  }
+
+  /** Waits for a permit's release, or else for what time brings: lapses, steps and refusals. */
+  private void awaitRoom() {
+    serving = false;
+    if (!timerIsSet) {
+      timerIsSet = true;
+      loop.after(
+          ConcurrencyLimit.STEP_MILLIS,
+          () -> {
+            timerIsSet = false;
+            serveSoon();
+          });
+    }
+  }
+
+  private void followLimit(long now) {
+    if (limit.step(now, loop.lagMillis())) {
+      queues.forEach(FairQueue::reconsider);
+    }
+    while (!inProgress.isEmpty() && inProgress.getFirst().lapsesAt <= now) {
+      inProgress.getFirst().release();
+    }
+  }
+
+  /** Starts or refuses one task, unless none can be. */
+  private boolean serveOne(long now, boolean acceptedWorkOnly) {
+    boolean backlogged = false;
+    for (var queue : queues) {
+      var priority = queue.priority;
+      if (queue.size() == 0) {
+        continue;
+      }
+      if (refuseOldest(queue, now)) {
+        return true;
+      }
+      boolean mustWait =
+          (backlogged && priority.isNewWork()) || (acceptedWorkOnly && !priority.isAcceptedWork());
+      if (!mustWait && start(queue, now)) {
+        return true;
+      }
+      backlogged |= priority.isAcceptedWork() && queue.hasTaskFromBefore(now - BACKLOG_MILLIS);
+    }
+    return false;
+  }
+
+  private boolean start(FairQueue queue, long now) {
+    boolean hasRoom = inProgress.size() < queue.priority.laneShare * limit.value();
+    var task = hasRoom ? queue.start(queue.priority.flowShare * limit.value()) : null;
+    if (task == null) {
+      limit.heldWorkBack();
+      return false;
+    }
+    waiting--;
+    var lease = new Lease(queue, task.flow, now + PERMIT_MILLIS);
+    inProgress.add(lease);
+    try {
+      task.work.accept(lease);
+    } catch (DamagedStoreException damage) {
+      // Only the shard whose state is damaged stops. The permit lapses.
+      damage.stopMachine();
+    }
+    return true;
+  }
+
+  private boolean refuseOldest(FairQueue queue, long now) {
+    var task = queue.oldestRefusable();
+    if (task == null || task.refusable == null) {
+      return false;
+    }
+    var priority = queue.priority;
+    long maxWaitMillis =
+        priority.maxWaitMillis
+            / (refusals.hasStandingQueue(priority, now) ? STANDING_QUEUE_DIVISOR : 1);
+    boolean expired = now >= task.refusable.deadlineMillis();
+    if (!expired && (priority.isAcceptedWork() || now - task.arrivedAtMillis <= maxWaitMillis)) {
+      return false;
+    }
+    var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;
+    queue.remove(task);
+    waiting--;
+    refusals.count(priority, cause);
+    task.refusable.refused().accept(cause);
+    return true;
+  }
+}

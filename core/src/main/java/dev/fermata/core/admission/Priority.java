@@ -1,0 +1,59 @@
+package dev.fermata.core.admission;
+
+import java.util.Locale;
+
+/**
+ * The classes of work that a lane queues, in the order in which it serves them. Replication,
+ * decisions, settles, appends and all responses come before them, and are never queued.
+ *
+ * <p>Each class starts tasks only while all work in progress is below its multiple of the one
+ * {@link ConcurrencyLimit}. So as a lane fills, reads stop first, then starts, and commits never.
+ */
+public enum Priority {
+  /** A prepare or a check, for a workflow that is running. */
+  COMMIT(Double.POSITIVE_INFINITY, 0.5, 0),
+  /** An outside service's answer, until it is durable. */
+  ANSWER(4, 0.25, 0),
+  /** A workflow that has been woken, until it waits again or ends. */
+  RESUME(2, 0.25, 0),
+  /** A new workflow or transaction, until it is durable. */
+  START(1, 0.25, 2_000),
+  /** One slice of long work, such as a page of a read. It is over when its task returns. */
+  SCAN(Double.POSITIVE_INFINITY, 0.25, 1_000),
+  /** A client's read, until it is answered. */
+  READ(0.75, 0.25, 1_000);
+
+  /** The multiple of the limit at which this class stops. */
+  final double laneShare;
+
+  /** The multiple of the limit that one flow of this class may have in progress. */
+  final double flowShare;
+
+  /**
+   * The longest that a refusable task waits on a lane that is not overloaded. It is long enough to
+   * ride out a burst, an election or code that is not yet compiled. 0 for accepted work, which
+   * waits until its deadline.
+   */
+  final long maxWaitMillis;
+
+  Priority(double laneShare, double flowShare, long maxWaitMillis) {
+    this.laneShare = laneShare;
+    this.flowShare = flowShare;
+    this.maxWaitMillis = maxWaitMillis;
+  }
+
+  /** Whether this is work for a workflow that the cluster has already taken on. */
+  boolean isAcceptedWork() {
+    return maxWaitMillis == 0;
+  }
+
+  /** Whether a task of this class brings the cluster more work. */
+  boolean isNewWork() {
+    return this == START || this == READ;
+  }
+
+  /** Its name in logs and metrics. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

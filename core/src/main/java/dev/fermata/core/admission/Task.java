@@ -1,0 +1,30 @@
+package dev.fermata.core.admission;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Work that waits in a {@link FairQueue}. */
+final class Task {
+  /**
+   * What makes a task refusable.
+   *
+   * @param bytes the memory that it holds while it waits
+   */
+  record Refusable(long deadlineMillis, int bytes, Consumer<Cause> refused) {}
+
+  final FairQueue.Flow flow;
+  final long arrivedAtMillis;
+  final Consumer<Permit> work;
+  final @Nullable Refusable refusable;
+
+  Task(
+      FairQueue.Flow flow,
+      long arrivedAtMillis,
+      Consumer<Permit> work,
+      @Nullable Refusable refusable) {
+    this.flow = flow;
+    this.arrivedAtMillis = arrivedAtMillis;
+    this.work = work;
+    this.refusable = refusable;
+  }
+}

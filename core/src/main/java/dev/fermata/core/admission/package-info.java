@@ -1,0 +1,5 @@
+/**
+ * Admission control: all that delays or refuses work on a lane. Start at {@link
+ * dev.fermata.core.admission.LaneScheduler}. Knows nothing of what the work is.
+ */
+package dev.fermata.core.admission;

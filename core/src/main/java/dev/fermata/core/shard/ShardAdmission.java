@@ -1,0 +1,124 @@
+package dev.fermata.core.shard;
+
+import dev.fermata.core.admission.Cause;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.route.Server;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.ChannelHashes;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/**
+ * Gives each request to a shard's leader its class and flow in the lane's scheduler. Settles,
+ * appends, long polls and the like are served at once: they end work, or cost nothing while they
+ * wait.
+ */
+final class ShardAdmission implements Server {
+  /** The bound of the log's queue, for the requests that can be refused. */
+  private static final long MAX_BACKLOG_BYTES = 4 << 20;
+
+  private static final Response OVERLOADED =
+      Response.newBuilder()
+          .setHome(HomeResponse.newBuilder().setRefusal(HomeResponse.Refusal.OVERLOADED))
+          .build();
+
+  private final LaneScheduler scheduler;
+  private final Log<?, ?> log;
+  private final ToIntFunction<String> flowOfWorkflow;
+  private final Server leader;
+  private boolean closed;
+
+  ShardAdmission(
+      LaneScheduler scheduler, Log<?, ?> log, ToIntFunction<String> flowOfWorkflow, Server leader) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.flowOfWorkflow = flowOfWorkflow;
+    this.leader = leader;
+  }
+
+  @Override
+  public void serve(Request request, Consumer<Response> reply) {
+    switch (request.getKindCase()) {
+      case HOME -> serve(request.getHome(), request, reply);
+      case SPACE -> serve(request.getSpace(), request, reply);
+      case INSPECT -> queue(Priority.SCAN, Flows.NONE, request, reply);
+      default -> leader.serve(request, reply);
+    }
+  }
+
+  /** What is still queued will be dropped. The router sends its askers to the next leader. */
+  void close() {
+    closed = true;
+  }
+
+  private void serve(HomeRequest home, Request request, Consumer<Response> reply) {
+    switch (home.getKindCase()) {
+      case INPUT -> {
+        int flow = flowOfWorkflow.applyAsInt(home.getInput().getWorkflow());
+        queueRefusable(Priority.ANSWER, flow, request, reply);
+      }
+      case START ->
+          queueRefusable(Priority.START, home.getStart().getWorkflow().hashCode(), request, reply);
+      // All children of one type are one flow, so however they multiply, clients get their turns.
+      case CHILD -> queue(Priority.START, home.getChild().getType().hashCode(), request, reply);
+      default -> leader.serve(request, reply);
+    }
+  }
+
+  /** A read is queued later, by the space's leader, when the holds that it waits for are gone. */
+  private void serve(SpaceRequest space, Request request, Consumer<Response> reply) {
+    if (space.hasPrepare()) {
+      queue(Priority.COMMIT, Flows.of(space.getPrepare().getPart()), request, reply);
+    } else if (space.hasCheck()) {
+      queue(Priority.COMMIT, Flows.of(space.getCheck().getClaimsList()), request, reply);
+    } else if (!space.getFind().getAfter().isEmpty()) {
+      int flow = ChannelHashes.of(space.getFind().getPattern().getChannel());
+      queue(Priority.SCAN, flow, request, reply);
+    } else {
+      leader.serve(request, reply);
+    }
+  }
+
+  private void queue(Priority priority, int flow, Request request, Consumer<Response> reply) {
+    scheduler.submit(
+        priority,
+        flow,
+        permit -> {
+          if (closed) {
+            permit.release();
+          } else {
+            leader.serve(request, permit.releasing(reply));
+          }
+        });
+  }
+
+  private void queueRefusable(
+      Priority priority, int flow, Request request, Consumer<Response> reply) {
+    long timeoutMillis = request.getTimeoutMillis();
+    scheduler.submit(
+        priority,
+        flow,
+        timeoutMillis,
+        request.getSerializedSize(),
+        permit -> {
+          // Answers may fill it further than starts, so they are the last to be refused.
+          long maxBytes = priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
+          if (closed) {
+            permit.release();
+          } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
+            scheduler.countRefusal(priority, Cause.LOG_FULL);
+            permit.releasing(reply).accept(OVERLOADED);
+          } else {
+            leader.serve(request, permit.releasing(reply));
+          }
+        },
+        _ -> reply.accept(OVERLOADED));
+  }
+}

@@ -1,0 +1,97 @@
+package dev.fermata.core.space.channel;
+
+import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.StoredCounter;
+import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Patterns;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+
+/**
+ * The counts of those patterns of a large channel that match too many tuples to be counted in one
+ * task. Each is a materialized view: built a step at a time, oldest tuple first, and then kept up
+ * to date by every change. The oldest make way for new ones, and are built again when needed.
+ */
+final class Counters {
+  private static final int MAX_COUNTERS = 64;
+
+  /** They are stored in their channel's record. */
+  private static final int MAX_BYTES = 64 << 10;
+
+  /**
+   * Invariant: it has the matching copies of all tuples whose age is below {@code coveredBelow}.
+   */
+  static final class Counter {
+    private final Predicate<Json> matches;
+    private final int bytes;
+    long coveredBelow;
+    long count;
+
+    private Counter(StoredCounter record) {
+      var pattern = Pattern.newBuilder().addAllConditions(record.getConditionsList()).build();
+      this.matches = Patterns.conditions(pattern);
+      this.bytes = pattern.getSerializedSize();
+      this.coveredBelow = record.getCoveredBelow();
+      this.count = record.getCount();
+    }
+  }
+
+  private final SequencedMap<List<Condition>, Counter> byConditions = new LinkedHashMap<>(2);
+
+  Counters(List<StoredCounter> records) {
+    records.forEach(record -> byConditions.put(record.getConditionsList(), new Counter(record)));
+  }
+
+  List<StoredCounter> records() {
+    return byConditions.entrySet().stream()
+        .map(
+            entry ->
+                StoredCounter.newBuilder()
+                    .addAllConditions(entry.getKey())
+                    .setCoveredBelow(entry.getValue().coveredBelow)
+                    .setCount(entry.getValue().count)
+                    .build())
+        .toList();
+  }
+
+  /** Empty unless the pattern has a counter that is complete. */
+  OptionalLong count(Pattern pattern) {
+    var counter = byConditions.isEmpty() ? null : byConditions.get(pattern.getConditionsList());
+    return counter != null && counter.coveredBelow == FieldIndex.ALL
+        ? OptionalLong.of(counter.count)
+        : OptionalLong.empty();
+  }
+
+  void changed(StoredTuple stored, long change) {
+    if (byConditions.isEmpty()) {
+      return;
+    }
+    var tuple = Json.parse(stored.getTuple());
+    for (var counter : byConditions.values()) {
+      if (stored.getAge() < counter.coveredBelow && counter.matches.test(tuple)) {
+        counter.count += change;
+      }
+    }
+  }
+
+  /** The counter of these conditions, which is new and empty if there was none. */
+  Counter open(List<Condition> conditions) {
+    var counter =
+        byConditions.computeIfAbsent(
+            conditions,
+            _ -> new Counter(StoredCounter.newBuilder().addAllConditions(conditions).build()));
+    while (byConditions.size() > MAX_COUNTERS || (byConditions.size() > 1 && bytes() > MAX_BYTES)) {
+      byConditions.pollFirstEntry();
+    }
+    return counter;
+  }
+
+  private long bytes() {
+    return byConditions.values().stream().mapToLong(counter -> counter.bytes).sum();
+  }
+}

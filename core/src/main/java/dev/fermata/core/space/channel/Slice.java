@@ -1,0 +1,25 @@
+package dev.fermata.core.space.channel;
+
+/** What one task may still examine. It always allows one item, so that every task gets further. */
+public final class Slice {
+  private long tuples;
+  private long bytes;
+
+  public Slice(long tuples, long bytes) {
+    this.tuples = Math.max(tuples, 1);
+    this.bytes = Math.max(bytes, 1);
+  }
+
+  public static Slice unlimited() {
+    return new Slice(Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  public boolean isUsedUp() {
+    return tuples <= 0 || bytes <= 0;
+  }
+
+  public void spend(int tupleBytes) {
+    tuples--;
+    bytes -= tupleBytes;
+  }
+}

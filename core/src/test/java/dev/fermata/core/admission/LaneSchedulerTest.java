@@ -1,0 +1,141 @@
+package dev.fermata.core.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.space.leader.VirtualLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LaneSchedulerTest {
+  private static final Budgets BUDGETS = Budgets.DEFAULT;
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  private final VirtualLoop loop = new VirtualLoop(0);
+  private final List<String> started = new ArrayList<>();
+  private final List<String> refused = new ArrayList<>();
+  private final Monitor monitor =
+      new Monitor() {
+        @Override
+        public void refused(String work, String cause) {
+          refused.add(work + "/" + cause);
+        }
+      };
+  private final LaneScheduler scheduler = new LaneScheduler(0, loop, BUDGETS, monitor);
+  private int flows;
+
+  @Test
+  void servesTheClassesInOrderAndDelaysNothingWhileThereIsRoom() {
+    for (var priority : List.of(Priority.values()).reversed()) {
+      offer(priority, 1, priority.label(), 5);
+    }
+    loop.runFor(0);
+    assertThat(started).containsExactly("commit", "answer", "resume", "start", "scan", "read");
+  }
+
+  @Test
+  void aCrowdDelaysNeitherABystanderNorAStart() {
+    for (int i = 0; i < 1_000; i++) {
+      offer(Priority.RESUME, 1, "crowd", 10);
+    }
+    loop.runFor(30);
+    offer(Priority.RESUME, 2, "bystander", 10);
+    offer(Priority.START, 3, "start", 10);
+    loop.runFor(0);
+    assertThat(started).hasSizeLessThan(500).contains("bystander", "start");
+    loop.runFor(300);
+    assertThat(started).hasSize(1_002);
+    assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void refusesReadsAndNoStartWhileTheStartsAloneFit() {
+    loop.setLagMillis(30);
+    trade(5_000, 2, 10);
+    assertThat(refused).isNotEmpty().containsOnly("read/queue-delay");
+  }
+
+  @Test
+  void aFloodKeepsAShortQueueAndLeavesNoTrace() {
+    loop.setLagMillis(30);
+    trade(6_000, 20, 0);
+    assertThat(scheduler.isOverloaded()).isTrue();
+    assertThat(scheduler.waiting()).as("a tenth of a second's").isLessThan(2_100);
+    loop.setLagMillis(0);
+    trade(1_500, 2, 0);
+    assertThat(scheduler.isOverloaded()).isFalse();
+    assertThat(scheduler.waiting()).isZero();
+  }
+
+  @Test
+  void aBurstOnALateLaneIsNotRefused() {
+    loop.setLagMillis(800);
+    for (int i = 0; i < 1_000; i++) {
+      offer(Priority.START, ++flows, "start", 100);
+    }
+    loop.runFor(2_000);
+    assertThat(started).hasSize(1_000);
+  }
+
+  @Test
+  void workThatIsStuckElsewhereKeepsNothingOutForLong() {
+    loop.setLagMillis(30);
+    for (int i = 0; i < 200; i++) {
+      scheduler.submit(Priority.RESUME, ++flows, _ -> {});
+    }
+    offer(Priority.START, ++flows, "start", 5);
+    loop.runFor(300);
+    assertThat(started).containsExactly("start");
+  }
+
+  @Test
+  void newWorkWaitsWhileOneFlowsBacklogStands() {
+    loop.setLagMillis(30);
+    for (int i = 0; i < 10_000; i++) {
+      scheduler.submit(Priority.RESUME, 1, permit -> loop.after(20, permit::release));
+    }
+    loop.runFor(1_100);
+    offer(Priority.START, 2, "start", 5);
+    loop.runFor(2_100);
+    assertThat(refused).containsExactly("start/queue-delay");
+  }
+
+  @Test
+  void dropsWhatHasExpiredAndWhatDoesNotFitButNeverWhatWasPromised() {
+    loop.setLagMillis(30);
+    for (int i = 0; i < 100; i++) {
+      scheduler.submit(Priority.ANSWER, 1, _ -> started.add("promised"));
+    }
+    for (int i = 0; i < 65; i++) {
+      scheduler.submit(Priority.ANSWER, 1, 100, 1 << 20, _ -> started.add("late"), _ -> {});
+    }
+    assertThat(refused).containsExactly("answer/queue-full");
+    loop.runFor(5_000);
+    assertThat(refused).filteredOn("answer/deadline"::equals).hasSize(64);
+    assertThat(started).hasSize(100).containsOnly("promised");
+  }
+
+  /** Offers so many starts and reads in each millisecond. Each takes 10 ms. */
+  private void trade(long millis, int starts, int reads) {
+    for (long i = 0; i < millis; i++) {
+      for (int n = 0; n < starts + reads; n++) {
+        offer(n < starts ? Priority.START : Priority.READ, ++flows, "", 10);
+      }
+      loop.runFor(1);
+    }
+  }
+
+  private void offer(Priority priority, int flow, String name, long takesMillis) {
+    scheduler.submit(
+        priority,
+        flow,
+        TIMEOUT_MILLIS,
+        0,
+        permit -> {
+          started.add(name);
+          loop.after(takesMillis, permit::release);
+        },
+        _ -> {});
+  }
+}
