@@ -49,6 +49,10 @@ final class Callbacks implements AutoCloseable {
     return cluster.lostConnectionFor(workflow);
   }
 
+  void useHttp1(int connections) {
+    cluster.useHttp1(connections);
+  }
+
   int owed() {
     return owed.get();
   }

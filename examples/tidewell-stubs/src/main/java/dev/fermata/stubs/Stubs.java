@@ -114,6 +114,11 @@ public final class Stubs implements AutoCloseable {
     return callbacks.lostConnectionFor(workflow);
   }
 
+  /** From now on, posts its answers over this many connections of HTTP/1.1. */
+  public void useHttp1(int connections) {
+    callbacks.useHttp1(connections);
+  }
+
   public void behave(Service service, Behaviour behaviour) {
     Objects.requireNonNull(desks.get(path(service))).behave(behaviour);
   }

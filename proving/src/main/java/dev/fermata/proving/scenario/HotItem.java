@@ -1,6 +1,7 @@
 package dev.fermata.proving.scenario;
 
 import dev.fermata.proving.bench.Figures;
+import dev.fermata.proving.bench.Latency;
 import dev.fermata.proving.bench.Scorecard;
 import dev.fermata.proving.driver.Books;
 import dev.fermata.proving.driver.Example;
@@ -11,6 +12,7 @@ import dev.fermata.proving.driver.Purchase.Line;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.history.Event.Query;
 import dev.fermata.proving.history.Event.Window;
+import dev.fermata.proving.history.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +21,11 @@ import java.util.function.BooleanSupplier;
 /** Thousands of parked purchases of one item are approved at once, while other trade goes on. */
 final class HotItem implements Scenario {
   private static final int CROWD = 5000;
-  private static final double SETTLED_SECONDS = 1.5;
-  private static final double BYSTANDER_SLOWDOWN = 3;
+  private static final double SETTLED_SECONDS = 1;
+  private static final double BYSTANDER_P99_MILLIS = 100;
+  private static final int HTTP1_CROWD = 4000;
+  private static final int HTTP1_CONNECTIONS = 1536;
+  private static final double HTTP1_BYSTANDER_P99_MILLIS = 250;
   private static final long READ_GAP_MICROS = 1000;
   private static final Duration CALM = Duration.ofSeconds(5);
 
@@ -33,7 +38,9 @@ final class HotItem implements Scenario {
     CROSSED,
     /** A fifth of the buyers have no money, and there is stock just for the others. */
     PENNILESS,
-    READERS
+    READERS,
+    /** All approvals share a pool of HTTP/1.1 connections. It is last, as the stubs stay so. */
+    HTTP1
   }
 
   @Override
@@ -52,7 +59,11 @@ final class HotItem implements Scenario {
       throws IOException {
     var load = terms.load();
     var name = rig.chapter();
-    int size = terms.scaled(CROWD);
+    boolean http1 = variant == Variant.HTTP1;
+    int size = terms.scaled(http1 ? HTTP1_CROWD : CROWD);
+    if (http1) {
+      rig.stubs().useHttp1(HTTP1_CONNECTIONS);
+    }
     var items = Crowd.names(name + "-hot", variant == Variant.CROSSED ? 3 : 1);
     load.traffic().tune(rig.stubs());
     var market = Market.open(rig.driver(), name, load.traffic(), load.seed());
@@ -87,11 +98,27 @@ final class HotItem implements Scenario {
     card.note("bystandersCalmMs", before);
     card.note("bystandersMs", during.answerToAck());
     card.atMost(
-        "bystandersSlowdown", during.answerToAck().p99() / before.p99(), BYSTANDER_SLOWDOWN);
+        "bystandersP99Ms",
+        during.answerToAck().p99(),
+        http1 ? HTTP1_BYSTANDER_P99_MILLIS : BYSTANDER_P99_MILLIS);
+    card.atMost(
+        "bystandersRefused",
+        Figures.of(history, new Window(releasedAt, Long.MAX_VALUE)).refused(),
+        0);
+    card.note("crowdReceiptMs", receipts(history, name + "-rush"));
     if (variant == Variant.READERS) {
       card.note("readMs", during.reads());
     }
     card.checked(rig.check(history, size / 2));
+  }
+
+  /** From when each of the crowd's approvals was posted until it was confirmed. */
+  private static Latency receipts(History history, String crowd) {
+    return Latency.of(
+        history.stories().stream()
+            .filter(story -> story.id().startsWith(crowd))
+            .flatMap(story -> story.replies().stream())
+            .mapToLong(reply -> reply.endedAt() - reply.sentAt()));
   }
 
   private static void prepare(
@@ -100,7 +127,7 @@ final class HotItem implements Scenario {
         switch (variant) {
           case SCARCE -> size * 3L * 3 / 5; // The mean quantity is 3.
           case PENNILESS -> size - size / 5;
-          case ENOUGH, HOT_BUYER, CROSSED, READERS -> size;
+          case ENOUGH, HOT_BUYER, CROSSED, READERS, HTTP1 -> size;
         };
     books.stock(items, units);
     books.fund(List.of(penniless), 0);

@@ -26,7 +26,8 @@ public final class Scenarios implements Iterable<String> {
               entry("zones", new Zones()),
               entry("outside-faults", new OutsideFaults()),
               entry("overload", new Overload()),
-              entry("soak", new Soak())));
+              entry("stall", new Stall()),
+              Map.entry("soak", new Soak())));
 
   public static Scenario named(String name) {
     var scenario = ALL.get(name);

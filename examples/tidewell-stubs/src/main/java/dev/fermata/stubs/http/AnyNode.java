@@ -3,11 +3,13 @@ package dev.fermata.stubs.http;
 import io.vertx.core.Context;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.PoolOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
@@ -75,6 +78,15 @@ public final class AnyNode implements AutoCloseable {
   /** Whether a request about this workflow had to be repeated because its connection was lost. */
   public boolean lostConnectionFor(String workflow) {
     return interrupted.contains(workflow);
+  }
+
+  /**
+   * From now on it speaks HTTP/1.1, as most services do: over this many connections in all, with
+   * one request at a time on each, and a queue for the rest. Returns once they have been opened.
+   */
+  public void useHttp1(int connections) {
+    int each = Math.max(1, connections / lanes.size() / nodes.size());
+    lanes.stream().map(lane -> lane.useHttp1(each)).toList().forEach(opening -> opening.await());
   }
 
   /** Sends a request until some node gives a definite answer other than "overloaded". */
@@ -151,6 +163,31 @@ public final class AnyNode implements AutoCloseable {
       }
     }
 
+    Future<Void> useHttp1(int connectionsToANode) {
+      var opened = Promise.<Void>promise();
+      var unanswered = new AtomicInteger(connectionsToANode * links.size());
+      context.runOnContext(
+          _ -> {
+            var pool =
+                vertx.createHttpClient(
+                    trusting(new HttpClientOptions()),
+                    new PoolOptions().setHttp1MaxSize(connectionsToANode));
+            for (var link : links) {
+              link.sendThrough(pool);
+              for (int i = 0; i < connectionsToANode; i++) {
+                link.send(
+                    Request.get("/health/live"),
+                    _ -> {
+                      if (unanswered.decrementAndGet() == 0) {
+                        opened.complete();
+                      }
+                    });
+              }
+            }
+          });
+      return opened.future();
+    }
+
     void interleave(Queue<Runnable> senders) {
       context.runOnContext(
           _ -> {
@@ -220,10 +257,14 @@ public final class AnyNode implements AutoCloseable {
               .setInitialSettings(
                   new Http2Settings().setInitialWindowSize(ManyStreams.WINDOW_BYTES))
               .setUseAlpn(true);
+      return vertx.createHttpClient(trusting(options));
+    }
+
+    private HttpClientOptions trusting(HttpClientOptions options) {
       if (pass.authority() != null) {
         options.setTrustOptions(new PemTrustOptions().addCertPath(pass.authority().toString()));
       }
-      return vertx.createHttpClient(options);
+      return options;
     }
   }
 }

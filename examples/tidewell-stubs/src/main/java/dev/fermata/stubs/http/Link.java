@@ -41,6 +41,10 @@ final class Link {
   private final @Nullable String authorization;
   private final Set<Consumer<Response>> waiting = new LinkedHashSet<>();
   private @Nullable Future<HttpClientConnection> connection;
+
+  /** If set, requests go through this, and the connection only pings. */
+  private @Nullable HttpClientAgent pool;
+
   private boolean suspect;
   private int silentTicks;
   private int failedProbes;
@@ -85,6 +89,10 @@ final class Link {
     return response.status() == LOST.status();
   }
 
+  void sendThrough(HttpClientAgent other) {
+    pool = other;
+  }
+
   /** Calls back exactly once, with a 5xx if the connection is lost. */
   void send(Request request, Consumer<Response> callback) {
     waiting.add(callback);
@@ -93,8 +101,7 @@ final class Link {
     if (authorization != null) {
       options.putHeader(HttpHeaders.AUTHORIZATION, authorization);
     }
-    connection()
-        .compose(open -> open.request(options))
+    open(options)
         .compose(stream -> exchange(stream, said.body()))
         .onComplete(
             result -> {
@@ -118,6 +125,13 @@ final class Link {
     } else if (silentTicks > 1 || suspect) {
       connection().compose(open -> open.ping(Buffer.buffer(new byte[8]))).onSuccess(_ -> heard());
     }
+  }
+
+  private Future<HttpClientRequest> open(RequestOptions options) {
+    return pool == null
+        ? connection().compose(open -> open.request(options))
+        : pool.request(
+            options.setHost(address.getHost()).setPort(address.getPort()).setSsl(address.isSsl()));
   }
 
   private static Future<Response> exchange(HttpClientRequest stream, String body) {

@@ -64,6 +64,7 @@ public final class Computer {
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
             .withShard(new Shard.Settings(shape.homes()))
             .withHunchAfter(shape.hunchAfter())
+            .withBudgets(shape.budgets())
             .withLoader(fleet::load);
     long originMillis = dice.random().nextLong(LATEST_ORIGIN_MILLIS);
     process =

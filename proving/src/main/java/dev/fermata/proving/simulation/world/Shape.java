@@ -1,5 +1,6 @@
 package dev.fermata.proving.simulation.world;
 
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.home.Policy;
 import dev.fermata.core.lane.Settings;
 import dev.fermata.core.route.Lanes;
@@ -53,6 +54,15 @@ public record Shape(
   /** In a third of the runs, programs are stopped at random and go on in sandboxes. */
   boolean stopsPrograms() {
     return (shards + workers + mostLanes) % 3 == 0;
+  }
+
+  /** In most runs, a handful of requests fill a lane and a handful of tuples a slice. */
+  public Budgets budgets() {
+    return switch ((shards + stores + mostLanes) % 3) {
+      case 0 -> new Budgets(1, 4, 16, 4 << 10, 2, 256, 1 << 10);
+      case 1 -> new Budgets(4, 8, 64, 16 << 10, 16, 2 << 10, 16 << 10);
+      default -> Budgets.DEFAULT;
+    };
   }
 
   Lanes lanes(Dice dice) {
