@@ -37,8 +37,8 @@ public final class LaneScheduler {
   /** New work is held back while accepted work has waited for this long. */
   private static final long BACKLOG_MILLIS = 1_000;
 
-  /** A queue that does not drain allows only this fraction of its class's longest wait. */
-  private static final int STANDING_QUEUE_DIVISOR = 20;
+  /** The longest that a start waits in a queue that does not drain. */
+  private static final long FLOODED_WAIT_MILLIS = 100;
 
   /** About what a waiting request holds besides its message. */
   private static final int TASK_BYTES = 1_024;
@@ -72,6 +72,7 @@ public final class LaneScheduler {
   /** Oldest first. */
   private final SequencedSet<Lease> inProgress = new LinkedHashSet<>();
 
+  private long lastRefusedStartAt;
   private int waiting;
   private boolean serving;
   private boolean timerIsSet;
@@ -80,6 +81,7 @@ public final class LaneScheduler {
     this.loop = loop;
     this.budgets = budgets;
     this.limit = new ConcurrencyLimit(budgets, loop.millis());
+    this.lastRefusedStartAt = loop.millis() - 2 * Priority.START.maxWaitMillis;
     this.refusals = new Refusals(lane, loop, monitor);
   }
 
@@ -265,18 +267,32 @@ public final class LaneScheduler {
       return false;
     }
     var priority = queue.priority;
-    long maxWaitMillis =
-        priority.maxWaitMillis
-            / (refusals.hasStandingQueue(priority, now) ? STANDING_QUEUE_DIVISOR : 1);
     boolean expired = now >= task.refusable.deadlineMillis();
-    if (!expired && (priority.isAcceptedWork() || now - task.arrivedAtMillis <= maxWaitMillis)) {
+    if (!expired
+        && (priority.isAcceptedWork()
+            || now - task.arrivedAtMillis <= maxWaitMillis(priority, now))) {
       return false;
     }
     var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;
+    if (priority == Priority.START) {
+      lastRefusedStartAt = now;
+    }
     queue.remove(task);
     waiting--;
     refusals.count(priority, cause);
     task.refusable.refused().accept(cause);
     return true;
+  }
+
+  /**
+   * After a refusal, starts may wait only briefly, so that those which get in are not late. Their
+   * wait then grows back slowly, or each lull in a flood would let the queue build up again. Reads
+   * always wait in full: their clients ask until they are answered, so a quicker refusal would only
+   * bring each of them back more often.
+   */
+  private long maxWaitMillis(Priority priority, long now) {
+    return priority == Priority.START
+        ? Math.clamp((now - lastRefusedStartAt) / 2, FLOODED_WAIT_MILLIS, priority.maxWaitMillis)
+        : priority.maxWaitMillis;
   }
 }

@@ -21,7 +21,7 @@ public enum Priority {
   /** One slice of long work, such as a page of a read. It is over when its task returns. */
   SCAN(Double.POSITIVE_INFINITY, 0.25, 1_000),
   /** A client's read, until it is answered. */
-  READ(0.75, 0.25, 1_000);
+  READ(0.75, 0.25, 2_000);
 
   /** The multiple of the limit at which this class stops. */
   final double laneShare;
@@ -30,9 +30,8 @@ public enum Priority {
   final double flowShare;
 
   /**
-   * The longest that a refusable task waits on a lane that is not overloaded. It is long enough to
-   * ride out a burst, an election or code that is not yet compiled. 0 for accepted work, which
-   * waits until its deadline.
+   * The longest that a refusable task waits. It is long enough to ride out a burst, an election or
+   * code that is not yet compiled. 0 for accepted work, which waits until its deadline.
    */
   final long maxWaitMillis;
 

@@ -2,7 +2,6 @@ package dev.fermata.core.admission;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -20,10 +19,9 @@ final class Refusals {
   private final Loop loop;
   private final Monitor monitor;
 
-  /** These two are empty unless the lane is overloaded. */
+  /** Empty unless the lane is overloaded. */
   private final Map<String, Long> counts = new TreeMap<>();
 
-  private final Map<Priority, Long> lastDelayedAt = new EnumMap<>(Priority.class);
   private long startedAt;
   private long lastAt;
 
@@ -35,12 +33,6 @@ final class Refusals {
 
   boolean isOverloaded() {
     return !counts.isEmpty();
-  }
-
-  /** Whether tasks of this class have lately been refused for waiting too long. */
-  boolean hasStandingQueue(Priority priority, long now) {
-    var at = lastDelayedAt.get(priority);
-    return at != null && now - at < QUIET_MILLIS;
   }
 
   void count(Priority priority, Cause cause) {
@@ -55,9 +47,7 @@ final class Refusals {
           loop.lagMillis());
       loop.after(QUIET_MILLIS, this::endIfQuiet);
     }
-    if (cause == Cause.QUEUE_DELAY) {
-      lastDelayedAt.put(priority, lastAt);
-    }
+
     counts.merge(priority.label() + "/" + cause.label(), 1L, Long::sum);
     monitor.refused(priority.label(), cause.label());
   }
@@ -74,6 +64,5 @@ final class Refusals {
         lastAt - startedAt,
         counts.toString());
     counts.clear();
-    lastDelayedAt.clear();
   }
 }

@@ -171,7 +171,7 @@ final class Paging {
   }
 
   private void onPage(Leg leg, Page page) {
-    if (page.getOverloaded()) {
+    if (page.getOverloaded() && leg == asked.peek()) {
       endEarly();
     } else if (!page.getExpired()) {
       leg.answer = page;
@@ -200,7 +200,8 @@ final class Paging {
       if (page == null) {
         return;
       }
-      if (page.getRowsCount() > room) {
+      // A leg that was refused out of turn may only have been crowded out by this read's others.
+      if (page.getOverloaded() || page.getRowsCount() > room) {
         askAgainOrEnd(leg);
         return;
       }

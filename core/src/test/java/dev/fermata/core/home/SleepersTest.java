@@ -218,10 +218,5 @@ class SleepersTest {
     public long now() {
       return rig.loop.millis();
     }
-
-    @Override
-    public boolean admitsStart(int committing) {
-      return true;
-    }
   }
 }

@@ -57,6 +57,9 @@ final class Look {
     if (outcome instanceof Outcome.Done<Snapshots.Reading>(var reading)) {
       onPage(reading);
     } else if (outcome instanceof Outcome.Refused<Snapshots.Reading>(var why, _)
+        && why == Outcome.Why.OVERLOADED) {
+      world.reach(Path.REFUSED_READ);
+    } else if (outcome instanceof Outcome.Refused<Snapshots.Reading>(var why, _)
         && (why != Outcome.Why.GONE || world.micros() - beganAt < SNAPSHOT_MICROS)) {
       world.fail(Check.HONEST_ANSWERS, "the read begun at %d met %s".formatted(beganAt, outcome));
     }

@@ -35,6 +35,7 @@ public enum Path {
   CHILD,
   PURGE,
   OVERLOAD,
+  REFUSED_READ,
   NEXT_PAGE,
   DETOUR,
   STATE_COPY,
