@@ -29,7 +29,7 @@ final class Town {
   private static final int ACCEPTED = 202;
   private static final int PAGE_ROWS = 20;
   private static final long WAIT_MILLIS = 2_000;
-  static final String QUEUEING = "queueing-";
+  private static final String QUEUEING = "queueing-";
   private static final List<String> AGENTS = List.of("a", "b", "c");
 
   final Trio trio;

@@ -3,10 +3,10 @@ package dev.fermata.prelude;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * leave no mark in a log, but the script ends only if each one is answered.
  */
 class PreludeTest {
-  /** The milliseconds in which each thing happened. */
-  private static final Map<String, Set<Long>> MET = new TreeMap<>();
+  /** When each thing happened. */
+  private static final Map<String, List<Long>> MET = new TreeMap<>();
 
   @BeforeAll
   static void play() {
@@ -28,7 +28,7 @@ class PreludeTest {
   }
 
   private static void note(String what, long millis) {
-    MET.computeIfAbsent(what, _ -> new TreeSet<>()).add(millis);
+    MET.computeIfAbsent(what, _ -> new ArrayList<>()).add(millis);
   }
 
   @ParameterizedTest

@@ -58,7 +58,8 @@ final class Pager {
     }
     var slice = slice();
     boolean sawAll = query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);
-    if (sawAll && emitBefore(null) && undo.end() instanceof RowId end) {
+    var end = undo.end();
+    if (sawAll && emitBefore(null) && end != null) {
       page.setNext(end.cursor());
     }
     return page.build();
