@@ -137,7 +137,12 @@ public final class Admin {
     if (!hasJoined()) {
       reasons.add(NOT_JOINED);
     } else if (!errands.commons.isInTouch()) {
-      reasons.add("the control group does not answer");
+      reasons.add(
+          errands
+              .commons
+              .twinAddress()
+              .map(address -> "another machine is up under this node's id, at " + address)
+              .orElse("the control group does not answer"));
     }
     if (errands.router.view().getRestoring()) {
       reasons.add(Backups.RESTORING);

@@ -5,10 +5,12 @@ import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Records;
 import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.sandbox.Suspects;
+import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.View;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ public final class Commons {
   private final Suspects suspects = new Suspects();
   private volatile NodeRecord saved;
   private volatile boolean inTouch;
+  private volatile boolean viewCurrent;
   private volatile boolean stopping;
 
   /**
@@ -134,6 +137,22 @@ public final class Commons {
 
   void setInTouch(boolean inTouch) {
     this.inTouch = inTouch;
+  }
+
+  /** Whether it has been in touch for so long that the view would show any node's death. */
+  public boolean isViewCurrent() {
+    return viewCurrent;
+  }
+
+  void setViewCurrent(boolean viewCurrent) {
+    this.viewCurrent = viewCurrent;
+  }
+
+  /** The address at which another machine is up under this node's id, by the view. */
+  Optional<String> twinAddress() {
+    return Views.node(view(), self.getNode())
+        .filter(node -> node.getUp() && !node.getPeer().equals(settings.self().getPeer()))
+        .map(NodeInfo::getPeer);
   }
 
   boolean isStopping() {

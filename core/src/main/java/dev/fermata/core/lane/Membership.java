@@ -27,6 +27,11 @@ final class Membership {
   private static final int TICKS_UNTIL_GOSSIP = 4;
   private static final int TICKS_UNTIL_OUT_OF_TOUCH = 12;
   private static final int TICKS_BETWEEN_CALLS = 4;
+
+  /** Twice what the control group takes to declare a node down. */
+  private static final int TICKS_UNTIL_VIEW_IS_CURRENT = 20;
+
+  private static final int TICKS_BETWEEN_TWIN_WARNINGS = 40;
   private static final long REFUSED_PAUSE_MILLIS = 1_000;
 
   private final Commons commons;
@@ -38,6 +43,7 @@ final class Membership {
   private View newest;
 
   private long ticksInTouch;
+  private long unbrokenTicks;
   private boolean saving;
   private boolean beating;
   private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
@@ -54,6 +60,18 @@ final class Membership {
 
   private void tick() {
     commons.setInTouch(++silentTicks < TICKS_UNTIL_OUT_OF_TOUCH);
+    unbrokenTicks = commons.isInTouch() ? unbrokenTicks + 1 : 0;
+    commons.setViewCurrent(unbrokenTicks >= TICKS_UNTIL_VIEW_IS_CURRENT);
+    if (silentTicks % TICKS_BETWEEN_TWIN_WARNINGS == 0) {
+      commons
+          .twinAddress()
+          .ifPresent(
+              address ->
+                  LOG.warn(
+                      "Another machine is up under this node's id, at {}. The cluster ignores this"
+                          + " one until that has stopped",
+                      address));
+    }
     seeds.due().forEach(this::ask);
     if (silentTicks >= TICKS_UNTIL_GOSSIP) {
       askAnyPeer();

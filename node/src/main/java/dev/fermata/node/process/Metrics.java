@@ -89,6 +89,10 @@ final class Metrics implements Monitor {
         "fermata.packets.dropped",
         "Packets for other nodes that were dropped, as their connection was full",
         links.dropped()::sum);
+    counter(
+        "fermata.twin.connections",
+        "Connections from a second machine with the id of a node that is up",
+        links.twins()::sum);
     counter("fermata.peer.writes", "Writes to other nodes' sockets", links.writes()::sum);
     counter("fermata.peer.sent.bytes", "Bytes sent to other nodes", links.bytes()::sum);
   }

@@ -98,6 +98,7 @@ final class Node {
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
     var commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
+    directory.trustViewWhile(commons::isViewCurrent);
     if (refusal.isDone()) {
       throw new IllegalStateException(refusal.join());
     }

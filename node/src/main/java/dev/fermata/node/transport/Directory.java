@@ -1,10 +1,14 @@
 package dev.fermata.node.transport;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
 import dev.fermata.core.schema.Hello;
+import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.net.ProtocolException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Who this node is, whom it talks to, and where they are. All lanes share it. */
@@ -15,6 +19,11 @@ public final class Directory {
   private final Address advertised;
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private volatile String cluster = "";
+
+  /** The address of each node that is up, by the view. */
+  private volatile Map<String, String> upAt = Map.of();
+
+  private volatile BooleanSupplier viewIsCurrent = () -> false;
 
   public Directory(String self, Address advertised) {
     this.self = self;
@@ -28,7 +37,31 @@ public final class Directory {
 
   public void learn(View view) {
     view.getNodesList().forEach(node -> addresses.put(node.getId(), node.getPeer()));
+    upAt =
+        view.getNodesList().stream()
+            .filter(NodeInfo::getUp)
+            .collect(toUnmodifiableMap(NodeInfo::getId, NodeInfo::getPeer, (first, _) -> first));
     cluster = view.getCluster();
+  }
+
+  /**
+   * Twins are shut out only while this holds. A view that cannot change must shut out nobody: the
+   * control group may be waiting for a node that has moved.
+   */
+  public void trustViewWhile(BooleanSupplier isCurrent) {
+    viewIsCurrent = isCurrent;
+  }
+
+  /**
+   * Whether the sender of this hello has the id of a node that is up at another address. Hearing it
+   * would be safe, but the two would keep taking each other's connections and replicas.
+   */
+  boolean isTwin(Hello hello) {
+    var incumbent = upAt.get(hello.getFrom());
+    return incumbent != null
+        && !incumbent.equals(hello.getAddress())
+        && cluster.equals(hello.getCluster())
+        && viewIsCurrent.getAsBoolean();
   }
 
   String self() {
@@ -63,6 +96,7 @@ public final class Directory {
   /**
    * Checks a hello, and says what to call its sender. A node of another cluster goes by its
    * address, so that it can be told of its mistake and is never taken for our node of the same id.
+   * So does a twin.
    */
   String admit(Hello hello) throws ProtocolException {
     var from = hello.getFrom();
@@ -79,6 +113,9 @@ public final class Directory {
     }
     if (from.equals(self) && !hello.getAddress().equals(advertised.toString())) {
       throw new ProtocolException("it has the same id as this node");
+    }
+    if (isTwin(hello)) {
+      return hello.getAddress();
     }
     if (addresses.size() < MOST_ADDRESSES) {
       addresses.putIfAbsent(from, hello.getAddress());

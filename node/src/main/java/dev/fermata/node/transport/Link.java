@@ -166,9 +166,16 @@ final class Link extends ByteToMessageDecoder {
     }
   }
 
+  /** A machine of this cluster that goes by its address, since another one has its id. */
+  boolean isFromTwin() {
+    return Directory.isAddress(sender) && directory.isFellow(theirs);
+  }
+
   void tick() {
     ageTicks++;
-    if (awaitsWord && ++silentTicks > TICKS_UNTIL_SILENT) {
+    if (greeted && isFromTwin() != directory.isTwin(theirs)) {
+      close(new IOException("the cluster has since chosen another machine for its id"));
+    } else if (awaitsWord && ++silentTicks > TICKS_UNTIL_SILENT) {
       close(new IOException("it has gone silent"));
     } else if (++idleTicks == TICKS_UNTIL_IDLE) {
       owner.retired(this);
@@ -209,7 +216,7 @@ final class Link extends ByteToMessageDecoder {
         owesNod = true;
         var packet = frame.packet();
         // Gossip is how a node joins, or learns that it has come to the wrong cluster.
-        if (directory.isFellow(theirs) || packet.hasGossip()) {
+        if ((directory.isFellow(theirs) && !Directory.isAddress(sender)) || packet.hasGossip()) {
           owner.received(sender, packet);
         }
       }
@@ -225,7 +232,7 @@ final class Link extends ByteToMessageDecoder {
   private void greet(Hello hello) throws ProtocolException {
     sender = directory.admit(hello);
     if (!sender.equals(node) && !Directory.isAddress(node)) {
-      throw new ProtocolException("it belongs to another cluster");
+      throw new ProtocolException("it belongs to another cluster, or another machine has its id");
     }
     theirs = hello;
     greeted = true;

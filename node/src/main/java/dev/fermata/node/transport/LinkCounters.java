@@ -7,10 +7,11 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * @param dropped packets that were not sent, because they were too large or their link was full
  * @param writes writes to sockets, each of which carries the packets of one turn
+ * @param twins connections from a second machine with the id of a node that is up
  */
 public record LinkCounters(
-    LongAdder packets, LongAdder dropped, LongAdder writes, LongAdder bytes) {
+    LongAdder packets, LongAdder dropped, LongAdder writes, LongAdder bytes, LongAdder twins) {
   LinkCounters() {
-    this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+    this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
   }
 }

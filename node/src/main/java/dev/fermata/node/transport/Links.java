@@ -132,6 +132,14 @@ final class Links implements Link.Owner {
   void accept(Channel channel, String node, Hello hello) {
     var link = open(node, hello.getBulk());
     link.accept(channel, hello);
+    if (link.isFromTwin()) {
+      counters.twins().increment();
+      sockets.complainOf(
+          node,
+          new ProtocolException(
+              "node %s is up at %s, so this second one is ignored. Stop one of them"
+                  .formatted(hello.getFrom(), directory.find(hello.getFrom()))));
+    }
     if (Directory.isAddress(hello.getTo()) ? hasMoved(node, hello) : givesWayTo(link)) {
       current(link.bulk).put(node, link);
     }

@@ -100,7 +100,7 @@ final class Sockets {
     long now = System.nanoTime();
     long next = nextComplaintNanos.get();
     if (now - next >= 0 && nextComplaintNanos.compareAndSet(next, now + NANOS_BETWEEN_COMPLAINTS)) {
-      LOG.warn("Hung up on {} at the peer port: {}", peer, why.getMessage());
+      LOG.warn("Refused {} at the peer port: {}", peer, why.getMessage());
     }
   }
 }

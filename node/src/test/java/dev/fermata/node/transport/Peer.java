@@ -76,6 +76,13 @@ final class Peer implements AutoCloseable {
     directory.learn(View.newBuilder().setCluster(cluster).addNodes(info).build());
   }
 
+  /** Learns from a current view where a node is, and whether it is up. */
+  void learn(String node, Address at, boolean up) {
+    var info = NodeInfo.newBuilder().setId(node).setPeer(at.toString()).setUp(up);
+    directory.learn(View.newBuilder().setCluster("ours").addNodes(info).build());
+    directory.trustViewWhile(() -> true);
+  }
+
   void on(int lane, Consumer<Network> action) {
     threads.loops().get(lane).execute(() -> action.accept(transport.endpoint(lane)));
   }

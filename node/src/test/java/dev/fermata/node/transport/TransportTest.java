@@ -206,6 +206,27 @@ class TransportTest {
   }
 
   @Test
+  void aTwinIsHeardOnlyOnceTheNodeWithItsIdIsDown() throws Exception {
+    a.learn("b", b.address, true);
+    try (var twin = new Peer("b", Peer.freeAddress())) {
+      twin.join("ours", "a", a.address);
+      twin.send("a", packet(0, 1));
+      twin.send("a", GOSSIP);
+      assertThat(a.arrivals.take()).isEqualTo(new Arrival(twin.address.toString(), 0, GOSSIP));
+      a.send("b", packet(0, 2));
+      assertThat(b.arrivals.take().packet()).isEqualTo(packet(0, 2));
+
+      a.learn("b", b.address, false);
+      assertThat(twin.losses.take().node()).isEqualTo("a");
+      twin.send("a", packet(0, 3));
+      assertThat(a.arrivals.take()).isEqualTo(new Arrival("b", 0, packet(0, 3)));
+
+      a.learn("b", twin.address, true);
+      assertThat(b.losses.take().node()).isEqualTo("a");
+    }
+  }
+
+  @Test
   void garbageIsHungUpOnAndHarmsNothing() throws Exception {
     var noise = new byte[4_096];
     new Random(2).nextBytes(noise);
