@@ -4,10 +4,13 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.schema.Packet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The network between the nodes of one {@link Scheduler}. */
@@ -30,6 +33,8 @@ public final class MemoryNetwork {
     private final Supplier<String> cluster;
     private final Map<Integer, Listener> listeners = new TreeMap<>();
 
+    private Predicate<String> reach = _ -> true;
+
     private Socket(String node, Lanes lanes, Supplier<String> cluster) {
       this.node = node;
       this.lanes = lanes;
@@ -40,11 +45,19 @@ public final class MemoryNetwork {
       listeners.put(lane, new Listener(loop, receiver));
     }
 
+    /** Limits the nodes that it talks to, so that two processes with one id can divide them. */
+    public void setReach(Predicate<String> nodes) {
+      reach = nodes;
+    }
+
     @Override
     public void send(String name, Packet packet) {
       var to = nodesByAddress.getOrDefault(name, name);
       if (to.equals(node)) {
         scheduler.after(0, () -> deliver(node, packet));
+        return;
+      }
+      if (!reach.test(to)) {
         return;
       }
       var sentIn = cluster.get();
@@ -60,21 +73,25 @@ public final class MemoryNetwork {
 
     /** The machine vanishes, and nobody is told. */
     public void unplug() {
-      sockets.remove(node, this);
+      socketsOf(node).remove(this);
     }
 
     /** The process ends, and its connections are seen to break. */
     public void close() {
       unplug();
-      for (var other : sockets.values()) {
+      for (var other : sockets.values().stream().flatMap(List::stream).toList()) {
         other.listeners.values().forEach(l -> l.loop.soon(() -> l.receiver.linkLost(node)));
       }
     }
 
     private void arrive(String to, String sentIn, Packet packet) {
-      var socket = sockets.get(to);
-      if (socket != null && (packet.hasGossip() || sentIn.equals(socket.cluster.get()))) {
-        socket.deliver(node, packet);
+      for (var socket : socketsOf(to).reversed()) {
+        if (socket.reach.test(node)) {
+          if (packet.hasGossip() || sentIn.equals(socket.cluster.get())) {
+            socket.deliver(node, packet);
+          }
+          return;
+        }
       }
     }
 
@@ -87,7 +104,10 @@ public final class MemoryNetwork {
   }
 
   private final Scheduler scheduler;
-  private final Map<String, Socket> sockets = new LinkedHashMap<>();
+
+  /** Each node's processes, oldest first. A packet goes to the newest that its sender can reach. */
+  private final Map<String, List<Socket>> sockets = new LinkedHashMap<>();
+
   private final Map<String, String> nodesByAddress = new HashMap<>();
   private Weather weather = Weather.CALM;
 
@@ -106,8 +126,12 @@ public final class MemoryNetwork {
    */
   public Socket plugIn(String node, String address, Lanes lanes, Supplier<String> cluster) {
     var socket = new Socket(node, lanes, cluster);
-    sockets.put(node, socket);
+    sockets.computeIfAbsent(node, _ -> new ArrayList<>()).add(socket);
     nodesByAddress.put(address, node);
     return socket;
+  }
+
+  private List<Socket> socketsOf(String node) {
+    return sockets.getOrDefault(node, List.of());
   }
 }

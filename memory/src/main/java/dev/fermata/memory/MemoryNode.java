@@ -14,6 +14,7 @@ import dev.fermata.core.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One start of one node's process, on the in-memory loops and network. */
@@ -85,6 +86,11 @@ public final class MemoryNode {
         .setWorker(true)
         .setStorage(true)
         .build();
+  }
+
+  /** See {@link MemoryNetwork.Socket#setReach}. */
+  public void setReach(Predicate<String> nodes) {
+    socket.setReach(nodes);
   }
 
   public Lane lane(int index) {

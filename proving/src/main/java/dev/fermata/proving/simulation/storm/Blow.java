@@ -15,6 +15,7 @@ final class Blow {
 
   private final long endsAtMicros;
   private final List<Runnable> undos = new ArrayList<>();
+  private boolean ended;
 
   Blow(Fleet fleet, Dice dice, Computer victim, long millis) {
     this.fleet = fleet;
@@ -33,11 +34,19 @@ final class Blow {
     atEnd(fleet.world.scheduler.afterMicros(dice.random().nextLong(microsLeft()), step)::cancel);
   }
 
+  /** Takes a further step after this long, unless the fault has ended by then. */
+  void after(long delayMillis, Runnable step) {
+    if (!ended) {
+      atEnd(fleet.world.scheduler.after(delayMillis, step)::cancel);
+    }
+  }
+
   void atEnd(Runnable undo) {
     undos.add(undo);
   }
 
   void end() {
+    ended = true;
     undos.forEach(Runnable::run);
     undos.clear();
   }

@@ -1,16 +1,21 @@
 package dev.fermata.proving.simulation.storm;
 
 import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Log;
 import dev.fermata.proving.simulation.world.Computer;
 import dev.fermata.proving.simulation.world.Dice;
 import dev.fermata.proving.simulation.world.Fleet;
 import dev.fermata.proving.simulation.world.Path;
+import dev.fermata.proving.simulation.world.Resident;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Faults of disks. Data is lost on no more machines at a time than a minority of a shard, which is
@@ -28,8 +33,11 @@ final class Disks {
   /** Machines whose data is gone, and has not been made up for. */
   private final Set<Computer> bereft = new LinkedHashSet<>();
 
-  /** Machines whose log may have a hole that only a restart would show. */
-  private final List<Computer> holed = new ArrayList<>();
+  /** Nodes whose loss is not over, however well they look. */
+  private final List<Computer> keptLost = new ArrayList<>();
+
+  /** Nodes that may be on a machine which does not know yet that it has been replaced. */
+  private final Set<Computer> relocated = new HashSet<>();
 
   private long rounds;
 
@@ -53,6 +61,21 @@ final class Disks {
       bereft.add(victim);
     }
     return !victim.info.getStorage() || bereft.contains(victim);
+  }
+
+  /** Like {@link #bereave}, for a node that is to run on another machine. */
+  boolean changeMachine(Computer victim) {
+    if (victim.isRetired() || !bereave(victim)) {
+      return false;
+    }
+    relocated.add(victim);
+    return true;
+  }
+
+  /** The node counts as having lost its data until the result is run. */
+  Runnable keepLost(Computer node) {
+    keptLost.add(node);
+    return () -> keptLost.remove(node);
   }
 
   boolean isHonest(Computer computer) {
@@ -98,10 +121,10 @@ final class Disks {
     for (long records = dice.scale(1, 30); records > 0; records--) {
       victim.disk.rotLog();
     }
-    holed.add(victim);
+    Runnable release = keepLost(victim);
     blow.atEnd(victim::crash);
     blow.atEnd(victim::start);
-    blow.atEnd(() -> holed.remove(victim));
+    blow.atEnd(release);
     return true;
   }
 
@@ -162,7 +185,8 @@ final class Disks {
       if (computer.disk.hasRot() && dice.chance(SCRUBS_IN_A_ROUND)) {
         computer.disk.scrub(dice.chance(0.3));
       }
-      if (isMadeUpFor(computer)) {
+      if (!keptLost.contains(computer) && isMadeUpFor(computer)) {
+        relocated.remove(computer);
         bereft.remove(computer);
         fleet.world.reach(computer.isRetired() ? Path.NODE_REPLACED : Path.DISK_RECOVERED);
       }
@@ -185,8 +209,21 @@ final class Disks {
     return computer.view().getVersion() == view.getVersion()
         && computer.disk.isSynced()
         && !computer.disk.hasRot()
-        && !holed.contains(computer)
         && groups.stream()
-            .allMatch(g -> computer.resident(g).filter(r -> r.report().proven()).isPresent());
+            .allMatch(g -> computer.resident(g).filter(r -> r.report().proven()).isPresent())
+        && (!relocated.contains(computer) || groups.stream().allMatch(g -> isLatest(computer, g)));
+  }
+
+  /** Whether all the other replicas are there to say that they know no later incarnation of it. */
+  private boolean isLatest(Computer computer, int group) {
+    Function<Computer, Optional<Long>> known =
+        node ->
+            node.resident(group)
+                .map(Resident::report)
+                .filter(Log.Report::proven)
+                .map(report -> report.incarnations().getOrDefault(computer.id, 0L));
+    long own = known.apply(computer).orElse(0L);
+    return fleet.replicasOf(group).stream()
+        .allMatch(node -> known.apply(node).filter(latest -> latest <= own).isPresent());
   }
 }

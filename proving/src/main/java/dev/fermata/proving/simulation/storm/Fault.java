@@ -45,6 +45,16 @@ public enum Fault {
   LOG_ROT,
   /** One follower lags, the others forget, and then the leader is cut off. */
   TRAP,
+  /** A node moves to a new machine, or back to one that it had left with its marks. */
+  RELOCATION,
+  /** A node runs on two machines, which then divide the other nodes between them. */
+  TWIN,
+  /** One node is down, and another stops cleanly and returns in a new container. */
+  NEW_CONTAINER,
+  /** The same, but a copy of the stopped disk is also started, on another machine. */
+  STOPPED_TWIN,
+  /** One node stays away until it is dropped, and then another loses its power. */
+  ABSENCE,
   ADDITION,
   DRAIN,
   /** A machine is lost for good, and another is bought. */

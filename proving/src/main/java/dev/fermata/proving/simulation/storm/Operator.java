@@ -73,11 +73,27 @@ final class Operator {
     if (lost.stream().allMatch(gone -> Views.groupsOn(fleet.view(), gone.id).isEmpty())) {
       return;
     }
+    var needed = lost.stream().filter(this::isOneOfTwoVoters).toList();
+    if (!needed.isEmpty()) {
+      fleet.world.tell(() -> "the operator starts blank nodes under the ids " + needed);
+      lost.removeAll(needed);
+      needed.forEach(Computer::revive);
+      afterStorm();
+      return;
+    }
     fleet.world.tell(() -> "the operator vouches");
     fleet.world.reach(Path.VOUCH);
     fleet.all().stream()
         .filter(disks::isHonest)
         .forEach(computer -> computer.visit(lane -> lane.admin().vouch(_ -> {})));
+  }
+
+  /** A group that had dropped an absent voter cannot go on without either of the other two. */
+  private boolean isOneOfTwoVoters(Computer gone) {
+    return Views.groupsOn(fleet.view(), gone.id).stream()
+        .flatMap(group -> fleet.all().stream().flatMap(node -> node.resident(group).stream()))
+        .map(resident -> resident.report().waitingFor())
+        .anyMatch(reason -> reason.contains("start a blank node") && reason.contains(gone.id));
   }
 
   /** New machines need a member among their seeds, so only members are ever taken away. */

@@ -10,6 +10,7 @@ import dev.fermata.proving.simulation.world.Path;
 import dev.fermata.proving.simulation.world.World;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class Storm {
   private static final long SHORTEST_MILLIS = 30;
   private static final long LONGEST_MILLIS = 6_000;
+
+  /** These take several steps, each of which needs time to work. */
+  private static final Set<Fault> LENGTHY =
+      EnumSet.of(Fault.TWIN, Fault.NEW_CONTAINER, Fault.STOPPED_TWIN, Fault.ABSENCE);
 
   /** Where a fault does most harm: on the node that has just taken a step of a protocol. */
   private static final List<Path> MOMENTS =
@@ -44,6 +49,7 @@ public final class Storm {
   private final Clients clients;
   private final Dice dice;
   private final Disks disks;
+  private final Machines machines;
   private final Operator operator;
   private final List<Fault> repertoire;
   private final long meanGapMillis;
@@ -59,6 +65,7 @@ public final class Storm {
     this.clients = clients;
     this.dice = Dice.of(world);
     this.disks = new Disks(fleet);
+    this.machines = new Machines(fleet, disks);
     this.operator = new Operator(fleet, clients, disks);
     this.repertoire = dice.shuffled(List.of(Fault.values())).subList(0, (int) dice.scale(2, 16));
     this.meanGapMillis = dice.scale(200, 1_200);
@@ -113,6 +120,10 @@ public final class Storm {
     }
     long millis =
         dice.chance(0.5) ? dice.between(700, 2_500) : dice.scale(SHORTEST_MILLIS, LONGEST_MILLIS);
+    return strike(fault, victim, LENGTHY.contains(fault) ? dice.between(3_000, 7_000) : millis);
+  }
+
+  private boolean strike(Fault fault, Computer victim, long millis) {
     var blow = new Blow(fleet, dice, victim, millis);
     var description = "%s at %s".formatted(fault, victim);
     world.tell(() -> "%s, for %d ms".formatted(description, millis));
@@ -157,6 +168,11 @@ public final class Storm {
       case STATE_ROT -> disks.rotState(blow);
       case LOG_ROT -> disks.rotLog(blow);
       case TRAP -> disks.trap(blow);
+      case RELOCATION -> machines.relocate(blow);
+      case TWIN -> machines.twin(blow);
+      case NEW_CONTAINER -> machines.newContainer(blow);
+      case STOPPED_TWIN -> machines.stoppedTwin(blow);
+      case ABSENCE -> machines.absence(blow);
       case ADDITION -> operator.add(dice.chance(0.8));
       case DRAIN -> operator.drain(victim);
       case REPLACEMENT -> operator.replace(victim);
@@ -169,6 +185,7 @@ public final class Storm {
       case OVERLOAD, CLOCK_JUMP, DUPLICATION, ADDITION, DRAIN -> null;
       case CRASH, POWER_CUT, BLACKOUT, OUTAGE, RESTART, FAILED_SYNC -> Event.Fault.Kind.CRASH;
       case WIPE, ROLLBACK, CORRUPTION, STATE_ROT, LOG_ROT, REPLACEMENT -> Event.Fault.Kind.CRASH;
+      case RELOCATION, TWIN, NEW_CONTAINER, STOPPED_TWIN, ABSENCE -> Event.Fault.Kind.CRASH;
       case PAUSE, STALL, THROTTLE, DELAY, SLOW_DISK, TRAP, MUTINY, ZOMBIE ->
           Event.Fault.Kind.FREEZE;
       case ISOLATION, SPLIT, ONE_WAY, PARTIAL, HOLE, LOSS, REORDERING, RESET ->

@@ -30,7 +30,7 @@ public final class Clients {
 
   /** Asks one node, once. The answer may come very late, or never. */
   public <T> void ask(Request<T> request, Consumer<Outcome<T>> then) {
-    var computer = dice.pick(fleet.all());
+    var computer = dice.pick(fleet.allAndTwins());
     travel(
         () ->
             computer.visit(

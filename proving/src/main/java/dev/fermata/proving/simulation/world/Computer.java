@@ -11,27 +11,35 @@ import dev.fermata.memory.MemoryLoop;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.Replicas;
+import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.memory.MemoryDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One node's machine: a disk, and the process that runs on it just now, if any. */
+/**
+ * Where a node runs: a machine, and the process on it just now, if any. The node can move to
+ * another machine, and a second computer with the same id is its twin.
+ */
 public final class Computer {
   /** A copy of the data folder. */
   public record Backup(MemoryDisk.Image disk, MemoryRecords records) {
     public static final Backup EMPTY = new Backup(MemoryDisk.Image.EMPTY, new MemoryRecords());
   }
 
+  /** A data folder, and the marks beside it that last until the machine reboots. */
+  public record Machine(MemoryDisk disk, MemoryRecords records) {}
+
   private static final long LATEST_ORIGIN_MILLIS = 1L << 40;
 
   public final String id;
   public final NodeInfo info;
-  public final MemoryDisk disk;
+  public MemoryDisk disk;
 
   private final Fleet fleet;
   private final Dice dice;
@@ -41,6 +49,7 @@ public final class Computer {
   private @Nullable MemoryNode process;
   private long wallSkewMillis;
   private boolean retired;
+  private Predicate<String> reach = _ -> true;
 
   Computer(String id, boolean storage, Fleet fleet) {
     this.id = id;
@@ -62,6 +71,7 @@ public final class Computer {
     var settings =
         Settings.of(info, fleet.addresses(), shape.lanes(dice))
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
+            .withDropAbsentAfterMillis(shape.dropAbsentAfterMillis())
             .withShard(new Shard.Settings(shape.homes()))
             .withHunchAfter(shape.hunchAfter())
             .withBudgets(shape.budgets())
@@ -77,6 +87,7 @@ public final class Computer {
             fleet.outside,
             loop ->
                 shape.stopsPrograms() ? SimulatedIsolation.on(loop, fleet::load) : Isolation.NONE);
+    process.setReach(node -> reach.test(node));
     fleet.onStarted(this);
   }
 
@@ -88,7 +99,75 @@ public final class Computer {
             ? dev.fermata.replication.host.Settings.TINY
             : dev.fermata.replication.host.Settings.DEFAULT;
     var replicas = new Replicas(id, loop, disk.mount(loop), limits);
+    replicas.countWith(this::onEvent);
     return new WatchedLogs(id, replicas, fleet.ledger, residents);
+  }
+
+  private void onEvent(ReplicaEvent event) {
+    if (event == ReplicaEvent.SUPERSEDED) {
+      fleet.world.reach(Path.SUPERSEDED, id);
+    } else if (event == ReplicaEvent.TOKEN_REDEEMED) {
+      fleet.world.reach(Path.TOKEN_REDEEMED, id);
+    } else if (event == ReplicaEvent.ABSENT_VOTER_DROPPED) {
+      fleet.world.reach(Path.VOTER_DROPPED, id);
+    }
+  }
+
+  /** Limits the nodes that it talks to. */
+  public void setReach(Predicate<String> nodes) {
+    reach = nodes;
+  }
+
+  /** Ends the process, and puts the node on another machine. Returns the one that it leaves. */
+  public Machine moveTo(Machine next) {
+    var left = leaveMachine();
+    disk = next.disk();
+    records = next.records();
+    disk.setSyncMillis(usualSyncMillis);
+    disk.onFailure(this::crash);
+    return left;
+  }
+
+  /** Ends the process. Its machine stays switched on. */
+  Machine leaveMachine() {
+    crash();
+    return new Machine(disk, records);
+  }
+
+  /** A node that was gone for good starts again, on a blank machine. */
+  public void revive() {
+    retired = false;
+    restore(Backup.EMPTY);
+    start();
+  }
+
+  /** Stops as on SIGTERM, and then does {@code exit}, unless the process has ended meanwhile. */
+  public void stopCleanly(Runnable exit) {
+    var stopping = process;
+    if (stopping == null) {
+      return;
+    }
+    int[] busy = {stopping.loops().size()};
+    Runnable laneDone =
+        () -> {
+          if (--busy[0] == 0) {
+            fleet.world.scheduler.after(0, () -> runIfStill(stopping, exit));
+          }
+        };
+    Runnable stopReplicas =
+        () -> {
+          for (int i = 0; i < stopping.loops().size(); i++) {
+            var lane = stopping.lane(i);
+            stopping.loops().get(i).soon(() -> lane.stopReplicas(laneDone));
+          }
+        };
+    stopping.loops().getFirst().soon(() -> stopping.lane(0).admin().handOverLeads(stopReplicas));
+  }
+
+  private void runIfStill(MemoryNode expected, Runnable task) {
+    if (process == expected) {
+      task.run();
+    }
   }
 
   /** The process is killed, and its peers see their connections break. */

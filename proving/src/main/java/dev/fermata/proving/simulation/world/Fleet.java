@@ -6,12 +6,14 @@ import dev.fermata.core.port.Outside;
 import dev.fermata.core.program.Loading;
 import dev.fermata.core.schema.View;
 import dev.fermata.memory.MemoryNetwork;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The machines of one run, and the network between them. */
 public final class Fleet {
@@ -27,6 +29,7 @@ public final class Fleet {
   final Function<Loop, Outside> outside;
 
   private final Map<String, Computer> computers = new LinkedHashMap<>();
+  private final List<Computer> twins = new ArrayList<>();
   private final Outages outages;
   private View newest = View.getDefaultInstance();
 
@@ -60,6 +63,29 @@ public final class Fleet {
     return computer;
   }
 
+  /** A second computer with a node's id and a blank disk, which has not been started. */
+  public Computer addTwin(Computer original) {
+    var twin = new Computer(original.id, original.info.getStorage(), this);
+    twins.add(twin);
+    return twin;
+  }
+
+  /** Ends a twin's process, and returns its machine. */
+  public Computer.Machine removeTwin(Computer twin) {
+    twins.remove(twin);
+    return twin.leaveMachine();
+  }
+
+  /** All that a client may happen to ask. */
+  List<Computer> allAndTwins() {
+    return twins.isEmpty() ? all() : Stream.concat(all().stream(), twins.stream()).toList();
+  }
+
+  /** Whether the node runs on any machine. */
+  boolean isUp(Computer node) {
+    return node.isUp() || twins.stream().anyMatch(twin -> twin.id.equals(node.id) && twin.isUp());
+  }
+
   /** Those that are up or will be again. */
   public List<Computer> all() {
     return computers.values().stream().filter(computer -> !computer.isRetired()).toList();
@@ -76,6 +102,7 @@ public final class Fleet {
   /** The newest view that any node has been seen with. */
   public View view() {
     computers.values().forEach(computer -> notice(computer.view()));
+    twins.forEach(twin -> notice(twin.view()));
     return newest;
   }
 

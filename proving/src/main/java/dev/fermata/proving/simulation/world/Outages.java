@@ -21,7 +21,7 @@ final class Outages {
     var view = fleet.view();
     for (int group = 0; group < view.getGroupsCount(); group++) {
       var replicas = fleet.replicasOf(group);
-      long up = replicas.stream().filter(Computer::isUp).count();
+      long up = replicas.stream().filter(fleet::isUp).count();
       if (2 * up < replicas.size() && !view.getGroups(group).getMoving()) {
         since.putIfAbsent(group, fleet.world.micros());
       }

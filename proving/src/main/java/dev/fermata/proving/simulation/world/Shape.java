@@ -65,6 +65,13 @@ public record Shape(
     };
   }
 
+  /** In most runs an absent voter is dropped soon enough for a storm to see it. */
+  long dropAbsentAfterMillis() {
+    return rebuildAfterMillis == Settings.REBUILD_AFTER_MILLIS && tinyLogs
+        ? Settings.DROP_ABSENT_AFTER_MILLIS
+        : 200;
+  }
+
   Lanes lanes(Dice dice) {
     int count = dice.between(1, mostLanes);
     return new Lanes(count, dice.between(1, count), dice.between(1, count));
