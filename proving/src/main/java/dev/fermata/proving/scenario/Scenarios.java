@@ -19,6 +19,7 @@ public final class Scenarios implements Iterable<String> {
               entry("work-queue", new WorkQueue()),
               entry("lost-coordinator", new LostCoordinator()),
               entry("sleepers", new Sleepers()),
+              entry("takeover", new Takeover()),
               entry("death-at-peak", new DeathAtPeak()),
               entry("sick-node", new SickNode()),
               entry("pauses", new Pauses()),
