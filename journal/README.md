@@ -15,7 +15,8 @@ that was busy with other work; the pages say which.
 | The cluster | |
 | --- | --- |
 | [The commit protocol](commit-protocol.md) | Two replicated writes between an answer and its ack |
-| [Positions](positions.md) | One sequencer, on every commit's path |
+| [Positions](positions.md) | The first design: one sequencer, on every commit's path |
+| [The leaderless counter](leaderless-counter.md) | Positions that wait for no single node |
 | [A lost coordinator](lost-coordinator.md) | Noticing a death, coming back from one, and cold nodes |
 | [Failover](failover.md) | Detours round broken links, slow elections, and warming a node that returns |
 | [Takeover](takeover.md) | A new leader with a million sleeping workflows |

@@ -1,5 +1,7 @@
 # Positions: one sequencer, on every commit's path
 
+This design has been replaced by [a counter without a leader](leaderless-counter.md).
+
 ## The problem
 
 Commits need one serial order that agrees with real time, whichever nodes the clients talk to, and

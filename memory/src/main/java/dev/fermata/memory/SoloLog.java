@@ -110,6 +110,11 @@ final class SoloLog<C, R> implements Log<C, R> {
   }
 
   @Override
+  public LastEntry lastEntry() {
+    return new LastEntry(term, appliedIndex, 0, List.of(0L), 0);
+  }
+
+  @Override
   public void moveTo(List<String> voters) {}
 
   @Override

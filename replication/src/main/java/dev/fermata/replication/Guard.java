@@ -1,6 +1,9 @@
 package dev.fermata.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fermata.core.port.Invariants;
+import dev.fermata.core.port.Log;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Accepted;
 import dev.fermata.replication.schema.Append;
@@ -8,6 +11,7 @@ import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Rejected;
 import dev.fermata.replication.schema.Signal;
+import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -18,7 +22,10 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +98,25 @@ final class Guard implements Engine.Listener {
       leadership = null;
     }
     return leadership;
+  }
+
+  Log.@Nullable LastEntry lastEntry() {
+    if (!log.isProven() || log.durableStanding() != Standing.PROVEN || !engine.isVoter()) {
+      return null;
+    }
+    var voters = engine.voters().stream().sorted().toList();
+    var known = new ArrayList<Long>(voters.size());
+    voters.forEach(it -> known.add(it.equals(host.self) ? log.incarnation() : log.fenceOf(it)));
+    // Rival leaders may have put different changes at one index.
+    long membership = engine.members().getIndex() << Integer.SIZE | checksum(voters);
+    return new Log.LastEntry(
+        log.lastTerm(), log.last(), membership, known, voters.indexOf(host.self));
+  }
+
+  private static long checksum(List<String> names) {
+    var checksum = new CRC32C();
+    checksum.update(String.join("\n", names).getBytes(UTF_8));
+    return checksum.getValue();
   }
 
   void receive(String from, Envelope envelope) {

@@ -124,6 +124,11 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public @Nullable LastEntry lastEntry() {
+    return replica == null || retired ? null : replica.lastEntry();
+  }
+
+  @Override
   public void moveTo(List<String> voters) {
     reshape(reshaper -> reshaper.moveTo(voters));
   }

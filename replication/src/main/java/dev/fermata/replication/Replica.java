@@ -397,6 +397,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         log.fences().getLowestMap());
   }
 
+  Log.@Nullable LastEntry lastEntry() {
+    return stopped ? null : guard.lastEntry();
+  }
+
   private String waitingFor() {
     boolean unreadable = applier.store.isUnreadable();
     if (receiver != null && (unreadable || !repair.isNeeded())) {

@@ -1,6 +1,7 @@
 package dev.fermata.core.backup;
 
 import dev.fermata.core.control.Asks;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Asking;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
@@ -23,11 +24,17 @@ public final class Backups {
       "This cluster is being restored, and serves nobody until 'fermata restore' has finished.";
 
   private final Router router;
+  private final Sequencer positions;
   private final Consumer<Outcome<BackupResponse>> then;
   private final Consumer<Runnable> atEnd;
 
-  private Backups(Router router, Consumer<Outcome<BackupResponse>> then, Consumer<Runnable> atEnd) {
+  private Backups(
+      Router router,
+      Sequencer positions,
+      Consumer<Outcome<BackupResponse>> then,
+      Consumer<Runnable> atEnd) {
     this.router = router;
+    this.positions = positions;
     this.then = then;
     this.atEnd = atEnd;
   }
@@ -35,10 +42,11 @@ public final class Backups {
   /** Gives {@code atEnd} what calls off each request that it makes. */
   public static void relay(
       Router router,
+      Sequencer positions,
       BackupRequest step,
       Consumer<Outcome<BackupResponse>> then,
       Consumer<Runnable> atEnd) {
-    new Backups(router, then, atEnd).take(step);
+    new Backups(router, positions, then, atEnd).take(step);
   }
 
   /** How a backup is named to people: CLUSTER@POSITION. */
@@ -78,13 +86,12 @@ public final class Backups {
 
   /** The view is fetched first, so that the shards have every program in it below the position. */
   private void describe() {
-    var position = ControlRequest.newBuilder().setPositions(1);
     await(
         Asks.refresh(
             router,
             () -> {
               var manifest = manifest();
-              await(Asks.control(router, position, it -> describe(manifest, it.getFirst())));
+              positions.next(position -> describe(manifest, position));
             }));
   }
 

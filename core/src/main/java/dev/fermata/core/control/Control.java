@@ -49,6 +49,9 @@ public final class Control implements Machine<ControlCommand, View> {
 
   @Override
   public View apply(ControlCommand command) {
+    if (!command.hasNext()) {
+      return view;
+    }
     var next = command.getNext();
     invariant(
         next.getVersion() == Math.max(view.getVersion(), Views.FOUNDING_VERSION) + 1,
@@ -67,7 +70,7 @@ public final class Control implements Machine<ControlCommand, View> {
   public void lead(long term) {
     // Until the first entry, the view is the founding one, which every node was given.
     var current = Views.isFounded(view) ? view : router.view();
-    leader = new ControlLeader(log, term, current, loop, rebuildAfterMillis);
+    leader = new ControlLeader(log, current, loop, rebuildAfterMillis);
     router.host(Groups.CONTROL, leader);
   }
 

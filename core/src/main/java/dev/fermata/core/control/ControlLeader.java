@@ -7,8 +7,6 @@ import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Heartbeat;
-import dev.fermata.core.schema.Mandate;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.View;
@@ -24,19 +22,15 @@ final class ControlLeader implements Server {
   private record Asked(ControlRequest request, Consumer<ControlResponse> reply) {}
 
   private final Log<ControlCommand, View> log;
-  private final long term;
   private final Roll roll;
   private final Loop.Timer ticker;
   private View view;
-  private long nextCounter = 1;
   private List<Asked> edits = new ArrayList<>();
   private boolean revising;
   private boolean planIsDue = true;
 
-  ControlLeader(
-      Log<ControlCommand, View> log, long term, View view, Loop loop, long rebuildAfterMillis) {
+  ControlLeader(Log<ControlCommand, View> log, View view, Loop loop, long rebuildAfterMillis) {
     this.log = log;
-    this.term = term;
     this.view = view;
     this.roll = new Roll(view, rebuildAfterMillis);
     this.ticker = loop.every(Roll.TICK_MILLIS, this::tick);
@@ -52,7 +46,7 @@ final class ControlLeader implements Server {
     Consumer<ControlResponse> reply =
         response -> respond.accept(Response.newBuilder().setControl(response).build());
     switch (request.getKindCase()) {
-      case POSITIONS -> onPositions(request, reply);
+      case ENROL -> enrol(reply);
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
       case MOVED -> edits.add(new Asked(request, reply));
@@ -64,31 +58,15 @@ final class ControlLeader implements Server {
     }
   }
 
-  private void onPositions(ControlRequest request, Consumer<ControlResponse> reply) {
-    if (request.getWitnessed()) {
-      reply.accept(positions(request.getPositions()));
-    } else {
-      log.confirm(() -> reply.accept(positions(request.getPositions())));
-    }
-  }
-
-  private ControlResponse positions(int count) {
-    // A restored cluster counts its terms on from its backup's, so that its positions sort later.
-    long era = view.getOrigin().getPosition().getTerm();
-    var first = Position.newBuilder().setTerm(era + term).setCounter(nextCounter);
-    nextCounter += count;
-    return ControlResponse.newBuilder().setFirst(first).setMandate(mandate()).build();
-  }
-
-  private Mandate.Builder mandate() {
-    var report = log.report();
-    var mandate = Mandate.newBuilder().setTerm(term).putAllIncarnations(report.incarnations());
-    for (var voter : report.voters()) {
-      if (!voter.equals(report.leader())) {
-        mandate.addFollowers(voter);
-      }
-    }
-    return mandate;
+  /** Commits an entry, and answers with an epoch that is no earlier: see {@link CounterReplica}. */
+  private void enrol(Consumer<ControlResponse> reply) {
+    log.propose(
+        ControlCommand.getDefaultInstance(),
+        _ -> {
+          var entry = log.lastEntry();
+          long epoch = entry == null ? 0 : CounterReplica.epochOf(entry);
+          reply.accept(ControlResponse.newBuilder().setEpoch(epoch).build());
+        });
   }
 
   private ControlResponse viewUnless(long known) {

@@ -1,17 +1,15 @@
 package dev.fermata.core.control;
 
-import static java.util.function.Predicate.not;
-
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.route.Asking;
 import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Polls;
 import dev.fermata.core.route.Router;
-import dev.fermata.core.schema.ControlRequest;
-import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Increment;
+import dev.fermata.core.schema.Offer;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,35 +18,46 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's source of positions. Those who ask in the same turn of the loop share a request, and
- * nobody joins a request that has left: its answer may be older than their question.
+ * One lane's source of positions: a linearizable counter without a leader. A request goes to every
+ * {@link CounterReplica}, and any majority of one membership will do ({@link Offers}), so no single
+ * node is on a commit's path.
  *
- * <p>A position counts only if no later leader had been elected when it was asked for. The lane
- * sees to that itself: while it asks the leader, it asks enough followers for their terms. That
- * takes one round trip, and costs the leader one packet each way. If the witnesses fail it, it asks
- * again and has the leader confirm its own lead, which takes two.
+ * <p>Those who ask in the same turn of the loop share a request. Nobody joins a request that has
+ * left, since its answer may be older than their question.
  */
 public final class Positions implements Sequencer {
   /** With one, a latecomer would wait out another's round trip before beginning its own. */
-  static final int MOST_IN_FLIGHT = 16;
+  static final int MAX_IN_FLIGHT = 16;
 
-  /** How long witnesses may take after the leader has answered. */
-  private static final long PATIENCE_MILLIS = 20;
+  /**
+   * How long to wait for the remaining answers, which usually make a second round needless. It is
+   * the shortest that a timer can be, and doubles for each further round.
+   */
+  private static final long SECOND_ROUND_MILLIS = 1;
+
+  /** After this long without a position, a request is sent again and the view is refreshed. */
+  private static final long RESEND_MILLIS = 200;
 
   private final Router router;
   private final Loop loop;
-  private final Witnesses witnesses;
+  private final Map<Long, Batch> inFlight = new HashMap<>();
   private List<Consumer<Position>> gathering = new ArrayList<>();
-  private int inFlight;
+  private long nextId;
+
+  /** The highest counter that this lane has chosen. It pulls up a replica that is behind. */
+  private Position highest = Position.getDefaultInstance();
+
   private boolean sendIsDue;
+  private boolean refreshing;
 
   public Positions(Router router, Loop loop) {
     this.router = router;
     this.loop = loop;
-    this.witnesses = new Witnesses(router.self().getNode(), loop);
+    // An answer to an earlier start of this node must match no request of this one.
+    this.nextId = loop.random().nextLong();
   }
 
-  /** Waits for as long as the control group has no leader. */
+  /** Waits for as long as no majority of the control group answers. */
   @Override
   public void next(Consumer<Position> then) {
     gathering.add(then);
@@ -59,8 +68,15 @@ public final class Positions implements Sequencer {
   @Override
   public void nextAtLeisure(Consumer<Position> then) {
     gathering.add(then);
-    if (inFlight == 0) {
+    if (inFlight.isEmpty()) {
       sendSoon();
+    }
+  }
+
+  public void onOffer(String node, Packet packet) {
+    var batch = inFlight.get(packet.getId());
+    if (batch != null) {
+      batch.onOffer(node, packet.getOffer());
     }
   }
 
@@ -76,88 +92,109 @@ public final class Positions implements Sequencer {
   }
 
   private void send() {
-    if (gathering.isEmpty() || inFlight == MOST_IN_FLIGHT) {
+    if (gathering.isEmpty() || inFlight.size() == MAX_IN_FLIGHT) {
       return;
     }
-    var batch = new Batch(gathering);
+    var batch = new Batch(nextId++, gathering);
     gathering = new ArrayList<>();
-    inFlight++;
-    batch.send();
+    inFlight.put(batch.id, batch);
+    batch.start();
+  }
+
+  /** The members may have changed. Asking also shows the router whether this node is cut off. */
+  private void refreshView() {
+    if (!refreshing && Views.isFounded(router.view())) {
+      refreshing = true;
+      Asks.refresh(router, () -> refreshing = false);
+    }
+  }
+
+  private List<String> replicas() {
+    var view = router.view();
+    return Views.isFounded(view) ? view.getGroups(Groups.CONTROL).getReplicasList() : List.of();
   }
 
   /** Those who share a request. */
   private final class Batch {
+    final long id;
     private final List<Consumer<Position>> askers;
-    private final List<String> polled = witnesses.choose();
-    private final Map<String, Polls.Answer> terms = new HashMap<>();
-    private Runnable endPoll = () -> {};
-    private Loop.Timer patience = () -> {};
-    private @Nullable Asking confirming;
-    private @Nullable ControlResponse unconfirmed;
-    private boolean over;
+    private final Map<Long, Offers> byMembership = new HashMap<>(2);
+    private Loop.Timer resend = () -> {};
+    private Loop.@Nullable Timer secondRound;
+    private long secondRoundMillis = SECOND_ROUND_MILLIS;
 
-    Batch(List<Consumer<Position>> askers) {
+    Batch(long id, List<Consumer<Position>> askers) {
+      this.id = id;
       this.askers = askers;
     }
 
-    void send() {
-      if (polled.isEmpty()) {
-        askForConfirmed();
+    void start() {
+      increment(replicas(), askers.size());
+      resend = loop.after(RESEND_MILLIS, this::onTimeout);
+    }
+
+    void onOffer(String node, Offer offer) {
+      if (!offer.hasReached()) {
+        return;
+      }
+      var offers =
+          byMembership.computeIfAbsent(
+              offer.getMembership(), _ -> new Offers(offer.getIncarnationsCount()));
+      offers.add(node, offer);
+      var choice = offers.choice();
+      if (choice != null) {
+        highest = SerialOrder.later(highest, choice.getReached());
+      }
+      if (choice != null && offers.isWrittenBack(choice)) {
+        finish(choice);
+      } else if (secondRound == null && (choice != null || byMembership.size() > 1)) {
+        secondRound = loop.after(secondRoundMillis, () -> beginSecondRound(offers));
+      }
+    }
+
+    /** Writes the choice back, or asks again while a change of members is spreading. */
+    private void beginSecondRound(Offers offers) {
+      secondRound = null;
+      secondRoundMillis = Math.min(2 * secondRoundMillis, RESEND_MILLIS);
+      var choice = offers.choice();
+      if (choice != null && byMembership.size() == 1) {
+        increment(offers.behind(choice), 0);
       } else {
-        endPoll = router.polls().ask(Groups.CONTROL, polled, this::onTerm);
-        Asks.control(router, request().setWitnessed(true), this::onUnconfirmed);
+        increment(replicas(), askers.size());
       }
     }
 
-    private void onTerm(String witness, Polls.Answer answer) {
-      terms.put(witness, answer);
-      shareIfUpheld();
+    /** Earlier offers still stand, so asking again also serves as their write-back. */
+    private void onTimeout() {
+      refreshView();
+      start();
     }
 
-    private void onUnconfirmed(ControlResponse response) {
-      unconfirmed = response;
-      shareIfUpheld();
-      if (!over) {
-        patience = loop.after(PATIENCE_MILLIS, this::giveUpOnWitnesses);
+    private void increment(List<String> nodes, int ticks) {
+      var packet =
+          Packet.newBuilder()
+              .setGroup(Groups.CONTROL)
+              .setId(id)
+              .setReplyLane(router.lane())
+              .setIncrement(Increment.newBuilder().setAtLeast(highest).setTicks(ticks))
+              .build();
+      nodes.forEach(node -> router.send(node, packet));
+    }
+
+    private void finish(Offer choice) {
+      inFlight.remove(id);
+      resend.cancel();
+      if (secondRound != null) {
+        secondRound.cancel();
       }
-    }
-
-    private void shareIfUpheld() {
-      if (unconfirmed != null && Witnesses.uphold(unconfirmed.getMandate(), terms)) {
-        share(unconfirmed);
-      }
-    }
-
-    /** A late witness may still win the race. */
-    private void giveUpOnWitnesses() {
-      polled.stream().filter(not(terms::containsKey)).forEach(witnesses::shun);
-      askForConfirmed();
-    }
-
-    private void askForConfirmed() {
-      confirming = Asks.control(router, request(), this::share);
-    }
-
-    private ControlRequest.Builder request() {
-      return ControlRequest.newBuilder().setPositions(askers.size());
-    }
-
-    private void share(ControlResponse response) {
-      over = true;
-      if (confirming != null) {
-        confirming.cancel();
-      }
-      endPoll.run();
-      patience.cancel();
-      witnesses.learn(response.getMandate());
-      inFlight--;
-      Positions.this.send();
-      var first = response.getFirst();
-      long counter = first.getCounter();
+      send();
+      // A restored cluster counts on from its backup's epoch, so that its positions sort later.
+      long term = router.view().getOrigin().getPosition().getTerm() + choice.getReached().getTerm();
+      long tick = choice.getReached().getCounter() - askers.size();
       for (var asker : askers) {
+        long counter = ++tick * Offers.MAX_VOTERS + choice.getVoter();
         try {
-          asker.accept(
-              Position.newBuilder().setTerm(first.getTerm()).setCounter(counter++).build());
+          asker.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
         } catch (DamagedStoreException damage) {
           damage.stopMachine();
         }

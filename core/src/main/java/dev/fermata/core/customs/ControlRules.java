@@ -3,9 +3,13 @@ package dev.fermata.core.customs;
 import static dev.fermata.core.customs.Rules.require;
 import static java.util.stream.Collectors.toSet;
 
+import dev.fermata.core.control.Offers;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Offer;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 
 /** The shape of a request to the control group, and of a view. */
@@ -14,8 +18,6 @@ final class ControlRules {
 
   static void check(ControlRequest request, int shards) {
     switch (request.getKindCase()) {
-      // Counting backwards would hand a position out twice.
-      case POSITIONS -> require(request.getPositions() > 0, "it asks for no positions");
       case MOVED -> {
         int group = request.getMoved().getGroup();
         require(group >= 0 && group <= shards, "it names a group that does not exist");
@@ -24,6 +26,25 @@ final class ControlRules {
           require(!request.getHeartbeat().getNode().getId().isEmpty(), "it has no id");
       default -> {}
     }
+  }
+
+  /** A counter that wrapped would hand a position out twice. */
+  static void check(Increment increment) {
+    require(increment.getTicks() >= 0 && isTick(increment.getAtLeast()), "a tick is out of range");
+  }
+
+  static void check(Offer offer) {
+    int voters = offer.getIncarnationsCount();
+    require(
+        !offer.hasReached()
+            || (offer.getVoter() >= 0 && offer.getVoter() < voters && voters <= Offers.MAX_VOTERS),
+        "an offer comes from no voter");
+    require(isTick(offer.getReached()), "a tick is out of range");
+  }
+
+  private static boolean isTick(Position counter) {
+    long tick = counter.getCounter();
+    return counter.getTerm() >= 0 && tick >= 0 && tick < Long.MAX_VALUE / Offers.MAX_VOTERS / 2;
   }
 
   /** A view is saved as it comes, so a bad one would be there again after a restart. */

@@ -29,6 +29,8 @@ public final class Customs {
       switch (packet.getBodyCase()) {
         case REQUEST -> check(packet.getRequest(), Groups.shardCount(view));
         case WAKE -> HomeRules.check(packet.getWake());
+        case INCREMENT -> ControlRules.check(packet.getIncrement());
+        case OFFER -> ControlRules.check(packet.getOffer());
         case GOSSIP -> ControlRules.check(packet.getGossip().getView(), view);
         default -> {}
       }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.Asks;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.program.Library;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
@@ -37,11 +38,13 @@ public final class Admin {
       "this node is in no cluster yet. Found one, or check that its seeds are up.";
 
   private final Errands errands;
+  private final Sequencer positions;
   private final Library library;
 
-  Admin(Errands errands, Library library) {
+  Admin(Errands errands, Sequencer positions, Library library) {
     this.library = library;
     this.errands = errands;
+    this.positions = positions;
   }
 
   /**
@@ -92,7 +95,7 @@ public final class Admin {
     }
     var late = "shard %d or the control group did not answer".formatted(step.getShard());
     var errand = errands.begin(BACKUP_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
-    Backups.relay(errands.router, step, errand::end, errand::atEnd);
+    Backups.relay(errands.router, positions, step, errand::end, errand::atEnd);
   }
 
   /** Answers within a second, whichever groups have no leader. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.lane;
 
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.control.CounterReplica;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Refresher;
 import dev.fermata.core.control.Steward;
@@ -11,6 +12,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.port.Outside;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.program.Library;
 import dev.fermata.core.route.Detours;
 import dev.fermata.core.route.Router;
@@ -43,6 +45,8 @@ public final class Lane implements Network.Receiver {
   private final Router router;
   private final LaneScheduler scheduler;
   private final Library library;
+  private final Positions positions;
+  private final CounterReplica counter;
   private final Residents residents;
   private final Worker worker;
   private final Desk desk;
@@ -72,7 +76,8 @@ public final class Lane implements Network.Receiver {
         new Detours(commons.self().getNode(), index, loop, network, commons::view, new Arrivals());
     this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, detours);
     this.library = new Library(router, loop, commons.programs());
-    var positions = new Positions(router, loop);
+    this.positions = new Positions(router, loop);
+    this.counter = new CounterReplica(router);
     this.scheduler =
         new LaneScheduler(
             index, loop, commons.settings().budgets(), commons.settings().shard().monitor());
@@ -98,7 +103,7 @@ public final class Lane implements Network.Receiver {
             snapshots,
             new Refresher(router)::refresh);
     this.errands = new Errands(commons, index, router, loop, supervisor);
-    this.admin = new Admin(errands, library);
+    this.admin = new Admin(errands, positions, library);
     this.inspector = new Inspector(router, loop, library);
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
 
@@ -138,6 +143,10 @@ public final class Lane implements Network.Receiver {
 
   public Router router() {
     return router;
+  }
+
+  public Sequencer positions() {
+    return positions;
   }
 
   public LaneScheduler scheduler() {
@@ -222,6 +231,8 @@ public final class Lane implements Network.Receiver {
     switch (packet.getBodyCase()) {
       case REPLICATION -> logs.receive(node, packet.getGroup(), packet.getReplication());
       case WAKE -> onWake(packet.getWake());
+      case INCREMENT -> counter.onIncrement(node, packet);
+      case OFFER -> positions.onOffer(node, packet);
       case VIEW_SAVED -> followView();
       case PROBE -> residents.onProbe(node, packet);
       case REPORT -> errands.onAnswer(node, packet);
@@ -250,6 +261,7 @@ public final class Lane implements Network.Receiver {
   private void tick() {
     followView();
     residents.tick();
+    counter.enrolIfNeeded();
   }
 
   private void followView() {

@@ -37,6 +37,21 @@ public interface Log<C, R> {
       String damage,
       Map<String, Long> incarnations) {}
 
+  /**
+   * The last entry of a proven voter's log, which need not be committed or durable yet.
+   *
+   * @param membership is equal on two replicas only if they have the same voters, from the same
+   *     change of members
+   * @param incarnations the latest known incarnation of each voter as of that entry, in the order
+   *     of their names
+   * @param self this replica's place in that list
+   */
+  record LastEntry(long term, long index, long membership, List<Long> incarnations, int self) {
+    public long incarnation() {
+      return incarnations.get(self);
+    }
+  }
+
   /** Proposes a command. The callback runs straight after it was applied here, before the next. */
   void propose(C command, Consumer<R> applied);
 
@@ -61,6 +76,9 @@ public interface Log<C, R> {
   @Nullable String leader();
 
   Report report();
+
+  /** Null unless this replica is proven, and a voter as of its last entry. Cheap. */
+  @Nullable LastEntry lastEntry();
 
   /** On the leader: works towards these voters, one safe step at a time. Repeating it is free. */
   void moveTo(List<String> voters);

@@ -90,7 +90,7 @@ public final class Detours implements Network, Network.Receiver {
   private @Nullable String relayFor(String node, Packet packet) {
     boolean wantsAnswer =
         switch (packet.getBodyCase()) {
-          case REPLICATION, PING, SEEK, SCOUT -> !node.equals(self);
+          case REPLICATION, PING, SEEK, SCOUT, INCREMENT -> !node.equals(self);
           default -> false;
         };
     var way = wantsAnswer ? wayTo(node) : ways.get(node);

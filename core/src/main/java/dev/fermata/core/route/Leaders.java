@@ -66,9 +66,8 @@ final class Leaders {
     return log == null ? null : log.leader();
   }
 
-  Log.@Nullable Report reportHere(int group) {
-    var log = replicasHere.get(group);
-    return log == null ? null : log.report();
+  @Nullable Log<?, ?> replicaHere(int group) {
+    return replicasHere.get(group);
   }
 
   /** Null if there is no guess, or the node guessed is silent. */

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's requests and responses. A request goes to whoever leads its group, and is sent again
@@ -47,7 +48,6 @@ public final class Router {
   private final Network network;
   private final Liveness liveness;
   private final Leaders leaders;
-  private final Polls polls;
   private final FlowControl flow;
   private final Map<Integer, Hosted> hosted = new HashMap<>();
   private final Map<Long, Asking> asking = new LinkedHashMap<>();
@@ -69,7 +69,6 @@ public final class Router {
     this.network = network;
     this.liveness = new Liveness(self, lane, loop, network);
     this.leaders = new Leaders(self.getNode(), liveness);
-    this.polls = new Polls(self.getNode(), lane, loop, leaders, this::send);
     this.flow = new FlowControl(loop, network);
     // A response to an earlier start of this node must match no request of this one.
     this.nextId = loop.random().nextLong();
@@ -84,8 +83,14 @@ public final class Router {
     return liveness;
   }
 
-  public Polls polls() {
-    return polls;
+  /** The number of this router's lane, to which answers must be addressed. */
+  public int lane() {
+    return lane;
+  }
+
+  /** This lane's replica of a group, if it has one. */
+  public @Nullable Log<?, ?> replicaHere(int group) {
+    return leaders.replicaHere(group);
   }
 
   /** The newest view that this lane has; one with no groups until the node has joined. */
@@ -204,8 +209,6 @@ public final class Router {
       case REDIRECT -> onRedirect(node, packet);
       case SEEK -> onSeek(node, packet);
       case LEADING -> onLeading(node, packet.getLeading());
-      case POLL -> polls.onPoll(node, packet);
-      case TERM -> polls.onTerm(node, packet);
       case PING -> liveness.onPing(node, packet);
       case PONG -> liveness.onPong(node, packet.getPong());
       default -> {

@@ -3,8 +3,8 @@ package dev.fermata.proving.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Positions;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Chunk;
@@ -43,7 +43,7 @@ final class Load {
       fleet.add(info, Fleet.peers("n1", "n2", "n3"));
       fleet.awaitThat(id + " has joined", () -> router(id).view().getVersion() > 0);
       var loop = fleet.node(id).loops().getFirst();
-      take(new Positions(router(id), loop), loop);
+      take(fleet.node(id).lane(0).positions(), loop);
       for (int shard = 0; shard < Groups.shardCount(fleet.view()); shard++) {
         write(router(id), loop, Groups.ofShard(shard));
       }
@@ -54,7 +54,7 @@ final class Load {
     return fleet.node(id).lane(0).router();
   }
 
-  private void take(Positions positions, Loop loop) {
+  private void take(Sequencer positions, Loop loop) {
     var before = highest;
     open++;
     positions.next(

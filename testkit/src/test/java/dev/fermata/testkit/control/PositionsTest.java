@@ -2,21 +2,32 @@ package dev.fermata.testkit.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.Control;
+import dev.fermata.core.control.Offers;
 import dev.fermata.core.control.Positions;
-import dev.fermata.core.schema.ControlCommand;
-import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Increment;
+import dev.fermata.core.schema.Offer;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
-import dev.fermata.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The asker's side of the counter. The test plays its replicas x, y and z. */
 class PositionsTest {
+  private static final List<String> REPLICAS = List.of("x", "y", "z");
+
   private final Stage stage = new Stage();
   private final Positions positions = new Positions(stage.router, stage.loop);
   private final List<String> got = new ArrayList<>();
+
+  @BeforeEach
+  void join() {
+    var view = View.newBuilder().setVersion(1);
+    view.addGroupsBuilder().addAllReplicas(REPLICAS);
+    stage.router.see(view.build());
+  }
 
   @Test
   void aLatecomerNeitherJoinsARequestThatHasLeftNorWaitsForIt() {
@@ -25,12 +36,12 @@ class PositionsTest {
     stage.settle();
     ask("late");
     stage.settle();
-    assertThat(stage.asked).extracting(a -> a.request().getPositions()).containsExactly(2, 1);
+    assertThat(increments("x")).extracting(Increment::getTicks).containsExactly(2, 1);
 
-    answer(0, 10);
-    assertThat(got).containsExactly("a 10", "b 11");
-    answer(1, 12);
-    assertThat(got).endsWith("late 12");
+    agree(0, 11);
+    assertThat(got).containsExactly("a 1:10y", "b 1:11y");
+    agree(1, 12);
+    assertThat(got).endsWith("late 1:12y");
   }
 
   @Test
@@ -38,55 +49,120 @@ class PositionsTest {
     askAtLeisure("first");
     askAtLeisure("b");
     askAtLeisure("c");
-    assertThat(stage.asked).hasSize(1);
+    assertThat(increments("x")).hasSize(1);
 
-    answer(0, 10);
-    assertThat(got).containsExactly("first 10");
+    agree(0, 10);
+    assertThat(got).containsExactly("first 1:10y");
     askAtLeisure("d");
     ask("hurried");
     stage.settle();
-    assertThat(stage.asked).extracting(a -> a.request().getPositions()).containsExactly(1, 2, 2);
+    assertThat(increments("x")).extracting(Increment::getTicks).containsExactly(1, 2, 2);
   }
 
   @Test
-  void whileTheLeaderIsSilentAskersGatherIntoOneRequest() {
+  void whileTheReplicasAreSilentAskersGatherIntoOneRequest() {
     for (int i = 0; i < 100; i++) {
       ask("asker");
       stage.settle();
     }
-    int inFlight = stage.asked.size();
+    int inFlight = increments("x").size();
     assertThat(inFlight).isLessThan(20);
 
-    answer(0, 1);
-    assertThat(stage.asked.getLast().request().getPositions()).isEqualTo(100 - inFlight);
+    agree(0, 1);
+    assertThat(increments("x").getLast().getTicks()).isEqualTo(100 - inFlight);
   }
 
   @Test
-  void theLeaderAnswersOnlyAfterAConfirmationThatBeganAfterTheRequest() {
-    var log = new ScriptedLog<ControlCommand, View>();
-    new Control(log, new MemoryStore(), stage.router, stage.loop, 20_000).lead(7);
-    ask("a");
-    stage.settle();
-    ask("b");
-    stage.settle();
+  void theMedianOfAllOffersNeedsNoSecondRound() {
+    askAtLeisure("a");
+    offer(0, "x", offer(1, 9));
+    offer(0, "y", offer(1, 5));
+    assertThat(got).isEmpty();
+    offer(0, "z", offer(1, 7));
+    assertThat(got).containsExactly("a 1:7z");
+  }
+
+  @Test
+  void withOneReplicaSilentTheHigherOfferIsFirstWrittenBack() {
+    askAtLeisure("a");
+    offer(0, "x", offer(1, 9));
+    offer(0, "y", offer(1, 5));
+    stage.scheduler.runFor(2);
+    assertThat(got).isEmpty();
+    assertThat(increments("y").getLast())
+        .isEqualTo(Increment.newBuilder().setAtLeast(offer(1, 9).getReached()).build());
+
+    offer(0, "y", offer(1, 9).setTaken(false));
+    assertThat(got).containsExactly("a 1:9x");
+  }
+
+  @Test
+  void offersOfDifferentMembershipsMakeNoMajority() {
+    askAtLeisure("a");
+    offer(0, "x", offer(1, 5).setMembership(2));
+    offer(0, "y", offer(1, 5));
+    stage.scheduler.runFor(2);
+    assertThat(got).isEmpty();
+    assertThat(increments("y")).as("it asks again at once").hasSize(2);
+
+    offer(0, "y", offer(2, 1).setMembership(2));
+    offer(0, "x", offer(2, 1).setMembership(2));
+    assertThat(got).containsExactly("a 2:1y");
+  }
+
+  @Test
+  void theOldMachineOfAReplacedNodeDoesNotCountWhicheverAnswersFirst() {
+    askAtLeisure("a");
+    offer(0, "x", offer(1, 5));
+    offer(0, "y", offer(1, 5).setIncarnations(0, 3));
+    offer(0, "x", offer(1, 5));
     assertThat(got).isEmpty();
 
-    log.confirmations.getFirst().run();
-    stage.settle();
-    assertThat(got).containsExactly("a 1");
+    offer(0, "z", offer(1, 5));
+    assertThat(got).containsExactly("a 1:5z");
   }
 
   private void ask(String name) {
-    positions.next(position -> got.add(name + " " + position.getCounter()));
+    positions.next(position -> note(name, position.getTerm(), position.getCounter()));
   }
 
   private void askAtLeisure(String name) {
-    positions.nextAtLeisure(position -> got.add(name + " " + position.getCounter()));
+    positions.nextAtLeisure(position -> note(name, position.getTerm(), position.getCounter()));
     stage.settle();
   }
 
-  private void answer(int request, long first) {
-    var position = Position.newBuilder().setTerm(1).setCounter(first);
-    stage.answer(request, ControlResponse.newBuilder().setFirst(position));
+  private void note(String name, long epoch, long value) {
+    var voter = REPLICAS.get((int) (value % Offers.MAX_VOTERS));
+    got.add("%s %d:%d%s".formatted(name, epoch, value / Offers.MAX_VOTERS, voter));
+  }
+
+  private List<Packet> sentTo(String node) {
+    return stage.sent.stream()
+        .filter(sent -> sent.node().equals(node) && sent.packet().hasIncrement())
+        .map(Stage.Sent::packet)
+        .toList();
+  }
+
+  private List<Increment> increments(String node) {
+    return sentTo(node).stream().map(Packet::getIncrement).toList();
+  }
+
+  private void agree(int request, long tick) {
+    offer(request, "x", offer(1, tick));
+    offer(request, "y", offer(1, tick));
+  }
+
+  private static Offer.Builder offer(long epoch, long tick) {
+    var offer =
+        Offer.newBuilder()
+            .setReached(Position.newBuilder().setTerm(epoch).setCounter(tick))
+            .setTaken(true);
+    return offer.addAllIncarnations(List.of(0L, 0L, 0L));
+  }
+
+  private void offer(int request, String node, Offer.Builder offer) {
+    var packet = Packet.newBuilder().setId(sentTo(node).get(request).getId());
+    positions.onOffer(node, packet.setOffer(offer.setVoter(REPLICAS.indexOf(node))).build());
+    stage.settle();
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's log that does nothing by itself. */
 final class ScriptedLog<C, R> implements Log<C, R> {
@@ -13,6 +14,7 @@ final class ScriptedLog<C, R> implements Log<C, R> {
   final List<String> dropped = new ArrayList<>();
   List<String> voters = List.of("a", "b", "x");
   boolean proven = true;
+  @Nullable LastEntry lastEntry;
 
   @Override
   public void moveTo(List<String> target) {
@@ -32,6 +34,11 @@ final class ScriptedLog<C, R> implements Log<C, R> {
   @Override
   public Report report() {
     return new Report(7, leader(), voters, List.of(), proven, 0, "", "", Map.of());
+  }
+
+  @Override
+  public @Nullable LastEntry lastEntry() {
+    return lastEntry;
   }
 
   @Override
