@@ -51,7 +51,9 @@ class WritingAheadTest {
     for (int second = 0; second < 100; second++) {
       start("w" + second, second * 1_000L);
     }
-    assertThat(putsBy(home::save)).as("the last one's record and agenda").isEqualTo(2);
+    assertThat(putsBy(home::save))
+        .as("the last one's record, agenda and due time, and the count of workflows")
+        .isEqualTo(4);
   }
 
   @Test
