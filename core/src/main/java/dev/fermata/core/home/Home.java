@@ -98,6 +98,10 @@ public final class Home {
     };
   }
 
+  public Retention retention() {
+    return retention;
+  }
+
   public void save() {
     workflows.save();
     attempts.save();
@@ -107,6 +111,7 @@ public final class Home {
   /** Is shown each entry of a backup straight after it was put in the store. */
   public void restored(byte[] key, byte[] value) {
     workflows.restored(key, value);
+    retention.restored(key, value);
   }
 
   public List<AttemptId> undecided() {

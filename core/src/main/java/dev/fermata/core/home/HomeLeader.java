@@ -23,7 +23,6 @@ import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
-import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.ServiceCensus;
 import java.util.List;
 import java.util.function.Consumer;
@@ -246,11 +245,7 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private void purgeIfDue() {
-    var purge =
-        Purge.newBuilder()
-            .setJournalsBefore(office.now() - policy.journalRetention().toMillis())
-            .setOutcomesBefore(office.now() - policy.outcomeRetention().toMillis())
-            .build();
+    var purge = policy.purgeAt(office.now());
     if (!purging && home.retention.isDue(purge)) {
       purging = true;
       office.propose(HomeCommand.newBuilder().setPurge(purge).build(), _ -> purging = false);

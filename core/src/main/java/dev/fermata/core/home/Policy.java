@@ -1,5 +1,6 @@
 package dev.fermata.core.home;
 
+import dev.fermata.core.schema.Purge;
 import java.time.Duration;
 
 /**
@@ -7,16 +8,45 @@ import java.time.Duration;
  *
  * @param journalRetention how long a finished workflow's journal and answers are kept
  * @param outcomeRetention how long its id and outcome are kept; after that the id is free again
+ * @param maxJournalBytes how much of those journals a shard keeps, before compression; 0 for all
+ * @param maxOutcomeBytes the same for outcomes
  * @param runElsewhere whether workflows run on other nodes than their home's leader even when every
  *     node leads a shard. It costs hops, and spares the leaders
  */
-public record Policy(Duration journalRetention, Duration outcomeRetention, boolean runElsewhere) {
+public record Policy(
+    Duration journalRetention,
+    Duration outcomeRetention,
+    long maxJournalBytes,
+    long maxOutcomeBytes,
+    boolean runElsewhere) {
   public static final Policy DEFAULT = new Policy(Duration.ofDays(1), Duration.ofDays(7), false);
+
+  /** A client may wait this long before it repeats a request, and must then find its outcome. */
+  private static final Duration MIN_OUTCOME_RETENTION = Duration.ofMinutes(2);
 
   public Policy {
     if (journalRetention.toSeconds() < 1 || outcomeRetention.compareTo(journalRetention) < 0) {
       throw new IllegalArgumentException(
           "Keep journals for at least a second, and outcomes for at least as long as journals.");
     }
+    if (maxJournalBytes < 0 || maxOutcomeBytes < 0) {
+      throw new IllegalArgumentException("A retention in bytes cannot be negative.");
+    }
+  }
+
+  /** With no limit on bytes. */
+  public Policy(Duration journalRetention, Duration outcomeRetention, boolean runElsewhere) {
+    this(journalRetention, outcomeRetention, 0, 0, runElsewhere);
+  }
+
+  /** What is to be purged at this shard time. */
+  Purge purgeAt(long now) {
+    return Purge.newBuilder()
+        .setJournalsBefore(now - journalRetention.toMillis())
+        .setOutcomesBefore(now - outcomeRetention.toMillis())
+        .setMaxJournalBytes(maxJournalBytes)
+        .setMaxOutcomeBytes(maxOutcomeBytes)
+        .setExcessOutcomesBefore(now - MIN_OUTCOME_RETENTION.toMillis())
+        .build();
   }
 }

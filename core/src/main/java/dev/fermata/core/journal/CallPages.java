@@ -71,6 +71,11 @@ final class CallPages {
     return body.size() > MAX_INLINE_BYTES;
   }
 
+  /** Whether the record that was last written or read holds the whole table. */
+  boolean isInRecord() {
+    return storedPages == 0 && storedRequests.isEmpty() && storedAnswers.isEmpty();
+  }
+
   void changed(int number) {
     changedPages.set(number / PAGE_CALLS);
   }

@@ -96,6 +96,8 @@ public final class CallTable {
     }
   }
 
+  private static final int BYTES_OF_A_CALL = 32;
+
   private final CallPages pages;
   private final CallQueue queue;
   private final String workflow;
@@ -429,6 +431,16 @@ public final class CallTable {
 
   private List<Entry> unanswered() {
     return detached.isEmpty() ? open : Stream.concat(open.stream(), detached.stream()).toList();
+  }
+
+  /** Whether no command can change this stored call any more, once its workflow has ended. */
+  static boolean isClosed(Call call) {
+    return call.hasAnswer() && !call.hasDelivery();
+  }
+
+  /** About what it has in the store outside its workflow's record. */
+  long separateBytes() {
+    return pages.isInRecord() ? 0 : answerBytes + (long) BYTES_OF_A_CALL * numbered.size();
   }
 
   int answerCount() {

@@ -50,6 +50,10 @@ final class Journal {
     return length;
   }
 
+  boolean hasSegments() {
+    return !segments.isEmpty();
+  }
+
   void append(Progress progress) {
     var segment = progress.getSegment();
     invariant(segment.getFrom() <= length, "%s: a gap in the journal at %d", workflow, length);

@@ -106,6 +106,10 @@ final class LargeFields {
     }
   }
 
+  long storedBytes() {
+    return stored.values().stream().mapToLong(WorkflowRecord::getSerializedSize).sum();
+  }
+
   void delete() {
     write(blank());
   }

@@ -10,12 +10,15 @@ enum Table {
   AGENDAS(0x51),
   SEGMENTS(0x52),
   CHECKPOINTS(0x53),
+  /** This and the next are found only in backups from before {@link #BATCHES}. */
   FINISHED(0x54),
   PURGED(0x55),
   CALL_PAGES(0x56),
   REQUESTS(0x57),
   ANSWERS(0x58),
-  FIELDS(0x59);
+  FIELDS(0x59),
+  HISTORIES(0x5a),
+  BATCHES(0x5b);
 
   private final byte prefix;
 

@@ -2,6 +2,7 @@ package dev.fermata.core.journal;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Agenda;
 import dev.fermata.core.schema.Answer;
@@ -34,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class Workflow {
   private static final int MOST_INCIDENTS = 32;
 
+  /** Half a SHA-256 tells inputs apart as well, and older records have all of it. */
+  private static final int DIGEST_BYTES = 16;
+
+  /** For its key, its digest, and its line in a batch of finished workflows. */
+  private static final int OUTCOME_OVERHEAD_BYTES = 64;
+
   private final String id;
 
   /** Everything but the calls, the journal's outline and the status, which are kept apart. */
@@ -46,6 +53,9 @@ public final class Workflow {
 
   /** What the store holds as its agenda. */
   @Nullable Agenda storedAgenda;
+
+  /** Its history is in a segment, or was. It never changes again. */
+  boolean archived;
 
   /** The number of the save after which it was last used. */
   long usedAt;
@@ -183,7 +193,7 @@ public final class Workflow {
   public boolean isSameAs(Start other) {
     return other.getType().equals(status.getType())
         && (isPurged()
-            ? Digests.sha256(Json.withoutScale(other.getInput())).equals(record.getDigest())
+            ? Digests.sha256(Json.withoutScale(other.getInput())).startsWith(record.getDigest())
             : Json.withoutScale(other.getInput()).equals(Json.withoutScale(start().getInput())));
   }
 
@@ -228,6 +238,7 @@ public final class Workflow {
     }
     if (progress.hasSegment()) {
       journal.append(progress);
+      record.setJournalBytes(record.getJournalBytes() + progress.getSegment().getEvents().size());
     }
     calls.markSeen(append.getSeenList());
     calls.intend(append, time);
@@ -355,14 +366,30 @@ public final class Workflow {
     return record.getIncidentsList();
   }
 
+  boolean isArchived() {
+    return archived;
+  }
+
+  ByteString inputDigest() {
+    return Digests.sha256(Json.withoutScale(start().getInput())).substring(0, DIGEST_BYTES);
+  }
+
+  /** About what is kept of it once its journal is purged. */
+  long outcomeBytes() {
+    return OUTCOME_OVERHEAD_BYTES + (long) status().getSerializedSize();
+  }
+
+  /** About what it has in the store besides the record that was last written. */
+  long separateBytes() {
+    long segmentBytes = journal.hasSegments() ? Math.max(1, record.getJournalBytes()) : 0;
+    return segmentBytes + calls.separateBytes() + largeFields.storedBytes();
+  }
+
   /** Keeps only what a repeated start or a question about its outcome needs. */
   void purge() {
     journal.purge();
     calls.purge();
-    record
-        .setDigest(Digests.sha256(Json.withoutScale(start().getInput())))
-        .clearStart()
-        .clearIncidents();
+    record.setDigest(inputDigest()).clearStart().clearIncidents();
   }
 
   /** Null while it is dormant. */

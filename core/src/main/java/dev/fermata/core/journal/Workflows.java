@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,7 @@ public final class Workflows {
 
   private final Store store;
   private final Sleepers sleepers;
+  private final HistorySegments histories;
   private final CallQueue callQueue;
   private final Map<String, Workflow> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Workflow> changed = new LinkedHashSet<>();
@@ -43,6 +43,7 @@ public final class Workflows {
 
   public Workflows(Store store) {
     this.store = store;
+    this.histories = new HistorySegments(store);
     this.sleepers = new Sleepers(store);
     this.callQueue = new CallQueue(store);
   }
@@ -58,11 +59,24 @@ public final class Workflows {
       if (stored == null) {
         return null;
       }
-      workflow = new Workflow(store, callQueue, Stored.parse(WorkflowRecord.parser(), stored));
+      workflow = load(Stored.parse(WorkflowRecord.parser(), stored));
       evictOneIfFull();
       inMemory.put(id, workflow);
     }
     workflow.usedAt = saves;
+    return workflow;
+  }
+
+  private Workflow load(WorkflowRecord record) {
+    var history = record.hasHistory() ? histories.read(record.getHistory()) : null;
+    var whole =
+        history == null
+            ? record
+            : Stored.parse(WorkflowRecord.parser(), history).toBuilder()
+                .setStatus(record.getStatus())
+                .build();
+    var workflow = new Workflow(store, callQueue, whole);
+    workflow.archived = record.hasHistory();
     return workflow;
   }
 
@@ -74,12 +88,11 @@ public final class Workflows {
     return workflow;
   }
 
-  void changed(Workflow workflow) {
-    changed.add(workflow);
-  }
-
   public void changed(Workflow workflow, long time) {
-    changed(workflow);
+    if (workflow.archived) {
+      return;
+    }
+    changed.add(workflow);
     if (workflow.writtenAt != saves) {
       stirring.putLast(workflow, time);
     }
@@ -87,9 +100,33 @@ public final class Workflows {
 
   /** Only for a workflow that has just become dormant, and so is still in the processor's cache. */
   public void finished(Workflow workflow) {
-    changed.remove(workflow);
-    stirring.remove(workflow);
-    write(workflow);
+    if (changed.remove(workflow)) {
+      stirring.remove(workflow);
+      write(workflow);
+    }
+  }
+
+  /**
+   * Writes a workflow that has just finished. If it is one value and can no longer change, its
+   * history goes to that segment, and its record keeps only the outcome. Returns about how many
+   * bytes purging its journal will free.
+   */
+  long archive(Workflow workflow, long segment) {
+    forget(workflow);
+    var record = prepare(workflow);
+    long separateBytes = workflow.separateBytes();
+    var history = record.toBuilder().clearStatus().build();
+    if (separateBytes == 0 && record.getCallsList().stream().allMatch(CallTable::isClosed)) {
+      workflow.archived = true;
+      record =
+          WorkflowRecord.newBuilder()
+              .setStatus(record.getStatus())
+              .setDigest(workflow.inputDigest())
+              .setHistory(histories.append(segment, history.toByteString()))
+              .build();
+    }
+    store.put(Table.RECORDS.key(workflow.id()), record.toByteArray());
+    return history.getSerializedSize() + separateBytes;
   }
 
   /**
@@ -145,6 +182,7 @@ public final class Workflows {
   public void save() {
     writeChanged();
     sleepers.save();
+    histories.save();
     callQueue.save();
     saves++;
     var oldestFirst = inMemory.values().iterator();
@@ -153,18 +191,38 @@ public final class Workflows {
     }
   }
 
-  /** Only for a workflow that is finished. */
-  void delete(String id) {
-    var workflow = Objects.requireNonNull(find(id));
+  /** Drops the journal of a finished workflow that is not archived. */
+  void purge(Workflow workflow) {
+    if (!workflow.isPurged()) {
+      forget(workflow);
+      workflow.purge();
+      write(workflow);
+    }
+  }
+
+  void purgeArchived(long segment, List<String> ids) {
+    if (!ids.isEmpty()) {
+      histories.delete(segment);
+      ids.forEach(inMemory::remove);
+    }
+  }
+
+  /** Only for a workflow whose journal is purged. */
+  void delete(Workflow workflow) {
+    forget(workflow);
+    workflow.delete();
+    store.delete(Table.RECORDS.key(workflow.id()));
+  }
+
+  void deleteArchived(String id) {
     inMemory.remove(id);
+    store.delete(Table.RECORDS.key(id));
+  }
+
+  private void forget(Workflow workflow) {
+    inMemory.remove(workflow.id());
     changed.remove(workflow);
     stirring.remove(workflow);
-    workflow.delete();
-    store.delete(Table.RECORDS.key(id));
-    if (workflow.storedAgenda != null) {
-      store.delete(Table.AGENDAS.key(id));
-      sleepers.moveDue(id, workflow.storedAgenda, null);
-    }
   }
 
   private void evictOneIfFull() {
@@ -184,6 +242,14 @@ public final class Workflows {
   }
 
   private void write(Workflow workflow) {
+    store.put(Table.RECORDS.key(workflow.id()), prepare(workflow).toByteArray());
+    if (workflow.storedAgenda == null) {
+      inMemory.remove(workflow.id());
+    }
+  }
+
+  /** Writes all of a workflow but its record, and returns that. */
+  private WorkflowRecord prepare(Workflow workflow) {
     var agenda = workflow.agenda();
     if (agenda == null && workflow.storedAgenda != null) {
       store.delete(Table.AGENDAS.key(workflow.id()));
@@ -193,9 +259,6 @@ public final class Workflows {
     sleepers.moveDue(workflow.id(), workflow.storedAgenda, agenda);
     workflow.storedAgenda = agenda;
     workflow.writtenAt = saves;
-    store.put(Table.RECORDS.key(workflow.id()), workflow.write().toByteArray());
-    if (agenda == null) {
-      inMemory.remove(workflow.id());
-    }
+    return workflow.write();
   }
 }

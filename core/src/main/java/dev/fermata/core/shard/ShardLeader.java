@@ -102,6 +102,8 @@ final class ShardLeader implements Server {
         .setActive(home.active())
         .setRunning(home.running())
         .addAllServices(home.services())
+        .setJournalBytes(shard.home.retention().journalBytes())
+        .setOutcomeBytes(shard.home.retention().outcomeBytes())
         .setHolds(shard.space.holds())
         .build();
   }

@@ -75,12 +75,17 @@ public sealed interface Json {
   /** The canonical form of what {@link #withScale} gave. Most texts need no parsing for it. */
   static ByteString withoutScale(ByteString text) {
     int digits = 0;
+    boolean inString = false;
     for (var bytes = text.iterator(); bytes.hasNext(); ) {
       byte b = bytes.nextByte();
+      if (inString && b == '\\' && bytes.hasNext()) {
+        var _ = bytes.nextByte();
+      }
+      inString ^= b == '"';
       if ((digits > 0 && (b == '.' || b == 'e')) || digits > JsonWriter.MOST_ZEROS) {
         return canonical(text);
       }
-      digits = b >= '0' && b <= '9' ? digits + 1 : 0;
+      digits = !inString && b >= '0' && b <= '9' ? digits + 1 : 0;
     }
     return text;
   }

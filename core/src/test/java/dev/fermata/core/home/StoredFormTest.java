@@ -4,31 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.journal.Answers;
-import dev.fermata.core.journal.HistoryPages;
 import dev.fermata.core.journal.Workflow;
-import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Ending;
-import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Start;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a home writes for a workflow: each large thing once, and no value that keeps growing. */
@@ -37,70 +27,7 @@ class StoredFormTest {
   private static final List<Owner> OWNERS =
       List.of(Owner.newBuilder().setNode("ann").build(), Owner.newBuilder().setNode("bob").build());
 
-  /** A home on a store that counts. */
-  private static final class Replica implements Store {
-    final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
-    Home home = new Home(this);
-    long written;
-    int largest;
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return entries.get(key);
-    }
-
-    @Override
-    public void put(byte[] key, byte[] value) {
-      written += key.length + value.length;
-      largest = Math.max(largest, value.length);
-      entries.put(key, value);
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      entries.remove(key);
-    }
-
-    @Override
-    public void scan(byte[] from, byte[] to, Visitor visitor) {
-      var _ =
-          entries.subMap(from, to).entrySet().stream()
-              .allMatch(entry -> visitor.visit(entry.getKey(), entry.getValue()));
-    }
-
-    Workflow workflow() {
-      return Objects.requireNonNull(home.workflows.find(ID));
-    }
-
-    void restart() {
-      home.save();
-      home = new Home(this);
-    }
-
-    List<String> contents() {
-      home.save();
-      var hex = HexFormat.of();
-      return entries.entrySet().stream()
-          .map(it -> hex.formatHex(it.getKey()) + "=" + Arrays.hashCode(it.getValue()))
-          .toList();
-    }
-
-    History history() {
-      var whole = History.newBuilder();
-      for (var load = Load.newBuilder(); ; ) {
-        var page = History.newBuilder();
-        var next = HistoryPages.load(workflow(), load.build(), page);
-        assertThat(page.build().getSerializedSize()).isLessThan(2 << 20);
-        whole.mergeFrom(page.build());
-        if (next == null) {
-          return whole.build();
-        }
-        load.setCursor(next);
-      }
-    }
-  }
-
-  private final Replica replica = new Replica();
+  private final MeasuredHome replica = new MeasuredHome();
   private long nonce;
 
   @Test
@@ -115,7 +42,7 @@ class StoredFormTest {
       replica.restart();
     }
     assertThat(replica.written - before).isLessThan(500 * 4_000 * 3 / 2);
-    assertThat(replica.history().getAnswersList()).hasSize(500);
+    assertThat(replica.history(ID).getAnswersList()).hasSize(500);
   }
 
   @Test
@@ -128,7 +55,7 @@ class StoredFormTest {
       replica.restart();
     }
     assertThat(replica.largest).isEqualTo(1_000_000);
-    assertThat(replica.history().getAnswers(8).getKind()).isEqualTo(Answer.Kind.OVER_LIMIT);
+    assertThat(replica.history(ID).getAnswers(8).getKind()).isEqualTo(Answer.Kind.OVER_LIMIT);
   }
 
   /** Followers take their leader's saves, so it must not matter when a replica saved or loaded. */
@@ -136,10 +63,10 @@ class StoredFormTest {
   void theStoreDependsOnTheCommandsAloneAndIsEmptyAfterThePurge() {
     for (int seed = 0; seed < 200; seed++) {
       var random = new Random(seed);
-      var calm = new Replica();
-      var restless = new Replica();
+      var calm = new MeasuredHome();
+      var restless = new MeasuredHome();
       for (int step = 0; step < 120; step++) {
-        var command = step == 0 ? start(size(random)) : any(random, calm.workflow());
+        var command = step == 0 ? start(size(random)) : any(random, calm.workflow(ID));
         var response = calm.home.apply(command.build(), step);
         assertThat(restless.home.apply(command.build(), step)).isEqualTo(response);
         switch (random.nextInt(3)) {
@@ -148,7 +75,7 @@ class StoredFormTest {
           default -> {}
         }
       }
-      assertThat(restless.history()).as("seed %d", seed).isEqualTo(calm.history());
+      assertThat(restless.history(ID)).as("seed %d", seed).isEqualTo(calm.history(ID));
       assertThat(restless.contents()).as("seed %d", seed).isEqualTo(calm.contents());
 
       var purge = Purge.newBuilder().setJournalsBefore(9_000).setOutcomesBefore(9_000);
@@ -214,14 +141,14 @@ class StoredFormTest {
     progress.addCancels(key(random.nextInt(50)));
     long from = Math.max(0, workflow.status().getEvents() - random.nextInt(3));
     progress.getSegmentBuilder().setFrom(from).setCount(3).setEvents(bytes(size(random)));
-    if (random.nextInt(40) == 0) {
+    if (random.nextInt(12) == 0) {
       append.setEnding(Ending.newBuilder().setCommitted(true).setResult(bytes(size(random))));
     }
     return append;
   }
 
   private static int size(Random random) {
-    return random.nextInt(2_000);
+    return random.nextInt(random.nextInt(8) == 0 ? 3_000 : 200);
   }
 
   private void apply(HomeCommand.Builder command) {
@@ -236,7 +163,7 @@ class StoredFormTest {
   private Append.Builder asking(IntStream calls, int requestBytes) {
     var append = Append.newBuilder().setWorkflow(ID).setWorker(OWNERS.getFirst()).setNonce(++nonce);
     calls.forEach(call -> append.getProgressBuilder().addIntents(intent(call, requestBytes)));
-    return append.setRevision(replica.workflow().revision());
+    return append.setRevision(replica.workflow(ID).revision());
   }
 
   private static Intent.Builder intent(int call, int requestBytes) {

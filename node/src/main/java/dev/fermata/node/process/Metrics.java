@@ -206,6 +206,8 @@ final class Metrics implements Monitor {
             "committing",
             "Commits that are not settled on every shard",
             Census::getCommitting),
+        gauge(shard, "journal.bytes", "Journals of finished workflows", Census::getJournalBytes),
+        gauge(shard, "outcome.bytes", "Outcomes of finished workflows", Census::getOutcomeBytes),
         gauge(shard, "holds", "Holds that wait for a decision", Census::getHolds));
   }
 

@@ -14,11 +14,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** What a node is told on its command line. */
 final class Options {
@@ -118,6 +121,21 @@ final class Options {
       paramLabel = "MIB",
       description = "How many MiB a second are read in the background to find damaged files.")
   int scrubMib = 8;
+
+  @Option(
+      names = "--journal-retention-bytes",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description =
+          "The most that each shard keeps of those journals, such as 500M or 20G. 0 is no limit.")
+  long maxJournalBytes;
+
+  @Option(
+      names = "--outcome-retention-bytes",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description = "The same for outcomes, which it keeps for at least two minutes.")
+  long maxOutcomeBytes;
 
   @Option(names = "--run-elsewhere", description = "Run workflows away from their home's leader.")
   boolean runElsewhere;
@@ -244,10 +262,26 @@ final class Options {
             .setStorage(!noReplicas)
             .build();
     var addresses = seeds.stream().map(seed -> Address.parse(seed).toString()).toList();
-    var homes = new Policy(journalRetention, outcomeRetention, runElsewhere);
+    var homes =
+        new Policy(
+            journalRetention, outcomeRetention, maxJournalBytes, maxOutcomeBytes, runElsewhere);
     return Settings.of(self, addresses, lanes())
         .withRebuildAfterMillis(rebuildAfter.toMillis())
         .withShard(new Shard.Settings(homes));
+  }
+
+  /** Bytes, or with K, M, G or T, powers of 1,024 of them. */
+  static final class Sizes implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      var size = Pattern.compile("(?i)(\\d{1,18})(?:([KMGT])i?)?B?").matcher(text);
+      if (!size.matches()) {
+        throw new TypeConversionException("'" + text + "' is not a size, such as 500M or 20G.");
+      }
+      int power =
+          size.group(2) == null ? 0 : "KMGT".indexOf(size.group(2).toUpperCase(Locale.ROOT)) + 1;
+      return Math.multiplyExact(Long.parseLong(size.group(1)), 1L << (10 * power));
+    }
   }
 
   /** Reads 90s, 15m, 6h and 2d, and also ISO 8601, in which the defaults are shown. */
