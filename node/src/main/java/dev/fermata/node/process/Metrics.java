@@ -99,7 +99,7 @@ final class Metrics implements Monitor {
 
   void watch(Storage storage) {
     counter("fermata.log.syncs", "Syncs of the log", storage::logSyncs);
-    counter("fermata.log.written.bytes", "Bytes of the log's records", storage::logBytes);
+    counter("fermata.log.written.bytes", "Bytes written to the log's files", storage::logBytes);
   }
 
   @Override

@@ -46,12 +46,12 @@ final class Database implements Disk.Reader, AutoCloseable {
   private final AtomicReference<Disk.@Nullable Damage> damage = new AtomicReference<>();
   private boolean closed;
 
-  /** If {@code synced}, a write is durable when it returns; otherwise only after a flush. */
-  Database(Path folder, Options options, boolean synced, Findings findings) throws IOException {
+  /** A write is durable only after a flush. */
+  Database(Path folder, Options options, Findings findings) throws IOException {
     this.folder = folder;
     this.findings = findings;
     db = Salvage.open(folder, options, findings);
-    writing = new WriteOptions().setSync(synced).setDisableWAL(!synced);
+    writing = new WriteOptions().setDisableWAL(true);
   }
 
   @Override

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-  private final LogDatabase log;
+  private final LogFiles log;
   private final StateDatabases state;
   private final RecordFiles records;
   private final ByteBuffer buffer = UncachedInput.newBuffer();
@@ -33,7 +33,7 @@ final class Scrubber implements AutoCloseable {
   private long bytesPerSecond;
   private @Nullable Thread thread;
 
-  Scrubber(LogDatabase log, StateDatabases state, RecordFiles records) {
+  Scrubber(LogFiles log, StateDatabases state, RecordFiles records) {
     this.log = log;
     this.state = state;
     this.records = records;
@@ -68,10 +68,7 @@ final class Scrubber implements AutoCloseable {
     for (Database database : databases) {
       complete &= scrub(database);
     }
-    // The write-ahead log is a copy of what is in memory. A flush replaces it by a fresh table.
-    log.current().flush();
-    complete &= scrub(log.current());
-    log.replaceIfDamaged();
+    log.scrub(this::pace, () -> closing);
     if (complete) {
       passEndedAtNanos = System.nanoTime();
     }

@@ -91,7 +91,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
   private Database open(int group, long age, long number) {
     try {
       Path own = folder.resolve("%d-%d-%x".formatted(group, age, number));
-      var opened = new Generation(group, age, number, new Database(own, options, false, findings));
+      var opened = new Generation(group, age, number, new Database(own, options, findings));
       RecordFiles.sync(folder, READ);
       groups.merge(
           group,

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +33,12 @@ public final class Storage implements Records, AutoCloseable {
   private final RecordFiles records;
   private final Findings findings = new Findings();
   private final Trash trash;
-  private final LogDatabase log;
+  private final LogFiles log;
   private final StateDatabases state;
   private final Scrubber scrubber;
   private final DiskThread<Change> logSyncs;
   private final DiskThread<Change> stateWrites;
   private final DiskThread<Integer> stateFlushes;
-
-  private final LongAdder syncCount = new LongAdder();
-  private final LongAdder syncedBytes = new LongAdder();
 
   private Storage(Path folder, FileChannel lock, LongConsumer rest) throws IOException {
     this.folder = folder;
@@ -52,14 +48,13 @@ public final class Storage implements Records, AutoCloseable {
     marks = Marks.open(folder);
     records = new RecordFiles(folder.resolve("node"), findings);
     trash = new Trash(folder.resolve("trash"));
-    log = new LogDatabase(folder.resolve("log"), tuning.log, findings);
+    log = new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, findings);
     state = new StateDatabases(folder.resolve("state"), tuning.state, findings, trash);
     scrubber = new Scrubber(log, state, records);
     // The folders may be new, and a power cut must not take their names away.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
-    logSyncs =
-        new DiskThread<>("log-sync", folder, Urgency::raiseForThisThread, this::writeLog, rest);
+    logSyncs = new DiskThread<>("log-sync", folder, Urgency::raiseForThisThread, log::write, rest);
     stateWrites = new DiskThread<>("state-write", folder, state::write, _ -> {});
     stateFlushes = new DiskThread<>("state-flush", folder, this::flush, _ -> {});
   }
@@ -123,19 +118,11 @@ public final class Storage implements Records, AutoCloseable {
   }
 
   public long logSyncs() {
-    return syncCount.sum();
+    return log.syncs();
   }
 
   public long logBytes() {
-    return syncedBytes.sum();
-  }
-
-  private void writeLog(List<Change> changes) {
-    log.write(changes);
-    syncCount.increment();
-    for (var change : changes) {
-      syncedBytes.add(change instanceof Change.Put put ? put.key().length + put.value().length : 0);
-    }
+    return log.writtenBytes();
   }
 
   /** Begins to verify every file in the background, again and again. */

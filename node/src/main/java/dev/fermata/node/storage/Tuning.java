@@ -14,12 +14,10 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
-import org.rocksdb.WALRecoveryMode;
 
 /**
- * RocksDB's settings. Its native memory is at most three memtables of 16 MB for the log and three
- * of 32 MB for each busy replica's state, one cache of 64 MB, and about 2 bytes of filter and index
- * for each key of the state.
+ * RocksDB's settings. Its native memory is at most three memtables of 32 MB for each busy replica's
+ * state, one cache of 64 MB, and about 2 bytes of filter and index for each key of the state.
  */
 final class Tuning implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -30,19 +28,6 @@ final class Tuning implements AutoCloseable {
   private final SstFileManager files = gentleDeletions();
   private final LRUCache cache = new LRUCache(64 * MB, 3);
   private final BloomFilter filter = new BloomFilter(10);
-
-  /** Written once, seldom read and soon deleted, so it is worth neither filters nor compression. */
-  final Options log =
-      common()
-          .setCompressionType(CompressionType.NO_COMPRESSION)
-          // Writing over an old file changes no metadata, so a sync is one write instead of three.
-          .setRecycleLogFileNum(3)
-          // A compaction copies the entries that are still kept, so it should find few of them.
-          .setLevel0FileNumCompactionTrigger(40)
-          .setLevel0SlowdownWritesTrigger(96)
-          .setLevel0StopWritesTrigger(128)
-          .setMaxBytesForLevelBase(1024 * MB)
-          .setTableFormatConfig(table().setBlockSize(32 << 10));
 
   final Options state =
       common()
@@ -82,17 +67,13 @@ final class Tuning implements AutoCloseable {
   }
 
   private Options common() {
-    // A log file that has gone missing between two others must not pass unnoticed.
     var unwrapped = new Properties();
-    unwrapped.setProperty("track_and_verify_wals_in_manifest", "true");
     // The scrubber compares each table with this checksum.
     unwrapped.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     try (var database = DBOptions.getDBOptionsFromProps(unwrapped);
         var family = new ColumnFamilyOptions()) {
       return new Options(database, family)
           .setCreateIfMissing(true)
-          .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-          .setWriteBufferSize(16 * MB)
           .setMaxWriteBufferNumber(3)
           .setAllowConcurrentMemtableWrite(false)
           .setMaxBackgroundJobs(3)
@@ -121,6 +102,6 @@ final class Tuning implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(log, state, filter, cache, files).forEach(resource -> resource.close());
+    List.of(state, filter, cache, files).forEach(resource -> resource.close());
   }
 }

@@ -78,7 +78,7 @@ class DamageTest {
   @Test
   void everyBitOfEveryStateFileIsCovered() throws Exception {
     try (var tuning = new Tuning();
-        var database = new Database(root.resolve("one"), tuning.state, false, new Findings())) {
+        var database = new Database(root.resolve("one"), tuning.state, new Findings())) {
       var _ = database.write(List.of(new Change.Put(key(HURT, 1, 1), value(1))));
       database.flush();
       assertThat(database.liveFiles()).hasSize(4);
@@ -157,7 +157,7 @@ class DamageTest {
     appendEntries(SOUND, VALUES);
     close();
     open();
-    flipABit(largest("log", ".sst"));
+    flipABit(largest("log", ".log"));
     startScrubbing();
     await(() -> disk.takeLogLoss(HURT));
     assertThat(disk.takeLogLoss(SOUND)).isFalse();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.replication.disk.Change;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,12 +48,14 @@ class FullDiskTest {
     var storage = Storage.open(Path.of(folder[0]));
     storage.claim("a node on a full disk");
     var disk = storage.diskFor(Runnable::run);
+    byte[] incompressible = new byte[48 << 20];
+    new Random(1).nextBytes(incompressible);
     disk.syncLog(
         List.of(new Change.Put(SMALL, SMALL)),
         () -> {
           System.out.println("small is durable");
           disk.syncLog(
-              List.of(new Change.Put(LARGE, new byte[48 << 20])),
+              List.of(new Change.Put(LARGE, incompressible)),
               () -> System.out.println("large is durable"));
         });
     Thread.sleep(60_000);

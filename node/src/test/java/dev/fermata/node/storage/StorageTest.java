@@ -39,6 +39,8 @@ class StorageTest {
     LOG_TRUNCATED,
     STATE_FILE_MISSING,
     STATE_FILE_GARBLED,
+    LOG_FILE_MISSING,
+    LOG_FILE_GARBLED,
     NO_CURRENT
   }
 
@@ -169,7 +171,9 @@ class StorageTest {
       case LOG_TRUNCATED -> Files.write(filesEndingIn(".log", log).getLast(), new byte[0]);
       case STATE_FILE_MISSING -> Files.delete(filesEndingIn(".sst", state).getFirst());
       case STATE_FILE_GARBLED -> garble(filesEndingIn(".sst", state).getFirst());
-      case NO_CURRENT -> Files.delete(log.resolve("CURRENT"));
+      case LOG_FILE_MISSING -> Files.delete(filesEndingIn(".log", log).getFirst());
+      case LOG_FILE_GARBLED -> garble(filesEndingIn(".log", log).getLast());
+      case NO_CURRENT -> Files.delete(filesEndingIn("CURRENT", state).getFirst());
     }
   }
 

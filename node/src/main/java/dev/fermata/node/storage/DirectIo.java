@@ -1,0 +1,49 @@
+package dev.fermata.node.storage;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the files of one folder past the page cache, where its file system allows that. Their
+ * positions, sizes and buffers must be aligned to {@link #BLOCK_BYTES}.
+ */
+record DirectIo(@Nullable OpenOption direct) {
+  static final int BLOCK_BYTES = 4096;
+
+  static DirectIo in(Path folder) {
+    Path probe = folder.resolve("probe");
+    try (var arena = Arena.ofConfined()) {
+      // The JDK exports this option, but the compiler warns of any mention of its package.
+      var option = Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT");
+      var io = new DirectIo((OpenOption) option.get(null));
+      try (var file = io.open(Files.write(probe, new byte[0]), WRITE)) {
+        file.write(buffer(arena, BLOCK_BYTES), BLOCK_BYTES);
+      } finally {
+        Files.delete(probe);
+      }
+      return io;
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException _) {
+      return new DirectIo(null);
+    }
+  }
+
+  static ByteBuffer buffer(Arena arena, int bytes) {
+    return arena.allocate(bytes, BLOCK_BYTES).asByteBuffer();
+  }
+
+  static long alignUp(long position) {
+    return Math.ceilDiv(position, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+
+  FileChannel open(Path file, OpenOption mode) throws IOException {
+    return direct == null ? FileChannel.open(file, mode) : FileChannel.open(file, mode, direct);
+  }
+}

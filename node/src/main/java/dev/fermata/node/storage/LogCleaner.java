@@ -1,0 +1,115 @@
+package dev.fermata.node.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The thread that prepares the log's next segment and drops its oldest. Only the oldest is ever
+ * dropped, so no deletion is forgotten while the value that it deleted is still in a file. If that
+ * segment has live records, such as the head of an idle replica, they are first appended again.
+ */
+final class LogCleaner implements AutoCloseable {
+  /** A segment with less than one byte in so many live is cheap enough to move at any time. */
+  private static final int SPARSE = 16;
+
+  /** Otherwise it is moved once the files are this many times the size of all that is live. */
+  private static final int MAX_SPACE_AMPLIFICATION = 2;
+
+  /** The newest segments are left alone, since most of their records are about to be deleted. */
+  private static final int YOUNG_SEGMENTS = 4;
+
+  /** Enough for the log that a busy node trims at once. */
+  private static final int MAX_SPARES = 16;
+
+  /** A file system that tells its disk of freed blocks holds up every sync meanwhile. */
+  private static final long MILLIS_BETWEEN_DELETIONS = 200;
+
+  private final LogFiles log;
+  private final LogIndex index;
+  private final SegmentFiles files;
+  private final int segmentBytes;
+  private final Thread thread;
+  private volatile boolean closing;
+  private long nextDeletionNanos = System.nanoTime();
+
+  LogCleaner(Path folder, LogFiles log, LogIndex index, SegmentFiles files, int segmentBytes) {
+    this.log = log;
+    this.index = index;
+    this.files = files;
+    this.segmentBytes = segmentBytes;
+    thread =
+        Thread.ofPlatform()
+            .name("log-clean")
+            .daemon()
+            .uncaughtExceptionHandler(
+                (_, failure) -> {
+                  throw DiskFailure.halt(folder, failure);
+                })
+            .unstarted(() -> run(folder));
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  private void run(Path folder) {
+    try {
+      while (!closing) {
+        if (log.needsNextSegment()) {
+          log.setNextSegment(files.create(true));
+        } else if (!dropOldest()) {
+          deleteSpare();
+          LockSupport.parkNanos(MILLISECONDS.toNanos(MILLIS_BETWEEN_DELETIONS));
+        }
+      }
+    } catch (IOException e) {
+      throw DiskFailure.halt(folder, e);
+    }
+  }
+
+  private boolean dropOldest() throws IOException {
+    var segments = index.segments();
+    var oldest = segments.getFirst();
+    if (segments.size() > YOUNG_SEGMENTS && isWorthMoving(oldest, segments)) {
+      log.appendAgain(oldest, () -> closing);
+    }
+    if (segments.size() == 1 || index.liveBytes(oldest) > 0) {
+      return false;
+    }
+    index.remove(oldest);
+    files.drop(oldest);
+    return true;
+  }
+
+  private boolean isWorthMoving(LogSegment oldest, List<LogSegment> segments) {
+    long live = segments.stream().mapToLong(index::liveBytes).sum();
+    long older = (long) (segments.size() - YOUNG_SEGMENTS) * segmentBytes;
+    return index.liveBytes(oldest) < segmentBytes / SPARSE
+        || older > MAX_SPACE_AMPLIFICATION * live;
+  }
+
+  private void deleteSpare() throws IOException {
+    if (System.nanoTime() - nextDeletionNanos >= 0 && files.deleteSpareBeyond(MAX_SPARES)) {
+      nextDeletionNanos = System.nanoTime() + MILLISECONDS.toNanos(MILLIS_BETWEEN_DELETIONS);
+    }
+  }
+
+  @Override
+  public void close() {
+    closing = true;
+    wake();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package dev.fermata.node.storage;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.node.storage.LogSegment.Location;
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logs of all of a node's replicas, in one series of append-only files, so that they share each
+ * sync and each entry is written once. The design is that of Bitcask and of TiKV's Raft Engine: an
+ * index in memory says where each key's value is, and old segments are dropped whole.
+ *
+ * <p>A value that is damaged reads as missing, and its replica is told. Any other failure of the
+ * disk ends the process.
+ */
+final class LogFiles implements Disk.Reader, AutoCloseable {
+  static final int SEGMENT_BYTES = 16 << 20;
+
+  /** How much is appended again in one batch, for which the replicas' next sync must wait. */
+  private static final int MOVE_BYTES = 128 << 10;
+
+  private final Path folder;
+  private final Findings findings;
+  private final int segmentBytes;
+  private final DirectIo io;
+  private final LogIndex index = new LogIndex();
+  private final SegmentWriter writer;
+  private final LogCleaner cleaner;
+  private final Set<Integer> groupsWithLosses = ConcurrentHashMap.newKeySet();
+  private final LongAdder syncs = new LongAdder();
+  private final LongAdder writtenBytes = new LongAdder();
+  private volatile @Nullable LogSegment next;
+  private volatile boolean nextIsWanted;
+  private volatile boolean closed;
+
+  LogFiles(Path folder, int segmentBytes, Findings findings) throws IOException {
+    if (Files.exists(folder.resolve("IDENTITY"))) {
+      throw new IllegalStateException(
+          folder
+              + " is in the format of an older version of Fermata, and was not changed. Take a"
+              + " backup with that version, and restore it with this one.");
+    }
+    this.folder = Files.createDirectories(folder);
+    this.findings = findings;
+    this.segmentBytes = segmentBytes;
+    io = DirectIo.in(folder);
+    var files = new SegmentFiles(folder, io, segmentBytes);
+    var replay = new LogReplay(io, index, findings);
+    for (var segment : files.list()) {
+      replay.read(segment);
+    }
+    writer = new SegmentWriter(io, index, files.create(false), replay.lastBatch());
+    cleaner = new LogCleaner(folder, this, index, files, segmentBytes);
+    cleaner.start();
+  }
+
+  /** Applies the changes whole, and returns once they would survive a power cut. */
+  synchronized void write(List<Change> changes) {
+    if (changes.isEmpty()) {
+      return;
+    }
+    try {
+      writtenBytes.add(writer.append(changes));
+      syncs.increment();
+      long length = writer.segment().length;
+      var ready = next;
+      // Until the next segment is ready, this one grows. No sync waits for a file to be made.
+      if (length >= segmentBytes && ready != null) {
+        writer.moveTo(ready);
+        nextIsWanted = false;
+        next = null;
+      } else if (length >= segmentBytes / 2 && !nextIsWanted) {
+        nextIsWanted = true;
+        cleaner.wake();
+      }
+    } catch (IOException e) {
+      throw DiskFailure.halt(folder, e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try (var reader = new Reader(_ -> {})) {
+      for (var location = index.get(key); location != null; location = index.get(key)) {
+        var value = reader.valueAt(location);
+        if (value != null) {
+          return value;
+        }
+      }
+      return null;
+    }
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
+    try (var reader = new Reader(_ -> {})) {
+      var location = index.ceiling(from);
+      while (location != null && Arrays.compareUnsigned(location.key, to) < 0) {
+        var key = location.key;
+        var value = reader.valueAt(location);
+        if (value != null && !visitor.visit(key, value)) {
+          return;
+        }
+        // A value that could not be read has moved, or is no longer in the index.
+        location = index.ceiling(value == null ? key : Arrays.copyOf(key, key.length + 1));
+      }
+    }
+  }
+
+  /** Reads every frame that holds a value from the disk, unless it is told to stop. */
+  void scrub(IntConsumer afterRead, BooleanSupplier stop) {
+    try (var reader = new Reader(afterRead)) {
+      for (var segment : index.segments()) {
+        long end = segment.length;
+        Location location;
+        for (int i = 0; (location = index.locationIn(segment, i)) != null; i++) {
+          if (location.frameAt >= end || segment.dropped || stop.getAsBoolean()) {
+            break;
+          }
+          var _ = reader.valueAt(location);
+        }
+      }
+    }
+  }
+
+  /** Says, once, whether a record of this group was found damaged. */
+  boolean takeLoss(int group) {
+    return !groupsWithLosses.isEmpty() && groupsWithLosses.remove(group);
+  }
+
+  long syncs() {
+    return syncs.sum();
+  }
+
+  long writtenBytes() {
+    return writtenBytes.sum();
+  }
+
+  boolean needsNextSegment() {
+    return next == null && nextIsWanted;
+  }
+
+  void setNextSegment(LogSegment segment) {
+    next = segment;
+  }
+
+  /** Appends an old segment's live records again, which leaves it with none. */
+  void appendAgain(LogSegment segment, BooleanSupplier stop) {
+    var values = new LinkedHashMap<Location, byte[]>();
+    long bytes = 0;
+    try (var reader = new Reader(_ -> {})) {
+      Location location;
+      for (int i = 0; (location = index.locationIn(segment, i)) != null; i++) {
+        var value = index.isLive(location) ? reader.valueAt(location) : null;
+        if (value != null) {
+          values.put(location, value);
+          bytes += location.bytes;
+        }
+        if (bytes >= MOVE_BYTES) {
+          appendIfStillLive(values);
+          bytes = 0;
+        }
+        if (stop.getAsBoolean()) {
+          return;
+        }
+      }
+    }
+    appendIfStillLive(values);
+  }
+
+  private synchronized void appendIfStillLive(Map<Location, byte[]> values) {
+    var changes = new ArrayList<Change>();
+    values.forEach(
+        (location, value) -> {
+          if (index.isLive(location)) {
+            changes.add(new Change.Put(location.key, value));
+          }
+        });
+    write(changes);
+    values.clear();
+  }
+
+  /** As opposed to a lack of rights or of descriptors, which leaves the data good. */
+  static boolean isDamage(IOException e) {
+    return e instanceof NoSuchFileException
+        || String.valueOf(e.getMessage()).contains("Input/output error");
+  }
+
+  private void onUnreadable(LogSegment segment, long frameAt) {
+    if (!segment.dropped && !segment.damaged.getAndSet(true)) {
+      findings.report(segment.path, "the records at byte " + frameAt + " cannot be read");
+    }
+    for (var key : index.lose(segment, frameAt)) {
+      groupsWithLosses.add(ByteBuffer.wrap(Arrays.copyOf(key, Integer.BYTES)).getInt());
+    }
+  }
+
+  @Override
+  public void close() {
+    cleaner.close();
+    synchronized (this) {
+      closed = true;
+      try {
+        writer.close();
+      } catch (IOException e) {
+        throw DiskFailure.halt(folder, e);
+      }
+    }
+  }
+
+  /** Reads values for one thread, and keeps the segment and the frame of the last at hand. */
+  private final class Reader implements AutoCloseable {
+    private final IntConsumer afterRead;
+    private @Nullable SegmentReader open;
+
+    Reader(IntConsumer afterRead) {
+      if (closed) {
+        throw new IllegalStateException(folder + " has been closed");
+      }
+      this.afterRead = afterRead;
+    }
+
+    /** Null if it cannot be read. The index then no longer has that location. */
+    byte @Nullable [] valueAt(Location location) {
+      var frame = frameOf(location);
+      if (frame == null) {
+        onUnreadable(location.segment, location.frameAt);
+        return null;
+      }
+      return ((Change.Put) frame.changes().get(location.change)).value();
+    }
+
+    private @Nullable LogFrame frameOf(Location location) {
+      try {
+        if (open == null || open.segment != location.segment || open.length <= location.frameAt) {
+          close();
+          open = new SegmentReader(io, location.segment, afterRead);
+        }
+        return open.frameAt(location.frameAt);
+      } catch (ClosedByInterruptException e) {
+        throw new IllegalStateException("The node is stopping", e);
+      } catch (IOException e) {
+        if (isDamage(e)) {
+          return null;
+        }
+        throw DiskFailure.halt(folder, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try (var _ = open) {
+        open = null;
+      } catch (IOException e) {
+        throw DiskFailure.halt(folder, e);
+      }
+    }
+  }
+}

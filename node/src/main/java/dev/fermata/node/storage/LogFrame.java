@@ -1,0 +1,131 @@
+package dev.fermata.node.storage;
+
+import dev.fermata.replication.disk.Change;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some changes of the log, compressed and checksummed together. One sync writes one batch, as one
+ * or more frames. A frame begins with its segment's random tag, so that nothing left in a reused
+ * file passes for one, and so that a reader finds the next frame after a damaged one.
+ *
+ * @param batch counts the batches of the whole log
+ * @param part counts the frames of the batch
+ */
+record LogFrame(long batch, int part, boolean last, List<Change> changes) {
+  /** A frame is read and lost whole, so it ends with the change that takes it past this. */
+  static final int TARGET_BYTES = 64 << 10;
+
+  /** Tag, checksum, stored and plain size, batch, part, flags. The checksum covers what follows. */
+  static final int HEADER_BYTES = 33;
+
+  private static final int CHECKSUM_AT = 8;
+  private static final int SIZE_AT = 12;
+  private static final byte LAST = 1;
+  private static final byte PUT = 1;
+  private static final byte DELETE = 2;
+  private static final byte DELETE_RANGE = 3;
+  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+  /** Its size before compression. */
+  static int bytesOf(Change change) {
+    return 1
+        + switch (change) {
+          case Change.Put(var key, var value) -> 2 * Integer.BYTES + key.length + value.length;
+          case Change.Delete(var key) -> Integer.BYTES + key.length;
+          case Change.DeleteRange(var from, var to) -> 2 * Integer.BYTES + from.length + to.length;
+        };
+  }
+
+  /** The size of the frame with this header, if it is one. It is not verified yet. */
+  static long sizeIn(ByteBuffer header) {
+    return HEADER_BYTES + Integer.toUnsignedLong(header.getInt(SIZE_AT));
+  }
+
+  /** The frame with this tag that the bytes are, or null if they are damaged. */
+  static @Nullable LogFrame decode(long tag, byte[] bytes) {
+    var in = ByteBuffer.wrap(bytes);
+    if (in.getLong() != tag || in.getInt() != checksum(bytes, bytes.length)) {
+      return null;
+    }
+    int storedBytes = in.getInt();
+    var plain = new byte[in.getInt()];
+    try {
+      LZ4.safeDecompressor().decompress(bytes, HEADER_BYTES, storedBytes, plain, 0);
+    } catch (LZ4Exception _) {
+      return null;
+    }
+    return new LogFrame(in.getLong(), in.getInt(), in.get() == LAST, parse(ByteBuffer.wrap(plain)));
+  }
+
+  private static List<Change> parse(ByteBuffer in) {
+    var changes = new ArrayList<Change>();
+    while (in.hasRemaining()) {
+      changes.add(
+          switch (in.get()) {
+            case PUT -> new Change.Put(take(in), take(in));
+            case DELETE -> new Change.Delete(take(in));
+            case DELETE_RANGE -> new Change.DeleteRange(take(in), take(in));
+            default -> throw new IllegalStateException("The log was written by a newer version.");
+          });
+    }
+    return changes;
+  }
+
+  private static byte[] take(ByteBuffer in) {
+    var bytes = new byte[in.getInt()];
+    in.get(bytes);
+    return bytes;
+  }
+
+  private static int checksum(byte[] frame, int length) {
+    var crc = new CRC32C();
+    crc.update(frame, SIZE_AT, length - SIZE_AT);
+    return (int) crc.getValue();
+  }
+
+  /** Encodes frames for one thread, in buffers that it keeps. */
+  static final class Encoder {
+    private static final int KEPT_BYTES = 1 << 20;
+
+    private final byte[] usualPlain = new byte[KEPT_BYTES];
+    private final byte[] usualFrame = new byte[frameBytesFor(KEPT_BYTES)];
+
+    /** The result is valid until the next call. */
+    ByteBuffer encode(long tag, LogFrame frame) {
+      int size = 0;
+      for (var change : frame.changes) {
+        size += bytesOf(change);
+      }
+      var plain = ByteBuffer.wrap(size <= KEPT_BYTES ? usualPlain : new byte[size]);
+      frame.changes.forEach(change -> put(plain, change));
+      var bytes = size <= KEPT_BYTES ? usualFrame : new byte[frameBytesFor(size)];
+      int stored = LZ4.fastCompressor().compress(plain.array(), 0, size, bytes, HEADER_BYTES);
+      var out = ByteBuffer.wrap(bytes, 0, HEADER_BYTES + stored);
+      out.putLong(tag).putInt(0).putInt(stored).putInt(size);
+      out.putLong(frame.batch).putInt(frame.part).put(frame.last ? LAST : 0);
+      return out.putInt(CHECKSUM_AT, checksum(bytes, out.limit())).rewind();
+    }
+
+    private static void put(ByteBuffer out, Change change) {
+      switch (change) {
+        case Change.Put(var key, var value) -> put(put(out.put(PUT), key), value);
+        case Change.Delete(var key) -> put(out.put(DELETE), key);
+        case Change.DeleteRange(var from, var to) -> put(put(out.put(DELETE_RANGE), from), to);
+      }
+    }
+
+    private static ByteBuffer put(ByteBuffer out, byte[] bytes) {
+      return out.putInt(bytes.length).put(bytes);
+    }
+
+    private static int frameBytesFor(int plainBytes) {
+      return HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(plainBytes);
+    }
+  }
+}

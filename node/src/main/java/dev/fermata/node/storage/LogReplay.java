@@ -1,0 +1,94 @@
+package dev.fermata.node.storage;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the index from the segments at a start.
+ *
+ * <p>A segment's last batch is dropped unless it is whole, since a crash may have torn it. Every
+ * start begins a new segment, so that batch stays the last. Any other frame that is missing is
+ * damage, and is skipped. That can leave a replica with an older head, or with a gap in its
+ * entries. It detects both, as it would on a disk that was put back from a copy.
+ */
+final class LogReplay {
+  private record Found(long at, long end, LogFrame frame) {}
+
+  private final DirectIo io;
+  private final LogIndex index;
+  private final Findings findings;
+  private long lastBatch;
+
+  LogReplay(DirectIo io, LogIndex index, Findings findings) {
+    this.io = io;
+    this.index = index;
+    this.findings = findings;
+  }
+
+  long lastBatch() {
+    return lastBatch;
+  }
+
+  /** Must be given the segments in order. */
+  void read(LogSegment segment) throws IOException {
+    // What the last process wrote and never synced is about to count as durable.
+    try (var file = FileChannel.open(segment.path, WRITE)) {
+      file.force(false);
+    }
+    segment.length = Files.size(segment.path);
+    try (var reader = new SegmentReader(io, segment, _ -> {})) {
+      segment.length = 0;
+      var batch = new ArrayList<Found>();
+      for (var found = next(reader, 0); found != null; found = next(reader, found.end)) {
+        if (!batch.isEmpty() && batch.getFirst().frame.batch() != found.frame.batch()) {
+          apply(segment, batch);
+          batch.clear();
+        }
+        batch.add(found);
+      }
+      if (!batch.isEmpty() && isWhole(batch)) {
+        apply(segment, batch);
+      }
+    }
+    index.add(segment);
+  }
+
+  private static @Nullable Found next(SegmentReader reader, long from) throws IOException {
+    for (long at = from; ; ) {
+      try {
+        at = reader.findTag(at);
+        var frame = at < 0 ? null : reader.frameAt(at);
+        if (at < 0 || frame != null) {
+          return frame == null ? null : new Found(at, reader.frameEnd(), frame);
+        }
+        at++;
+      } catch (IOException e) {
+        if (!LogFiles.isDamage(e)) {
+          throw e;
+        }
+        at = DirectIo.alignUp(at + 1);
+      }
+    }
+  }
+
+  private void apply(LogSegment segment, List<Found> batch) {
+    long number = batch.getFirst().frame.batch();
+    if (!isWhole(batch) || (lastBatch > 0 && number != lastBatch + 1)) {
+      findings.report(segment.path, "records are missing before byte " + batch.getLast().end);
+    }
+    batch.forEach(found -> index.apply(segment, found.at, found.frame.changes()));
+    segment.length = DirectIo.alignUp(batch.getLast().end);
+    lastBatch = number;
+  }
+
+  private static boolean isWhole(List<Found> batch) {
+    var last = batch.getLast().frame;
+    return last.last() && last.part() == batch.size() - 1;
+  }
+}

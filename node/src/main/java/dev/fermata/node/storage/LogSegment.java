@@ -1,0 +1,75 @@
+package dev.fermata.node.storage;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One file of the log, and the records that were put in it. {@link LogIndex} guards the latter. */
+final class LogSegment {
+  private static final Pattern NAME = Pattern.compile("(\\d{12})-(\\p{XDigit}{16})\\.log");
+
+  /** Where one value is: a frame, and its place among that frame's changes. */
+  static final class Location {
+    final LogSegment segment;
+    final long frameAt;
+    final int change;
+    final byte[] key;
+    final int bytes;
+
+    /** It is the key's current value. */
+    boolean live = true;
+
+    Location(LogSegment segment, long frameAt, int change, byte[] key, int bytes) {
+      this.segment = segment;
+      this.frameAt = frameAt;
+      this.change = change;
+      this.key = key;
+      this.bytes = bytes;
+    }
+  }
+
+  final long number;
+  final long tag;
+  final Path path;
+
+  /** In the order of the file. */
+  final List<Location> locations = new ArrayList<>();
+
+  /** Damage in it has been reported. */
+  final AtomicBoolean damaged = new AtomicBoolean();
+
+  /** Of the live records, before compression. */
+  long liveBytes;
+
+  /** How much of the file has been written and synced. */
+  volatile long length;
+
+  /** Its file is gone, or holds another segment. */
+  volatile boolean dropped;
+
+  private LogSegment(Path folder, long number, long tag) {
+    this.number = number;
+    this.tag = tag;
+    this.path = folder.resolve("%012d-%016x.log".formatted(number, tag));
+  }
+
+  static LogSegment create(Path folder, long number) {
+    return new LogSegment(folder, number, ThreadLocalRandom.current().nextLong() | 1);
+  }
+
+  /** Null if the file is not named like a segment. */
+  static @Nullable LogSegment at(Path file) {
+    var name = NAME.matcher(String.valueOf(file.getFileName()));
+    return name.matches()
+        ? new LogSegment(
+            file.resolveSibling(""),
+            Long.parseLong(name.group(1)),
+            HexFormat.fromHexDigitsToLong(name.group(2)))
+        : null;
+  }
+}

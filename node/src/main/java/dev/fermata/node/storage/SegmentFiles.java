@@ -1,0 +1,94 @@
+package dev.fermata.node.storage;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The files of the log's folder. A dropped segment's file is kept as a spare and written over,
+ * since a sync that changes no metadata takes a third of the time. For one thread at a time.
+ */
+final class SegmentFiles {
+  private static final String SPARE = ".spare";
+  private static final int FILL_BYTES = 256 << 10;
+
+  private final Path folder;
+  private final DirectIo io;
+  private final int segmentBytes;
+  private final Deque<Path> spares = new ArrayDeque<>();
+  private long lastNumber;
+
+  SegmentFiles(Path folder, DirectIo io, int segmentBytes) {
+    this.folder = folder;
+    this.io = io;
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** The segments that an earlier process left, oldest first. */
+  List<LogSegment> list() throws IOException {
+    var segments = new ArrayList<LogSegment>();
+    try (var files = Files.list(folder)) {
+      for (Path file : files.sorted().toList()) {
+        var segment = LogSegment.at(file);
+        if (segment != null) {
+          segments.add(segment);
+          lastNumber = segment.number;
+        } else if (file.toString().endsWith(SPARE)) {
+          spares.add(file);
+        }
+      }
+    }
+    return segments;
+  }
+
+  /** Durably makes the next segment's file. Unless {@code filled}, it grows as it is written. */
+  LogSegment create(boolean filled) throws IOException {
+    var segment = LogSegment.create(folder, ++lastNumber);
+    if (spares.isEmpty()) {
+      Files.createFile(segment.path);
+    } else {
+      Files.move(spares.remove(), segment.path);
+    }
+    if (filled) {
+      fill(segment.path);
+    }
+    RecordFiles.sync(folder, READ);
+    return segment;
+  }
+
+  /** Syncs at once, since an older segment must never come back after a newer one is gone. */
+  void drop(LogSegment segment) throws IOException {
+    if (Files.exists(segment.path)) {
+      spares.add(Files.move(segment.path, folder.resolve(segment.path.getFileName() + SPARE)));
+      RecordFiles.sync(folder, READ);
+    }
+  }
+
+  /** Deletes one spare if there are more than this, and says whether it did. */
+  boolean deleteSpareBeyond(int count) throws IOException {
+    boolean surplus = spares.size() > count;
+    if (surplus) {
+      Files.deleteIfExists(spares.remove());
+    }
+    return surplus;
+  }
+
+  private void fill(Path path) throws IOException {
+    try (var arena = Arena.ofConfined();
+        var file = io.open(path, WRITE)) {
+      var zeros = DirectIo.buffer(arena, Math.min(FILL_BYTES, segmentBytes));
+      for (long at = DirectIo.alignUp(file.size()); at < segmentBytes; ) {
+        at += file.write(zeros.clear(), at);
+      }
+      file.force(false);
+    }
+  }
+}

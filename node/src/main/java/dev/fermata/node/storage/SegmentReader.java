@@ -1,0 +1,119 @@
+package dev.fermata.node.storage;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the frames of one segment, as far as it was written when this was made. For one thread. */
+final class SegmentReader implements AutoCloseable {
+  private static final int WINDOW_BYTES = 256 << 10;
+
+  final LogSegment segment;
+  final long length;
+
+  private final FileChannel file;
+  private final IntConsumer afterRead;
+  private final Arena arena = Arena.ofConfined();
+  private final ByteBuffer window = DirectIo.buffer(arena, WINDOW_BYTES).limit(0);
+  private long windowAt;
+  private long frameAt = -1;
+  private long frameEnd;
+  private @Nullable LogFrame frame;
+
+  /** {@code afterRead} is given the size of each read of the disk, and may block. */
+  SegmentReader(DirectIo io, LogSegment segment, IntConsumer afterRead) throws IOException {
+    this.segment = segment;
+    this.length = segment.length;
+    this.afterRead = afterRead;
+    try {
+      this.file = io.open(segment.path, READ);
+    } catch (IOException e) {
+      arena.close();
+      throw e;
+    }
+  }
+
+  /** Null if no sound frame begins there. */
+  @Nullable LogFrame frameAt(long position) throws IOException {
+    if (position != frameAt) {
+      var header = read(position, LogFrame.HEADER_BYTES);
+      long size = header == null ? 0 : LogFrame.sizeIn(ByteBuffer.wrap(header));
+      var bytes = header == null ? null : read(position, size);
+      frame = bytes == null ? null : LogFrame.decode(segment.tag, bytes);
+      frameAt = position;
+      frameEnd = position + size;
+    }
+    return frame;
+  }
+
+  /** Where the frame that was read last ends. */
+  long frameEnd() {
+    return frameEnd;
+  }
+
+  /** The first place from this one on that has the segment's tag, or -1. */
+  long findTag(long from) throws IOException {
+    long at = from;
+    while (cover(at, Long.BYTES)) {
+      int index = (int) (at - windowAt);
+      for (int end = window.limit() - Long.BYTES; index <= end; index++) {
+        if (window.getLong(index) == segment.tag) {
+          return windowAt + index;
+        }
+      }
+      at = windowAt + index;
+    }
+    return -1;
+  }
+
+  private byte @Nullable [] read(long position, long size) throws IOException {
+    if (size > Math.min(length - position, Integer.MAX_VALUE - WINDOW_BYTES)) {
+      return null;
+    }
+    var bytes = new byte[(int) size];
+    for (int done = 0; done < size; ) {
+      if (!cover(position + done, 1)) {
+        return null;
+      }
+      int index = (int) (position + done - windowAt);
+      int count = Math.min(bytes.length - done, window.limit() - index);
+      window.get(index, bytes, done, count);
+      done += count;
+    }
+    return bytes;
+  }
+
+  /** Moves the window over these few bytes, and says whether the file has them. */
+  private boolean cover(long position, int size) throws IOException {
+    if (position + size > length) {
+      return false;
+    }
+    if (position < windowAt || position + size > windowAt + window.limit()) {
+      windowAt = position - position % DirectIo.BLOCK_BYTES;
+      window.clear().limit((int) Math.min(WINDOW_BYTES, DirectIo.alignUp(length) - windowAt));
+      try {
+        // A read may return less than there is. After a partial block, the file has ended.
+        int count;
+        do {
+          count = file.read(window, windowAt + window.position());
+        } while (count > 0 && count % DirectIo.BLOCK_BYTES == 0 && window.hasRemaining());
+      } finally {
+        window.flip();
+      }
+      afterRead.accept(window.limit());
+    }
+    return position + size <= windowAt + window.limit();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (arena) {
+      file.close();
+    }
+  }
+}
