@@ -29,10 +29,11 @@ public final class Checker {
   private final Majorities majorities;
 
   /** One story's part in the verdict. */
-  private record Finding(List<Violation> violations, @Nullable Step step, int repeats) {
+  private record Finding(
+      List<Violation> violations, @Nullable Step step, List<CallViews.View> views, int repeats) {
     static Finding of(Story story, String complaint) {
       var violation = new Violation(Rule.ONE_OUTCOME, story.id() + ": " + complaint);
-      return new Finding(List.of(violation), null, 0);
+      return new Finding(List.of(violation), null, List.of(), 0);
     }
   }
 
@@ -60,9 +61,11 @@ public final class Checker {
   private Verdict judge(History history) {
     var violations = new ArrayList<Violation>();
     var serial = new ArrayList<Step>();
+    var views = new ArrayList<CallViews.View>();
     long repeated = 0;
     for (var finding : List.copyOf(history.stories()).parallelStream().map(this::judge).toList()) {
       violations.addAll(finding.violations());
+      views.addAll(finding.views());
       repeated += finding.repeats();
       if (finding.step() != null) {
         serial.add(finding.step());
@@ -70,7 +73,7 @@ public final class Checker {
     }
     history.all(Read.class).forEach(read -> serial.add(new Step.Look(read)));
     serial.sort(Step.SERIAL_ORDER);
-    violations.addAll(SerialRun.judge(serial));
+    violations.addAll(SerialRun.judge(serial, new CallViews(views, limits.clockErrorMicros())));
     violations.addAll(RealTime.judge(serial, limits.clockErrorMicros()));
     return conclude(history, repeated, violations);
   }
@@ -110,7 +113,7 @@ public final class Checker {
     }
     if (story.refused()) {
       return outcomes.isEmpty() && story.calls().isEmpty()
-          ? new Finding(List.of(), null, 0)
+          ? new Finding(List.of(), null, List.of(), 0)
           : Finding.of(story, "it was refused, and yet it ran");
     }
     if (outcomes.isEmpty()) {
@@ -139,7 +142,12 @@ public final class Checker {
       ended.violates(Rule.TRUE_RESULT, "it aborted, and yet made a call that waits for the commit");
     }
     int repeated = repeats.judge(ended, model);
-    return new Finding(ended.violations(), place(ended, submission, dealings), repeated);
+    var views =
+        ended.calls().stream()
+            .map(call -> new CallViews.View(call, model.viewBehind(ended, call)))
+            .filter(view -> !view.observations().isEmpty())
+            .toList();
+    return new Finding(ended.violations(), place(ended, submission, dealings), views, repeated);
   }
 
   private static void requireDelivery(Case ended, String operation) {

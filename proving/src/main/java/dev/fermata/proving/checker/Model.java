@@ -33,4 +33,9 @@ public interface Model {
   default int attempts(Case ended) {
     return Retry.standard().attempts();
   }
+
+  /** What the program must have observed of the space, to make this very request. */
+  default List<Dealings.Observation> viewBehind(Case ended, Call call) {
+    return List.of();
+  }
 }

@@ -21,6 +21,8 @@ public enum Rule {
   DELIVERED,
   /** A result follows from the input and from what the outside services answered. */
   TRUE_RESULT,
+  /** What a call's request says of the space was all true at one position, before it was sent. */
+  TRUE_VIEW,
   /** A negotiation has one digest for each round, wherever it was resumed. */
   ONE_DIGEST,
   /** Nothing is acknowledged while a shard that it needs has no majority. */

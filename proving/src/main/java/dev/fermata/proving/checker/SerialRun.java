@@ -16,13 +16,18 @@ final class SerialRun {
 
   private final SequentialSpace space = new SequentialSpace();
   private final List<Violation> violations = new ArrayList<>();
+  private final CallViews views;
   private String lastCommitted = "";
 
-  private SerialRun() {}
+  private SerialRun(CallViews views) {
+    this.views = views;
+  }
 
-  static List<Violation> judge(List<Step> serial) {
-    var run = new SerialRun();
+  static List<Violation> judge(List<Step> serial, CallViews views) {
+    var run = new SerialRun(views);
+    views.tryState(run::holds);
     serial.forEach(run::take);
+    run.violations.addAll(views.violations());
     return run.violations;
   }
 
@@ -50,6 +55,8 @@ final class SerialRun {
         disagrees(commit, "took what was not there: %s leaves %d".formatted(delta, left));
       }
     }
+    views.onCommit(commit);
+    views.tryState(this::holds);
   }
 
   private void observe(Step step, Dealings dealings) {

@@ -90,7 +90,16 @@ public record IdleTraffic(
     var measured = new ArrayList<IdleTraffic>();
     var shape =
         new Shape(
-            3, nodes, 0, shards, 1, false, false, Policy.DEFAULT, Settings.REBUILD_AFTER_MILLIS);
+            3,
+            nodes,
+            0,
+            shards,
+            1,
+            false,
+            false,
+            Policy.DEFAULT,
+            Settings.REBUILD_AFTER_MILLIS,
+            Shape.Theme.PLAIN);
     LogWatch.over(
         world, () -> measured.add(measure(new Fleet(world, shape, new Services(world)::seenFrom))));
     if (world.hasFailed()) {
@@ -103,7 +112,7 @@ public record IdleTraffic(
     var world = fleet.world;
     var founding = new Meter();
     var stopMetering = fleet.links.impose(founding);
-    fleet.found(new Clients(fleet));
+    fleet.found(new Clients(fleet), null);
     while (!isInPlace(fleet) && !world.hasFailed()) {
       world.scheduler.runFor(50);
       if (world.scheduler.millis() > PATIENCE_MILLIS) {

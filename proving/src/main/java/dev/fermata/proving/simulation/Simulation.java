@@ -1,13 +1,17 @@
 package dev.fermata.proving.simulation;
 
+import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.proving.checker.Checker;
 import dev.fermata.proving.checker.Limits;
+import dev.fermata.proving.history.History;
+import dev.fermata.proving.simulation.load.BackupClient;
 import dev.fermata.proving.simulation.load.Clientele;
 import dev.fermata.proving.simulation.load.Models;
 import dev.fermata.proving.simulation.load.Services;
 import dev.fermata.proving.simulation.storm.Storm;
 import dev.fermata.proving.simulation.world.Check;
 import dev.fermata.proving.simulation.world.Clients;
+import dev.fermata.proving.simulation.world.Computer;
 import dev.fermata.proving.simulation.world.Dice;
 import dev.fermata.proving.simulation.world.Fleet;
 import dev.fermata.proving.simulation.world.LogWatch;
@@ -24,22 +28,27 @@ public final class Simulation {
   private static final int WAITS_SHOWN = 8;
 
   private final World world;
+  private final History history;
   private final Dice dice;
   private final Fleet fleet;
   private final Clients clients;
   private final Clientele clientele;
   private final Storm storm;
   private final Inquest inquest;
+  private final Services services;
+  private final BackupClient backup;
 
   private Simulation(World world, Shape shape) {
-    var services = new Services(world);
+    this.services = new Services(world);
     this.world = world;
+    this.history = world.history();
     this.dice = Dice.of(world);
     this.fleet = new Fleet(world, shape, services::seenFrom);
     this.clients = new Clients(fleet);
     this.clientele = new Clientele(fleet, clients, services);
     this.storm = new Storm(fleet, clients);
     this.inquest = new Inquest(fleet);
+    this.backup = new BackupClient(fleet, clients);
   }
 
   public static Report run(long seed) {
@@ -55,7 +64,7 @@ public final class Simulation {
   }
 
   private void live() {
-    finish(() -> fleet.found(clients));
+    finish(() -> fleet.found(clients, null));
     finish(this::open);
     finish(this::work);
     finish(clientele::tail);
@@ -63,23 +72,59 @@ public final class Simulation {
     if (!world.hasFailed()) {
       inquest.hold(dice.chance(0.05));
     }
+    if (!world.hasFailed() && fleet.shape.theme() == Shape.Theme.BACKUP) {
+      restore();
+    }
+  }
+
+  /** The cluster is lost. Another is restored from its backup, perhaps in a storm, and goes on. */
+  private void restore() {
+    fleet.all().forEach(Computer::retire);
+    world.beginAnotherHistory();
+    var origin = backup.manifest().getOrigin();
+    var restored = new Fleet(world, fleet.shape, services::seenFrom);
+    var newClients = new Clients(restored);
+    services.moveTo(newClients);
+    var newInquest = new Inquest(restored);
+    Consumer<Runnable> finish = phase -> finish(phase, newClients, newInquest);
+    finish.accept(() -> restored.found(newClients, origin));
+    finish.accept(
+        () -> {
+          backup.restoreThrough(newClients);
+          if (dice.chance(0.4)) {
+            weather(new Storm(restored, newClients), dice.between(200, 2_000));
+          }
+        });
+    var moved = clientele.movedTo(restored, newClients);
+    finish.accept(() -> {});
+    finish.accept(moved::audit);
+    if (!world.hasFailed()) {
+      newInquest.hold(false);
+    }
+    if (!world.hasFailed()) {
+      new RestoreCheck(world, SerialOrder.text(origin.getPosition()))
+          .judge(history, clientele.outcomes(), moved.outcomes());
+    }
   }
 
   /** Some clusters have their first faults before their first election. */
   private void open() {
     clientele.open();
     if (dice.chance(0.15)) {
-      weather(dice.between(200, 2_000));
+      weather(storm, dice.between(200, 2_000));
     }
   }
 
   private void work() {
     int millis = dice.between(3_000, 10_000);
     clientele.flowFor(millis);
-    weather(millis);
+    if (fleet.shape.theme() == Shape.Theme.BACKUP) {
+      backup.backUpAfter(dice.between(0, millis));
+    }
+    weather(storm, millis);
   }
 
-  private void weather(int millis) {
+  private void weather(Storm storm, int millis) {
     storm.begin();
     world.runUntil(() -> false, millis);
     storm.end();
@@ -87,6 +132,10 @@ public final class Simulation {
 
   /** Begins something, and lets time pass until no client waits any more. */
   private void finish(Runnable phase) {
+    finish(phase, clients, inquest);
+  }
+
+  private void finish(Runnable phase, Clients clients, Inquest inquest) {
     if (world.hasFailed()) {
       return;
     }
@@ -106,7 +155,7 @@ public final class Simulation {
     long commits = 0;
     // A run that was cut short has stories without an end, which would only bury the cause.
     if (failures.isEmpty()) {
-      var verdict = Checker.check(world.history, Limits.atLeast(LEAST_COMMITS), Models.byType());
+      var verdict = Checker.check(history, Limits.atLeast(LEAST_COMMITS), Models.byType());
       verdict.violations().forEach(violation -> failures.add(violation.toString()));
       commits = verdict.commits();
     }

@@ -88,6 +88,7 @@ final class Catalogue {
                         putting("mail", "k1", new Waiting.Letter("l" + jobs++))),
                 one(this::transfer),
                 one(this::transaction),
+                () -> List.of(declaration(), transfer(), transaction()),
                 one(() -> new Item("inspect", new Accounts.Inspection(keys))),
                 one(() -> new Item("doze", new Errands.Nap(dice.scale(1, 4_000)))),
                 one(() -> new Item("promise", new Errands.Promise(key(), dice.chance(0.2)))))));
@@ -194,6 +195,18 @@ final class Catalogue {
     var pair = pair();
     return new Item(
         "transfer", new Accounts.Transfer(pair.getFirst(), pair.getLast(), dice.between(1, 5)));
+  }
+
+  private Item declaration() {
+    var accounts = dice.shuffled(keys);
+    var others = accounts.subList(1, dice.chance(0.3) ? 1 : accounts.size());
+    return new Item(
+        "declare", new Accounts.Declaration(accounts.getFirst(), dice.scale(1, 60), others));
+  }
+
+  /** Whether a commit of this type always changes some tuple, and so is exact in a backup. */
+  static boolean alwaysChangesTuples(String type) {
+    return !List.of("inspect", "declare", "doze", "book", "work", "receive").contains(type);
   }
 
   private Item transaction() {

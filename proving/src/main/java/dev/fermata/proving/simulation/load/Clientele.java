@@ -18,15 +18,20 @@ import dev.fermata.proving.simulation.programs.Rota;
 import dev.fermata.proving.simulation.world.Clients;
 import dev.fermata.proving.simulation.world.Dice;
 import dev.fermata.proving.simulation.world.Fleet;
+import dev.fermata.proving.simulation.world.Path;
+import dev.fermata.proving.simulation.world.Shape;
 import dev.fermata.proving.simulation.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A run's clients: workflows in bursts, cancels at awkward times, and readers at every node. */
 public final class Clientele {
+  private static final long POLL_MILLIS = 200;
   private static final int WORKFLOWS_AFTERWARDS = 10;
   private static final ByteString TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class));
@@ -49,17 +54,28 @@ public final class Clientele {
   private final World world;
   private final Fleet fleet;
   private final Clients clients;
+  private final Services services;
   private final Dice dice;
   private final Catalogue catalogue;
   private final double cancelRate;
   private final List<Order> orders = new ArrayList<>();
+  private final List<Order> children = new ArrayList<>();
 
   public Clientele(Fleet fleet, Clients clients, Services services) {
+    this(
+        fleet,
+        clients,
+        services,
+        new Catalogue(Dice.of(fleet.world), !fleet.shape.checkpointsAlways()));
+  }
+
+  private Clientele(Fleet fleet, Clients clients, Services services, Catalogue catalogue) {
     this.world = fleet.world;
     this.fleet = fleet;
     this.clients = clients;
+    this.services = services;
     this.dice = Dice.of(world);
-    this.catalogue = new Catalogue(dice, !fleet.shape.checkpointsAlways());
+    this.catalogue = catalogue;
     this.cancelRate = dice.pick(List.of(0.0, 0.05, 0.2));
     services.replyThrough(clients);
   }
@@ -106,8 +122,35 @@ public final class Clientele {
 
   /** Sends every start again, which must change nothing, and reads all that there is. */
   public void audit() {
-    orders.forEach(Order::submit);
+    if (!isPurging()) {
+      orders.forEach(Order::submit);
+    }
     new Look(world, clients, catalogue.everything(), dice.between(20, 500)).insist();
+  }
+
+  /** The same clients at a restored cluster. They submit all that they ever had once more. */
+  public Clientele movedTo(Fleet restored, Clients newClients) {
+    var moved = new Clientele(restored, newClients, services, catalogue);
+    for (var order : orders) {
+      moved.place(order.submission);
+      order.cancelledAt().ifPresent(at -> world.record(new Event.Cancellation(order.id, at)));
+    }
+    services.repeatReplies();
+    return moved;
+  }
+
+  /** The outcome that each workflow and child was first seen with. */
+  public Map<Event.Submission, Event.Outcome> outcomes() {
+    var outcomes = new LinkedHashMap<Event.Submission, Event.Outcome>();
+    for (var order : Stream.concat(orders.stream(), children.stream()).toList()) {
+      outcomes.put(order.submission, Objects.requireNonNull(order.outcome()));
+    }
+    return outcomes;
+  }
+
+  /** Whether a backup above this outcome's position is sure to hold it. */
+  public static boolean isExactInBackups(Event.Submission submission, Event.Outcome outcome) {
+    return outcome.committed() && Catalogue.alwaysChangesTuples(submission.type());
   }
 
   private void deploy(ByteString jar) {
@@ -131,17 +174,44 @@ public final class Clientele {
   }
 
   private Order place(Catalogue.Item item) {
+    return place("w" + orders.size(), item);
+  }
+
+  private Order place(String name, Catalogue.Item item) {
     var input = Json.canonical(Json.write(item.input()));
-    var submission = new Event.Submission("w" + orders.size(), item.type(), input, world.micros());
-    var order =
-        new Order(fleet, clients, dice, submission, outcome -> onEnded(submission, outcome));
+    return place(new Event.Submission(name, item.type(), input, world.micros()));
+  }
+
+  private Order place(Event.Submission submission) {
+    var order = new Order(fleet, clients, dice, submission, this::onEnded);
     orders.add(order);
     order.submit();
     return order;
   }
 
+  /** A late cancel would rightly end the new workflow, so such an id is left alone. So is the first, which may end before the deploys do. */
+  private void perhapsReuse(Order purged) {
+    if (!purged.equals(orders.getFirst())
+ && purged.cancelledAt().isEmpty()
+        && purged.id.equals(purged.submission.workflow())
+        && dice.chance(0.3)) {
+      world.reach(Path.ID_REUSED);
+      fleet.purges.reuse(purged.id);
+      place(purged.id + "'", catalogue.certainty());
+    }
+  }
+
   /** A read straight after an ack is the one most likely to miss it. */
-  private void onEnded(Event.Submission submission, Event.Outcome outcome) {
+  private void onEnded(Order order, Event.Outcome outcome) {
+    var submission = order.submission;
+    if (isPurging()) {
+      services.onReleased(order.id);
+    }
+    if (isPurging() && submission.type().equals("promise")) {
+      order.release(() -> {}); // It stays for as long as a call of its is undelivered.
+    } else if (isPurging()) {
+      order.release(() -> order.awaitPurge(() -> perhapsReuse(order)));
+    }
     if (dice.chance(0.5)) {
       look();
     }
@@ -150,8 +220,22 @@ public final class Clientele {
       var child = Json.parse(outcome.result(), Errands.Promised.class).child();
       var note = Json.write(new Errands.Note(key, submission.workflow()));
       var sequel = new Event.Submission(child, "note", note, submission.beganAt());
-      new Order(fleet, clients, dice, sequel, _ -> {}).expect();
+      children.add(new Order(fleet, clients, dice, sequel, (it, _) -> releaseChild(it, order.id)));
+      children.getLast().expect();
       new Deliveries(clients, submission.workflow()).watch();
+    }
+  }
+
+  private boolean isPurging() {
+    return fleet.shape.theme() == Shape.Theme.PURGING;
+  }
+
+  /** A child's client is its parent's home, which may send the start until it has logged that. */
+  private void releaseChild(Order child, String parent) {
+    if (isPurging() && fleet.purges.hasStartedChildren(parent)) {
+      child.release(() -> child.awaitPurge(() -> {}));
+    } else if (isPurging()) {
+      clients.later("the home of " + parent, POLL_MILLIS, () -> releaseChild(child, parent));
     }
   }
 

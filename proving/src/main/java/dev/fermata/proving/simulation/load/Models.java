@@ -32,6 +32,7 @@ public final class Models {
     models.put("serve", committed(Models::serve));
     models.put("transfer", Models::transfer);
     models.put("inspect", committed(Models::inspect));
+    models.put("declare", new Declarations());
     models.put("doze", committed(Models::doze));
     models.put("promise", new Promises());
     models.put("note", committed(Models::note));
@@ -151,6 +152,36 @@ public final class Models {
             .mapToObj(i -> exactly(coins.get(i), Event.Query.all("coins", accounts.get(i))))
             .toList(),
         List.of());
+  }
+
+  private static final class Declarations implements Model {
+    @Override
+    public Dealings judge(Case ended) {
+      return committed(it -> new Dealings(view(it, result(it, Accounts.Declared.class)), List.of()))
+          .judge(ended);
+    }
+
+    @Override
+    public List<Dealings.Observation> viewBehind(Case ended, Event.Call call) {
+      var words = List.of(call.subject().split(" ", -1));
+      var coins = words.stream().skip(1).map(Long::valueOf).toList();
+      return view(ended, new Accounts.Declared(Boolean.parseBoolean(words.getFirst()), coins));
+    }
+
+    private static List<Dealings.Observation> view(Case ended, Accounts.Declared seen) {
+      var declaration = input(ended, Accounts.Declaration.class);
+      var account = Event.Query.all("coins", declaration.account());
+      var view = new ArrayList<Dealings.Observation>();
+      view.add(
+          seen.covered()
+              ? new Dealings.Count(account, declaration.stake(), Long.MAX_VALUE)
+              : Dealings.Count.fewerThan(declaration.stake(), account));
+      for (int i = 0; i < seen.coins().size(); i++) {
+        view.add(
+            exactly(seen.coins().get(i), Event.Query.all("coins", declaration.others().get(i))));
+      }
+      return view;
+    }
   }
 
   private static Dealings doze(Case ended) {

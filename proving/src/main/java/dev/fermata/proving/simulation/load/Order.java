@@ -11,19 +11,34 @@ import dev.fermata.proving.simulation.world.Check;
 import dev.fermata.proving.simulation.world.Clients;
 import dev.fermata.proving.simulation.world.Dice;
 import dev.fermata.proving.simulation.world.Fleet;
+import dev.fermata.proving.simulation.world.Path;
+import dev.fermata.proving.simulation.world.PurgeLimit;
 import dev.fermata.proving.simulation.world.World;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One workflow or transaction, as its client sees it through. */
 final class Order {
+  private static final long POLL_MILLIS = 300;
+
+  /** Its name in the cluster. In the history, each reuse of an id adds a prime. */
   final String id;
 
+  final Event.Submission submission;
+
+  private final PurgeLimit purges;
   private final World world;
   private final Clients clients;
   private final Dice dice;
-  private final Event.Submission submission;
-  private final Consumer<Event.Outcome> ended;
+  private final BiConsumer<Order, Event.Outcome> ended;
+  private Event.@Nullable Outcome firstOutcome;
   private boolean hasEnded;
+  private boolean startIsOpen;
+  private long cancelledAt = -1;
+
+  /** Its client has let go of it, so its outcome may be gone and its id may name another. */
+  private boolean released;
 
   /** {@code ended} hears of the first final status that any of its requests is given. */
   Order(
@@ -31,30 +46,74 @@ final class Order {
       Clients clients,
       Dice dice,
       Event.Submission submission,
-      Consumer<Event.Outcome> ended) {
-    this.id = submission.workflow();
+      BiConsumer<Order, Event.Outcome> ended) {
+    this.id = submission.workflow().replace("'", "");
+    this.purges = fleet.purges;
     this.world = fleet.world;
     this.clients = clients;
     this.dice = dice;
     this.submission = submission;
     this.ended = ended;
     world.record(submission);
-    world.record(new Event.Placement(true, id, Groups.shardOf(id, fleet.shape.shards())));
+    world.record(
+        new Event.Placement(true, submission.workflow(), Groups.shardOf(id, fleet.shape.shards())));
   }
 
   /** Submits it, for the first time or again, and follows it to its end. */
   void submit() {
     var input = ByteString.copyFromUtf8(submission.input());
+    startIsOpen = true;
+    long beganAt = world.scheduler.millis();
     demand(
         "the start of " + id,
         (lane, then) -> {
+          purges.onStartRequested(id);
           if (submission.type().equals(Event.Submission.TRANSACTION)) {
             lane.desk().transact(id, input, then);
           } else {
             lane.desk().start(id, submission.type(), input, "", then);
           }
         },
-        this::await);
+        () -> {
+          startIsOpen = false;
+          if (world.scheduler.millis() - beganAt >= Clients.FIRST_RETRY_MILLIS) {
+            purges.onStartRequested(id); // Another try may still wait in a frozen node.
+          }
+        });
+  }
+
+  Event.@Nullable Outcome outcome() {
+    return firstOutcome;
+  }
+
+  /** When its client set out to cancel it, if it did. */
+  OptionalLong cancelledAt() {
+    return cancelledAt < 0 ? OptionalLong.empty() : OptionalLong.of(cancelledAt);
+  }
+
+  /** Lets the outcome be purged, as soon as no start can come again. */
+  void release(Runnable then) {
+    if (startIsOpen || purges.mayHaveStragglers(id)) {
+      clients.later("the last start of " + id, POLL_MILLIS, () -> release(then));
+    } else {
+      released = true;
+      purges.release(id);
+      then.run();
+    }
+  }
+
+  void awaitPurge(Runnable gone) {
+    clients.<Status>insist(
+        "the purge of " + id,
+        (lane, then) -> lane.desk().status(id, 0, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done) {
+            clients.later("the purge of " + id, 3 * POLL_MILLIS, () -> awaitPurge(gone));
+          } else {
+            world.reach(Path.OUTCOME_PURGED);
+            gone.run();
+          }
+        });
   }
 
   /** For a workflow that a commit has promised, and that may not have been started yet. */
@@ -73,7 +132,8 @@ final class Order {
 
   /** It may overtake the start, and then finds nothing. */
   void cancel() {
-    world.record(new Event.Cancellation(id, world.micros()));
+    cancelledAt = world.micros();
+    world.record(new Event.Cancellation(id, cancelledAt));
     clients.<Status>insist(
         "the cancel of " + id,
         (lane, then) -> lane.desk().cancel(id, then),
@@ -86,24 +146,34 @@ final class Order {
 
   private void await() {
     long waitMillis = dice.between(500, 2_000);
-    demand(
-        "the end of " + id, (lane, then) -> lane.desk().status(id, waitMillis, then), this::await);
+    demand("the end of " + id, (lane, then) -> lane.desk().status(id, waitMillis, then), () -> {});
   }
 
-  private void demand(String what, Clients.Request<Status> request, Runnable ifRunning) {
+  private void demand(String what, Clients.Request<Status> request, Runnable answered) {
     boolean knownToHaveEnded = hasEnded;
-    clients.demand(
+    clients.insist(
         what,
         request,
-        status -> {
-          see(status, knownToHaveEnded);
-          if (!status.hasEnding()) {
-            ifRunning.run();
+        outcome -> {
+          answered.run();
+          if (released) {
+            return;
+          }
+          if (outcome instanceof Outcome.Done<Status>(var status)) {
+            see(status, knownToHaveEnded);
+            if (!status.hasEnding()) {
+              await();
+            }
+          } else {
+            world.fail(Check.HONEST_ANSWERS, "%s was met with %s".formatted(what, outcome));
           }
         });
   }
 
   private void see(Status status, boolean mustHaveEnded) {
+    if (released) {
+      return;
+    }
     if (!status.hasEnding()) {
       if (mustHaveEnded) {
         world.fail(Check.HONEST_ANSWERS, id + " had ended, and was then said to be running");
@@ -114,7 +184,8 @@ final class Order {
     world.record(outcome);
     if (!hasEnded) {
       hasEnded = true;
-      ended.accept(outcome);
+      firstOutcome = outcome;
+      ended.accept(this, outcome);
       askForSecondOpinion();
     }
   }
@@ -126,7 +197,7 @@ final class Order {
         outcome -> {
           if (outcome instanceof Outcome.Done<Status>(var status)) {
             see(status, true);
-          } else if (outcome instanceof Outcome.Refused) {
+          } else if (outcome instanceof Outcome.Refused && !released) {
             world.fail(
                 Check.HONEST_ANSWERS, "%s had ended, and then met %s".formatted(id, outcome));
           }
@@ -138,7 +209,7 @@ final class Order {
       world.tell(() -> id + ": " + ending.getDetail());
     }
     return new Event.Outcome(
-        id,
+        submission.workflow(),
         ending.hasPosition() ? SerialOrder.text(ending.getPosition()) : null,
         ending.getCommitted() ? ending.getResult().toStringUtf8() : null,
         ending.getCommitted() ? null : ending.getReason(),

@@ -15,6 +15,7 @@ import dev.fermata.proving.simulation.world.Path;
 import dev.fermata.proving.simulation.world.World;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,7 @@ public final class Services {
   /** The supplier that never answers. */
   static final String MUTE = "mute";
 
+  private static final int LATEST_ARRIVAL_MICROS = 2_000;
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
   private static final int REJECTED = 400;
@@ -49,7 +51,10 @@ public final class Services {
   /** When the outage of each after-commit operation ends. It begins with the first request. */
   private final Map<String, Long> outageEnds = new HashMap<>();
 
+  private final Set<Event.Call> deferred = new LinkedHashSet<>();
   private @Nullable Clients clients;
+  private final Set<String> purged = new HashSet<>();
+  private long forgottenBefore;
   private long refs;
 
   public Services(World world) {
@@ -69,7 +74,7 @@ public final class Services {
   public Outside seenFrom(Loop loop) {
     return (post, then) ->
         world.scheduler.afterMicros(
-            dice.between(500, 2_000),
+            dice.between(500, LATEST_ARRIVAL_MICROS),
             () -> serve(post, (millis, result) -> loop.after(millis, () -> then.accept(result))));
   }
 
@@ -148,7 +153,28 @@ public final class Services {
     return dice.chance(deferralRate) ? Event.Handling.DEFERRED : Event.Handling.ANSWERED;
   }
 
+  /** A restored cluster may never have heard of a call, and a purged workflow has forgotten it. */
+  private boolean mayBeUnknown(Event.Call call) {
+    return call.arrivedAt() < forgottenBefore || purged.contains(call.workflow());
+  }
+
+  void onReleased(String workflow) {
+    purged.add(workflow);
+  }
+
+  /** From now on replies go to a cluster that was restored from a backup. */
+  public void moveTo(Clients restored) {
+    replyThrough(restored);
+    forgottenBefore = world.micros() + LATEST_ARRIVAL_MICROS;
+  }
+
+  /** A restored cluster may lack an answer that the old one had, so each is posted again. */
+  void repeatReplies() {
+    List.copyOf(deferred).forEach(this::reply);
+  }
+
   private void reply(Event.Call call) {
+    deferred.add(call);
     long sentAt = world.micros();
     clients()
         .<Receipt>insist(
@@ -156,7 +182,8 @@ public final class Services {
             (lane, then) -> lane.desk().reply(call.token(), OK, answerTo(call), then),
             outcome -> {
               if (outcome instanceof Outcome.Refused<Receipt>(var why, _)
-                  && why != Outcome.Why.GONE) {
+                  && why != Outcome.Why.GONE
+                  && !(why == Outcome.Why.NOT_FOUND && mayBeUnknown(call))) {
                 world.fail(Check.HONEST_ANSWERS, "the reply to %s met %s".formatted(call, outcome));
               }
               boolean recorded = outcome instanceof Outcome.Done;

@@ -4,6 +4,7 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,6 +20,11 @@ public final class Accounts {
   public record Inspection(List<String> accounts) {}
 
   public record Balances(List<Long> coins) {}
+
+  /** Whether one account covers a stake, and what the others hold. */
+  public record Declaration(String account, long stake, List<String> others) {}
+
+  public record Declared(boolean covered, List<Long> coins) {}
 
   private static final Channels<Coin> COINS = Channels.named("coins", Coin.class);
   private static final Channels<Coin> FORGERIES = Channels.named("forgeries", Coin.class);
@@ -49,5 +55,23 @@ public final class Accounts {
     return new Balances(
         flow.forkEach(inspection.accounts(), (branch, account) -> branch.count(COINS.at(account)))
             .join());
+  }
+
+  /** Tells a service all that it has seen, in a subject such as "true 3 0". */
+  @Workflow
+  public static Declared declare(Flow flow, Declaration declaration) {
+    var account = COINS.at(declaration.account());
+    boolean covered = flow.tryTake(account, declaration.stake());
+    var subject = String.valueOf(covered);
+    var coins = new ArrayList<Long>();
+    for (var other : declaration.others()) {
+      coins.add(flow.count(COINS.at(other)));
+      subject += " " + coins.getLast();
+    }
+    Oracle.ask(flow, Oracle.ASK, subject);
+    if (covered) {
+      flow.put(account, new Coin(), declaration.stake());
+    }
+    return new Declared(covered, coins);
   }
 }

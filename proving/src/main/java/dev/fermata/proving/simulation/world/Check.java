@@ -14,6 +14,8 @@ public enum Check {
   ONE_STATE,
   /** A client is never told what contradicts an earlier answer, nor refused without cause. */
   HONEST_ANSWERS,
+  /** A restored cluster has exactly the commits below its backup's position. */
+  EXACT_BACKUP,
   /** Once the faults are over, all that was asked gets done. */
   FINISHES,
   /** And then every replica serves, and no hold, attempt, waiter or move is left. */

@@ -15,6 +15,8 @@ public final class Clients {
     void send(Lane lane, Consumer<Outcome<T>> then);
   }
 
+  public static final long FIRST_RETRY_MILLIS = 200;
+
   private static final int MOST_LATENCY_MICROS = 400;
 
   private final World world;
@@ -30,6 +32,9 @@ public final class Clients {
 
   /** Asks one node, once. The answer may come very late, or never. */
   public <T> void ask(Request<T> request, Consumer<Outcome<T>> then) {
+    if (fleet.all().isEmpty()) {
+      return;
+    }
     var computer = dice.pick(fleet.allAndTwins());
     travel(
         () ->
@@ -98,7 +103,7 @@ public final class Clients {
     void tryOnce() {
       if (unanswered.containsKey(this)) {
         ask(request, this::onOutcome);
-        world.scheduler.after(dice.scale(200, 3_000), this::tryOnce);
+        world.scheduler.after(dice.scale(FIRST_RETRY_MILLIS, 3_000), this::tryOnce);
       }
     }
 

@@ -100,7 +100,7 @@ public final class Computer {
             : dev.fermata.replication.host.Settings.DEFAULT;
     var replicas = new Replicas(id, loop, disk.mount(loop), limits);
     replicas.countWith(this::onEvent);
-    return new WatchedLogs(id, replicas, fleet.ledger, residents);
+    return new WatchedLogs(id, replicas, fleet, residents);
   }
 
   private void onEvent(ReplicaEvent event) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.program.Loading;
+import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.View;
 import dev.fermata.memory.MemoryNetwork;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machines of one run, and the network between them. */
 public final class Fleet {
@@ -24,6 +26,7 @@ public final class Fleet {
   public final Shape shape;
   public final Links links;
   public final Ledger ledger;
+  public final PurgeLimit purges;
 
   final MemoryNetwork network;
   final Function<Loop, Outside> outside;
@@ -38,8 +41,9 @@ public final class Fleet {
     this.world = world;
     this.shape = shape;
     this.outside = outside;
-    this.links = new Links(world);
-    this.ledger = new Ledger(world);
+    this.purges = new PurgeLimit(world);
+    this.links = new Links(world, purges);
+    this.ledger = new Ledger(world, purges);
     this.network = new MemoryNetwork(world.scheduler);
     this.outages = new Outages(this);
     network.setWeather(links);
@@ -49,10 +53,12 @@ public final class Fleet {
     all().forEach(Computer::start);
   }
 
-  public void found(Clients clients) {
+  /** Given an origin, the cluster waits to be loaded from that backup. */
+  public void found(Clients clients, @Nullable Origin origin) {
     clients.<String>demand(
         "the founding",
-        (lane, then) -> lane.admin().found(addresses(), shape.shards(), shape.replicas(), then),
+        (lane, then) ->
+            lane.admin().found(addresses(), shape.shards(), shape.replicas(), origin, then),
         _ -> {});
   }
 

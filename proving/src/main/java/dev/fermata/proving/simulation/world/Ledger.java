@@ -17,10 +17,12 @@ public final class Ledger {
   private record Term(int group, long number) {}
 
   private final World world;
+  private final PurgeLimit purges;
   private final Map<Integer, List<Line>> lines = new HashMap<>();
   private final Map<Term, String> leaders = new HashMap<>();
 
-  Ledger(World world) {
+  Ledger(World world, PurgeLimit purges) {
+    this.purges = purges;
     this.world = world;
   }
 
@@ -38,6 +40,7 @@ public final class Ledger {
     if (index == known.size()) {
       known.add(new Line(node, command, result));
       world.tell(() -> "%s group %d #%d %s".formatted(node, group, index, both(command, result)));
+      purges.onApplied(group, command, result);
       Landmarks.of(command, result, path -> world.reach(path, node));
       return;
     }

@@ -19,12 +19,14 @@ public final class Links implements MemoryNetwork.Weather {
   private record Link(String from, String to) {}
 
   private final World world;
+  private final PurgeLimit purges;
   private final Dice dice;
   private final int latencyMicros;
   private final Map<Link, long[]> lastArrivals = new HashMap<>();
   private final List<Hazard> hazards = new ArrayList<>();
 
-  Links(World world) {
+  Links(World world, PurgeLimit purges) {
+    this.purges = purges;
     this.world = world;
     this.dice = Dice.of(world);
     this.latencyMicros = (int) dice.scale(50, 3_000);
@@ -45,6 +47,10 @@ public final class Links implements MemoryNetwork.Weather {
     long[] delays = {last[0] - world.micros()};
     for (var hazard : hazards) {
       delays = hazard.alter(from, to, packet, delays);
+    }
+    if (packet.getRequest().getHome().hasStart()) {
+      purges.onStartSent(
+          packet.getRequest().getHome().getStart().getWorkflow(), Math.max(1, delays.length));
     }
     if (world.isTraced() && !packet.hasReplication() && !packet.hasPing() && !packet.hasPong()) {
       var fate = Arrays.toString(delays);

@@ -13,8 +13,11 @@ import java.util.function.BiFunction;
 
 /** A replica's machine, under watch. It reports to the ledger, and is otherwise left alone. */
 public final class Resident<C, R> implements Machine<C, R> {
-  /** The count of applied commands lies in the store, so that it is saved and copied with it. */
-  private static final byte[] COUNT = {(byte) 0xfe};
+  /**
+   * The count of applied commands lies in the store, so that it is saved and copied with it. Its
+   * key is past the end of what a backup holds.
+   */
+  private static final byte[] COUNT = {(byte) 0xff};
 
   private final String node;
   private final int group;

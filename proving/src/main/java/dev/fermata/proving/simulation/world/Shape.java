@@ -13,6 +13,7 @@ import java.util.List;
  * @param stores how many nodes may hold replicas
  * @param workers how many more only run workflows
  * @param mostLanes each start of a node has up to this many
+ * @param theme what the run tries besides the faults
  * @param checkpointsAlways workflows are saved and restored at every wait
  */
 public record Shape(
@@ -24,11 +25,23 @@ public record Shape(
     boolean tinyLogs,
     boolean checkpointsAlways,
     Policy homes,
-    long rebuildAfterMillis) {
+    long rebuildAfterMillis,
+    Theme theme) {
+
+  public enum Theme {
+    PLAIN,
+    /** Outcomes are purged as soon as their clients are done with them, and ids are used again. */
+    PURGING,
+    /** A backup is taken in the storm, and restored into another cluster at the end. */
+    BACKUP
+  }
 
   public static Shape draw(Dice dice) {
     int replicas = dice.pick(List.of(1, 3, 3, 3, 3, 5, 5));
-    var journalRetention = dice.chance(0.5) ? Duration.ofSeconds(1) : Duration.ofDays(1);
+    var theme = dice.chance(0.65) ? Theme.PLAIN : dice.pick(List.of(Theme.PURGING, Theme.BACKUP));
+    var outcomeRetention = theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(7);
+    var journalRetention =
+        dice.chance(0.5) || theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(1);
     return new Shape(
         replicas,
         replicas + dice.pick(List.of(0, 0, 1, 2)),
@@ -37,8 +50,9 @@ public record Shape(
         dice.pick(List.of(1, 1, 2, 3)),
         dice.chance(0.7),
         dice.chance(0.15),
-        new Policy(journalRetention, Duration.ofDays(7), dice.chance(0.4)),
-        dice.pick(List.of(2_500L, 4_000L, 20_000L)));
+        new Policy(journalRetention, outcomeRetention, dice.chance(0.4)),
+        dice.pick(List.of(2_500L, 4_000L, 20_000L)),
+        theme);
   }
 
   /** How many disks may be lost at a time. */

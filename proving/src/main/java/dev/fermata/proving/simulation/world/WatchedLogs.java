@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 
 /** Real replicas, each of whose machines is wrapped in a {@link Resident} and listed by group. */
-record WatchedLogs(String node, Logs real, Ledger ledger, Map<Integer, Resident<?, ?>> residents)
+record WatchedLogs(String node, Logs real, Fleet fleet, Map<Integer, Resident<?, ?>> residents)
     implements Logs {
   @Override
   public void connect(Wire wire) {
@@ -32,13 +32,21 @@ record WatchedLogs(String node, Logs real, Ledger ledger, Map<Integer, Resident<
         founding,
         commands,
         (log, store) -> {
-          var resident = new Resident<>(node, group, ledger, log, store, machines);
+          var ledger = fleet.ledger;
+          var resident = new Resident<>(node, group, ledger, log, store, limited(group, machines));
           var earlier = residents.put(group, resident);
           if (earlier != null && earlier.isReplacedBy(log, store)) {
             ledger.copied(node, group);
           }
           return resident;
         });
+  }
+
+  private <C, R> BiFunction<Log<C, R>, Store, Machine<C, R>> limited(
+      int group, BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+    return fleet.shape.theme() == Shape.Theme.PURGING
+        ? (log, store) -> machines.apply(fleet.purges.limiting(group, log), store)
+        : machines;
   }
 
   @Override

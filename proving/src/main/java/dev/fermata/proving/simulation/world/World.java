@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** One run's time, and all that it has noticed. */
 public final class World {
   public final Scheduler scheduler;
-  public final History history = new History();
 
   private final @Nullable Consumer<String> trace;
   private final Map<Path, Long> counts = new EnumMap<>(Path.class);
   private final Map<Path, Consumer<String>> ambushes = new EnumMap<>(Path.class);
   private final List<String> failures = new ArrayList<>();
+  private History history = new History();
   private long digest;
 
   /** The trace, if there is one, is told the whole story. It changes nothing. */
@@ -33,6 +33,15 @@ public final class World {
 
   public long micros() {
     return scheduler.micros();
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** What is recorded from now on is judged apart from all that came before. */
+  public void beginAnotherHistory() {
+    history = new History();
   }
 
   public void record(Event event) {
