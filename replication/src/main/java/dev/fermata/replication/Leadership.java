@@ -281,14 +281,16 @@ final class Leadership {
         .map(follower -> follower.name);
   }
 
-  /** One that has not said how far it is may need all of the log. One below it needs a copy. */
+  /**
+   * One that has not said how far it is may need all of the log. So may one that is below it and
+   * answers: it is copying a state, perhaps from an earlier leader.
+   */
   private long lowestPlaceKept() {
     long lowest = Long.MAX_VALUE;
     for (Follower follower : followers.values()) {
-      long place = follower.matchIndex == 0 ? log.floor() : follower.matchIndex;
-      if (place >= log.floor()
-          && follower.silentMillis(host.now()) < host.settings.absenceMillis()) {
-        lowest = Math.min(lowest, place);
+      boolean usesLog = follower.matchIndex == 0 || follower.matchIndex >= log.floor() || follower.isUp(host.now());
+      if (usesLog && follower.silentMillis(host.now()) < host.settings.absenceMillis()) {
+        lowest = Math.min(lowest, Math.max(follower.matchIndex, log.floor()));
       }
     }
     return lowest;

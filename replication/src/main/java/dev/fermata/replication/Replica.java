@@ -123,7 +123,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void tick() {
     sender.tick();
-    if (receiver != null && receiver.isStuck(leader())) {
+    if (receiver != null && receiver.isStuck(hasBetterSourceThan(receiver.source))) {
       abandonCopy();
     } else if (receiver != null) {
       receiver.tick();
@@ -144,6 +144,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         withState(tenure::pump);
       }
     }
+  }
+
+  /** A newcomer often knows of no leader, since MicroRaft forgets one that is not in its list. */
+  private boolean hasBetterSourceThan(String source) {
+    String leader = leader();
+    return leader == null ? repair.isNeeded() : !leader.equals(source);
   }
 
   private void saveAndFlushIfDue() {

@@ -9,15 +9,19 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
@@ -26,7 +30,8 @@ import java.util.zip.ZipException;
 
 /**
  * A backup's file: a line that names the format, the manifest, and the shards' pieces, each shard's
- * in order. The whole is one gzip stream, whose checksum covers it.
+ * in order. The whole is a gzip file, whose checksums cover it. Each piece is a member of its own,
+ * so that many are compressed at once.
  */
 public final class Archive {
   private static final byte[] FORMAT = "Fermata backup 1\n".getBytes(US_ASCII);
@@ -75,25 +80,64 @@ public final class Archive {
    * Writes beside the file, which appears only once it is whole and on disk, for its owner alone.
    */
   static final class Writer implements AutoCloseable {
+    private static final int MAX_PENDING = 16;
+
+    private interface Content {
+      void writeTo(OutputStream out) throws IOException;
+    }
+
     private final Path file;
     private final Path draft;
     private final FileChannel channel;
-    private final GZIPOutputStream out;
+    private final Semaphore room = new Semaphore(MAX_PENDING);
+    private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
 
     Writer(Path file) throws IOException {
       this.file = file.toAbsolutePath();
       this.draft = Files.createTempFile(folder().toRealPath(), file.getFileName() + ".", ".part");
       this.channel = FileChannel.open(draft, WRITE);
-      this.out = new QuickGzip(Channels.newOutputStream(channel));
-      out.write(FORMAT);
+      add(out -> out.write(FORMAT));
     }
 
-    synchronized void add(MessageLite manifestOrPiece) throws IOException {
-      manifestOrPiece.writeDelimitedTo(out);
+    /** Returns before it is written, unless many others are waiting for that. */
+    void add(MessageLite manifestOrPiece) {
+      add(manifestOrPiece::writeDelimitedTo);
     }
 
-    void finish() throws IOException {
-      out.finish();
+    private synchronized void add(Content content) {
+      if (written.isCompletedExceptionally()) {
+        Steps.await(written);
+      }
+      room.acquireUninterruptibly();
+      written =
+          written
+              .thenCombine(Steps.begin(() -> compress(content)), (_, member) -> member)
+              .thenAccept(this::write)
+              .whenComplete((_, _) -> room.release());
+    }
+
+    private static ByteBuffer compress(Content content) {
+      var member = new ByteArrayOutputStream();
+      try (var out = new QuickGzip(member)) {
+        content.writeTo(out);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return ByteBuffer.wrap(member.toByteArray());
+    }
+
+    private void write(ByteBuffer member) {
+      try {
+        while (member.hasRemaining()) {
+          channel.write(member);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot write the backup: " + e.getMessage(), e);
+      }
+    }
+
+    synchronized void finish() throws IOException {
+      Steps.await(written);
       channel.force(true);
       Files.move(draft, file, ATOMIC_MOVE);
       try (var folder = FileChannel.open(folder(), READ)) {
@@ -103,7 +147,7 @@ public final class Archive {
 
     @Override
     public void close() throws IOException {
-      try (out) {
+      try (channel) {
         Files.deleteIfExists(draft);
       }
     }
@@ -113,7 +157,7 @@ public final class Archive {
     }
   }
 
-  /** The shards keep what changes until it has been read, so speed matters more than size. */
+  /** The shards keep old files until they have been read, so speed matters more than size. */
   private static final class QuickGzip extends GZIPOutputStream {
     QuickGzip(OutputStream out) throws IOException {
       super(out, BUFFER_BYTES);

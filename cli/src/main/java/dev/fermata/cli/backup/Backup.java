@@ -10,7 +10,6 @@ import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Seal;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +31,7 @@ public final class Backup {
   private final Steps steps;
   private final LongConsumer progress;
   private final int shards;
-  private final Map<Integer, Long> images = new ConcurrentHashMap<>();
+  private final Map<Integer, BackupResponse> images = new ConcurrentHashMap<>();
   private final Semaphore turns = new Semaphore(PIECES_AT_ONCE, true);
   private volatile boolean failed;
 
@@ -80,7 +79,7 @@ public final class Backup {
 
   private BackupResponse open(int shard, long number) {
     var opened = steps.take(on(shard).setOpen(number));
-    images.put(shard, opened.getImage());
+    images.put(shard, opened);
     return opened;
   }
 
@@ -90,11 +89,9 @@ public final class Backup {
       var fetch = Fetch.newBuilder().setImage(imageOf(shard)).setNumber(number);
       turns.acquireUninterruptibly();
       try {
-        piece = steps.take(on(shard).setFetch(fetch)).getPiece();
+        piece = steps.take(atImage(shard).setFetch(fetch)).getPiece();
         archive.add(piece);
         progress.accept(piece.getSerializedSize());
-      } catch (IOException e) {
-        throw new UncheckedIOException("Cannot write the backup: " + e.getMessage(), e);
       } finally {
         turns.release();
       }
@@ -104,14 +101,18 @@ public final class Backup {
 
   /** A shard that does not hear this lets go by itself, so no failure here matters. */
   private void release() {
-    images.entrySet().stream()
-        .map(image -> Steps.begin(() -> steps.take(on(image.getKey()).setClose(image.getValue()))))
+    images.keySet().stream()
+        .map(shard -> Steps.begin(() -> steps.take(atImage(shard).setClose(imageOf(shard)))))
         .toList()
         .forEach(closing -> closing.exceptionally(_ -> BackupResponse.getDefaultInstance()).join());
   }
 
   private long imageOf(int shard) {
-    return Objects.requireNonNull(images.get(shard));
+    return Objects.requireNonNull(images.get(shard)).getImage();
+  }
+
+  private BackupRequest.Builder atImage(int shard) {
+    return on(shard).setNode(Objects.requireNonNull(images.get(shard)).getNode());
   }
 
   private void onEveryShard(IntFunction<?> work) {

@@ -1,15 +1,20 @@
 package dev.fermata.core.backup;
 
+import static java.util.function.Predicate.not;
+
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Seal;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * What a shard's leader does for a backup, one at a time. All of it is in memory and none in the
- * log, so a backup that is abandoned, or loses this leader, leaves nothing behind.
+ * What a shard's leader does for a backup: it takes the image, and seals it at a position. From
+ * then on {@link Images} serves it alone. Nothing is in the log, so a backup that is abandoned
+ * leaves nothing behind.
  */
 public final class BackupLeader {
   /** The shard, as a backup uses it. */
@@ -20,6 +25,8 @@ public final class BackupLeader {
      */
     long begin();
 
+    Store.Frozen freeze();
+
     void end();
 
     /** Calls back once all that has been proposed so far is applied. */
@@ -29,18 +36,19 @@ public final class BackupLeader {
     BooleanSupplier openCommitsAreOver();
   }
 
-  private static final long MOST_BYTES = 64 << 20;
-  private static final long ABANDONED_AFTER_MILLIS = 60_000;
-  private static final long BETWEEN_LOOKS_MILLIS = 10;
-  private static final BackupResponse DONE = BackupResponse.getDefaultInstance();
+  /** The tail grows only until the seal, which waits for the commits that are open. */
+  private static final long MAX_TAIL_BYTES = 64 << 20;
 
+  private static final long BETWEEN_LOOKS_MILLIS = 10;
+
+  private final int shard;
   private final Images images;
   private final Host host;
   private final Loop loop;
-  private long askedAt;
-  private String whyLost = "its leader changed";
+  private boolean begun;
 
-  public BackupLeader(Images images, Host host, Loop loop) {
+  public BackupLeader(int shard, Images images, Host host, Loop loop) {
+    this.shard = shard;
     this.images = images;
     this.host = host;
     this.loop = loop;
@@ -49,47 +57,49 @@ public final class BackupLeader {
   public void serve(BackupRequest request, Consumer<BackupResponse> reply) {
     switch (request.getKindCase()) {
       case OPEN -> reply.accept(open(request.getOpen()));
-      case SEAL ->
-          withImage(request.getSeal().getImage(), reply, _ -> seal(request.getSeal(), reply));
-      case FETCH ->
-          withImage(request.getFetch().getImage(), reply, it -> reply.accept(fetch(it, request)));
-      case CLOSE -> {
-        withImage(request.getClose(), _ -> {}, _ -> close());
-        reply.accept(DONE);
-      }
+      case SEAL -> seal(request.getSeal(), reply);
+      case FETCH, CLOSE -> reply.accept(Backups.refusal("that step must name the image's node"));
       case LOAD, DESCRIBE, FINISH, KIND_NOT_SET ->
           reply.accept(Backups.refusal("it is serving, and so cannot be restored"));
     }
   }
 
   public void tick() {
-    var sitting = images.sitting;
-    if (sitting != null && sitting.bytes() > MOST_BYTES) {
-      whyLost = "over %d MiB of it changed before it was read".formatted(MOST_BYTES >> 20);
-      close();
-    } else if (sitting != null && loop.millis() - askedAt > ABANDONED_AFTER_MILLIS) {
-      whyLost = "it was not read for a minute";
-      close();
+    if (!begun) {
+      return;
     }
-  }
-
-  public void close() {
-    if (images.sitting != null) {
-      images.sitting = null;
+    for (var backup : unsealed()) {
+      if (backup.tailBytes() > MAX_TAIL_BYTES) {
+        images.abandon(
+            backup, "it was not sealed within %d MiB of log".formatted(MAX_TAIL_BYTES >> 20));
+      }
+    }
+    if (unsealed().isEmpty()) {
+      begun = false;
       host.end();
     }
   }
 
-  private BackupResponse open(long backup) {
-    var sitting = images.sitting;
-    if (sitting == null) {
-      sitting = new Sitting(backup, loop.random().nextLong(), host.begin(), images.store);
-      images.sitting = sitting;
-      askedAt = loop.millis();
+  public void close() {
+    unsealed().forEach(backup -> images.abandon(backup, "its leader changed before the seal"));
+  }
+
+  private List<ShardBackup> unsealed() {
+    return images.of(shard).stream().filter(not(ShardBackup::isSealed)).toList();
+  }
+
+  private BackupResponse open(long number) {
+    var backup = unsealed().stream().filter(it -> it.backup == number).findFirst().orElse(null);
+    if (backup == null) {
+      if (!images.hasRoom(shard)) {
+        return Backups.refusal("other backups are reading it, or were less than a minute ago");
+      }
+      begun = true;
+      backup =
+          new ShardBackup(shard, number, loop.random().nextLong(), host.begin(), host.freeze());
+      images.add(backup);
     }
-    return sitting.backup == backup
-        ? BackupResponse.newBuilder().setImage(sitting.id).build()
-        : Backups.refusal("another backup is reading it, or was less than a minute ago");
+    return BackupResponse.newBuilder().setImage(backup.id).setNode(images.node).build();
   }
 
   /** Whatever commits below the position was prepared and proposed before this request came. */
@@ -98,35 +108,14 @@ public final class BackupLeader {
   }
 
   private void sealOnce(BooleanSupplier ready, Seal seal, Consumer<BackupResponse> reply) {
-    var sitting = images.sitting;
-    if (sitting == null || sitting.id != seal.getImage()) {
-      reply.accept(lost());
-    } else if (ready.getAsBoolean()) {
-      sitting.seal(seal.getPosition());
-      reply.accept(DONE);
+    var backup = images.find(seal.getImage());
+    if (backup == null) {
+      reply.accept(Images.gone());
+    } else if (backup.isSealed() || ready.getAsBoolean()) {
+      backup.seal(seal.getPosition());
+      reply.accept(BackupResponse.getDefaultInstance());
     } else {
       loop.after(BETWEEN_LOOKS_MILLIS, () -> sealOnce(ready, seal, reply));
     }
-  }
-
-  private static BackupResponse fetch(Sitting sitting, BackupRequest request) {
-    var piece = sitting.fetch(request.getShard(), request.getFetch().getNumber());
-    return piece == null
-        ? Backups.refusal("its pieces must be fetched in order, after the seal")
-        : BackupResponse.newBuilder().setPiece(piece).build();
-  }
-
-  private void withImage(long image, Consumer<BackupResponse> reply, Consumer<Sitting> action) {
-    var sitting = images.sitting;
-    if (sitting == null || sitting.id != image) {
-      reply.accept(lost());
-    } else {
-      askedAt = loop.millis();
-      action.accept(sitting);
-    }
-  }
-
-  private BackupResponse lost() {
-    return Backups.refusal("its image is gone, since " + whyLost);
   }
 }

@@ -63,7 +63,15 @@ public final class Backups {
     return Origin.newBuilder().setCluster(text.substring(0, at)).setPosition(position).build();
   }
 
-  static BackupResponse refusal(String why) {
+  /** What a client is told of a shard's answer. */
+  public static Outcome<BackupResponse> outcomeOf(BackupRequest step, BackupResponse answer) {
+    return answer.hasRefusal()
+        ? new Outcome.Refused<>(
+            Why.CONFLICT, "Shard %d: %s.".formatted(step.getShard(), answer.getRefusal()))
+        : new Outcome.Done<>(answer);
+  }
+
+  public static BackupResponse refusal(String why) {
     return BackupResponse.newBuilder().setRefusal(why).build();
   }
 
@@ -134,15 +142,7 @@ public final class Backups {
         router.ask(
             Groups.ofShard(step.getShard()),
             Request.newBuilder().setBackup(step).build(),
-            response -> {
-              var answer = response.getBackup();
-              if (answer.hasRefusal()) {
-                refuse(
-                    Why.CONFLICT, "Shard %d: %s.".formatted(step.getShard(), answer.getRefusal()));
-              } else {
-                done(answer);
-              }
-            }));
+            response -> then.accept(outcomeOf(step, response.getBackup()))));
   }
 
   private void await(Asking asking) {

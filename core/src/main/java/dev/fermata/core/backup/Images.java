@@ -1,50 +1,160 @@
 package dev.fermata.core.backup;
 
-import dev.fermata.core.port.Store;
+import dev.fermata.core.port.DamagedStoreException;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.Piece;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A shard's store, which shows a backup what changes. Without one it only passes things on. */
-public final class Images implements Store {
-  final Store store;
-  @Nullable Sitting sitting;
+/**
+ * The images that one lane holds for backups. They belong to the lane and not to a leader, since
+ * reading a large shard takes longer than a lead can be counted on to last.
+ */
+public final class Images {
+  private static final Logger LOG = LoggerFactory.getLogger(Images.class);
+  private static final long ABANDONED_AFTER_MILLIS = 60_000;
 
-  public Images(Store store) {
-    this.store = store;
-  }
+  /** Each keeps old files on disk. More than one, so that a failed try does not block the next. */
+  private static final int MAX_FOR_A_SHARD = 4;
 
-  /** Is told of each command straight after it was applied. */
-  public void applied(Command command, Object result) {
-    if (sitting != null) {
-      sitting.note(command, result);
+  private static final class Held {
+    final ShardBackup backup;
+    long askedAt;
+    @Nullable Piece lastPiece;
+
+    /** Who waits for the piece that another thread is reading. Null if none is. */
+    @Nullable Consumer<BackupResponse> reader;
+
+    Held(ShardBackup backup) {
+      this.backup = backup;
     }
   }
 
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    return store.get(key);
+  final String node;
+
+  private final Loop loop;
+  private final Map<Long, Held> images = new LinkedHashMap<>();
+
+  public Images(String node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
   }
 
-  @Override
-  public void put(byte[] key, byte[] value) {
-    preserve(key);
-    store.put(key, value);
-  }
-
-  @Override
-  public void delete(byte[] key) {
-    preserve(key);
-    store.delete(key);
-  }
-
-  @Override
-  public void scan(byte[] from, byte[] to, Visitor visitor) {
-    store.scan(from, to, visitor);
-  }
-
-  private void preserve(byte[] key) {
-    if (sitting != null) {
-      sitting.preserve(key);
+  /** Is told of each command straight after a shard has applied it. */
+  public void applied(int shard, Command command, Object result) {
+    if (!images.isEmpty()) {
+      of(shard).forEach(backup -> backup.note(command, result));
     }
+  }
+
+  /** Answers a fetch or a close. */
+  public void serve(BackupRequest request, Consumer<BackupResponse> reply) {
+    if (request.hasClose()) {
+      drop(request.getClose());
+      reply.accept(BackupResponse.getDefaultInstance());
+      return;
+    }
+    var held = images.get(request.getFetch().getImage());
+    if (held == null) {
+      reply.accept(gone());
+    } else {
+      held.askedAt = loop.millis();
+      fetch(held, request.getFetch().getNumber(), reply);
+    }
+  }
+
+  public void tick() {
+    for (var held : List.copyOf(images.values())) {
+      if (loop.millis() - held.askedAt > ABANDONED_AFTER_MILLIS) {
+        abandon(held.backup, "it was not read for a minute");
+      }
+    }
+  }
+
+  static BackupResponse gone() {
+    return Backups.refusal("its image is gone. Its node restarted, or says why in its log");
+  }
+
+  List<ShardBackup> of(int shard) {
+    return images.values().stream()
+        .map(held -> held.backup)
+        .filter(it -> it.shard == shard)
+        .toList();
+  }
+
+  boolean hasRoom(int shard) {
+    return of(shard).size() < MAX_FOR_A_SHARD;
+  }
+
+  void add(ShardBackup backup) {
+    var held = new Held(backup);
+    held.askedAt = loop.millis();
+    images.put(backup.id, held);
+  }
+
+  @Nullable ShardBackup find(long id) {
+    var held = images.get(id);
+    if (held == null) {
+      return null;
+    }
+    held.askedAt = loop.millis();
+    return held.backup;
+  }
+
+  void abandon(ShardBackup backup, String why) {
+    LOG.info("Shard {} drops its image for a backup, since {}", backup.shard, why);
+    drop(backup.id);
+  }
+
+  private void drop(long id) {
+    var held = images.remove(id);
+    if (held != null && held.reader == null) {
+      held.backup.close();
+    }
+  }
+
+  private void fetch(Held held, long number, Consumer<BackupResponse> reply) {
+    var last = held.lastPiece;
+    if (last != null && number == last.getNumber()) {
+      reply.accept(BackupResponse.newBuilder().setPiece(last).build());
+    } else if (!held.backup.isSealed() || number != (last == null ? 0 : last.getNumber() + 1)) {
+      reply.accept(Backups.refusal("its pieces must be fetched in order, after the seal"));
+    } else {
+      if (held.reader == null) {
+        loop.offload(() -> read(held.backup), piece -> onRead(held, piece));
+      }
+      held.reader = reply;
+    }
+  }
+
+  private static Optional<Piece> read(ShardBackup backup) {
+    try {
+      return Optional.of(backup.nextPiece());
+    } catch (DamagedStoreException _) {
+      return Optional.empty();
+    }
+  }
+
+  private void onRead(Held held, Optional<Piece> piece) {
+    var reply = Objects.requireNonNull(held.reader);
+    if (piece.isEmpty()) {
+      abandon(held.backup, "its state is damaged, or has been replaced");
+    }
+    held.reader = null;
+    held.lastPiece = piece.orElse(null);
+    if (!images.containsKey(held.backup.id)) {
+      held.backup.close();
+    }
+    reply.accept(piece.map(it -> BackupResponse.newBuilder().setPiece(it).build()).orElse(gone()));
   }
 }

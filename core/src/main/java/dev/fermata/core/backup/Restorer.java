@@ -57,7 +57,8 @@ public final class Restorer implements Server {
     if (piece.getNumber() < loaded) {
       reply.accept(BackupResponse.getDefaultInstance());
     } else if (piece.getNumber() > loaded || loaded == Long.MAX_VALUE) {
-      reply.accept(Backups.refusal("it waits for piece " + loaded));
+      // A deposed leader has not seen the pieces that its successor took.
+      log.confirm(() -> reply.accept(Backups.refusal("it waits for piece " + loaded)));
     } else {
       log.propose(
           Command.newBuilder().setRestore(piece).build(),

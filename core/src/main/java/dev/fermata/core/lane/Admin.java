@@ -15,6 +15,7 @@ import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Drain;
 import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.ReplicaReport;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ public final class Admin {
   private static final int MOST_JAR_BYTES = 32 << 20;
   private static final long DRAIN_DEADLINE_MILLIS = 10_000;
   private static final long BACKUP_DEADLINE_MILLIS = 10_000;
+  private static final long IMAGE_ROUND_MILLIS = 1_000;
   private static final long HAND_OVER_DEADLINE_MILLIS = 3_000;
   private static final long HAND_OVER_ROUND_MILLIS = 50;
   private static final String NOT_JOINED =
@@ -95,7 +97,33 @@ public final class Admin {
     }
     var late = "shard %d or the control group did not answer".formatted(step.getShard());
     var errand = errands.begin(BACKUP_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
-    Backups.relay(errands.router, positions, step, errand::end, errand::atEnd);
+    if (step.getNode().isEmpty()) {
+      Backups.relay(errands.router, positions, step, errand::end, errand::atEnd);
+    } else {
+      askHolderOfImage(step, errand);
+    }
+  }
+
+  private void askHolderOfImage(
+      BackupRequest step, Errands.Errand<Outcome<BackupResponse>> errand) {
+    if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(errands.router.view())) {
+      errand.end(invalid("there is no shard " + step.getShard()));
+      return;
+    }
+    var packet = Packet.newBuilder().setGroup(Groups.ofShard(step.getShard())).setId(errand.id);
+    packet.setReplyLane(errands.lane).setImageRequest(step);
+    errand.listen((_, answer) -> errand.end(Backups.outcomeOf(step, answer.getImageResponse())));
+    errand.repeat(
+        IMAGE_ROUND_MILLIS,
+        () -> {
+          if (Views.isUp(errands.router.view(), step.getNode())) {
+            errands.router.send(step.getNode(), packet.build());
+          } else {
+            errand.end(
+                Backups.outcomeOf(
+                    step, Backups.refusal(step.getNode() + ", which has its image, is down")));
+          }
+        });
   }
 
   /** Answers within a second, whichever groups have no leader. */

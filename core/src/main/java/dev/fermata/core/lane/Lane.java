@@ -235,7 +235,8 @@ public final class Lane implements Network.Receiver {
       case OFFER -> positions.onOffer(node, packet);
       case VIEW_SAVED -> followView();
       case PROBE -> residents.onProbe(node, packet);
-      case REPORT -> errands.onAnswer(node, packet);
+      case IMAGE_REQUEST -> residents.onImageRequest(node, packet);
+      case REPORT, IMAGE_RESPONSE -> errands.onAnswer(node, packet);
       case GOSSIP -> onGossip(node, packet);
       default -> {} // A newer version's, which this one can do without.
     }

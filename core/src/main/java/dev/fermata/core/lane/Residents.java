@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.backup.Images;
 import dev.fermata.core.control.Control;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Steward;
@@ -44,6 +45,7 @@ final class Residents {
   private final LaneScheduler scheduler;
   private final Router router;
   private final Logs logs;
+  private final Images images;
   private final Positions positions;
   private final Map<Integer, Resident> residents = new TreeMap<>();
   private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
@@ -63,6 +65,7 @@ final class Residents {
     this.scheduler = scheduler;
     this.router = router;
     this.logs = logs;
+    this.images = new Images(commons.self().getNode(), loop);
     this.positions = positions;
   }
 
@@ -122,7 +125,7 @@ final class Residents {
 
   private Shard shard(int shard, Log<Command, Object> log, Store store) {
     return new Shard(
-        shard, log, store, router, loop, scheduler, positions, commons.settings().shard());
+        shard, log, store, images, router, loop, scheduler, positions, commons.settings().shard());
   }
 
   private <C extends MessageLite, R> void open(
@@ -148,6 +151,7 @@ final class Residents {
   }
 
   void tick() {
+    images.tick();
     boolean stopping = commons.isStopping();
     residents.values().forEach(resident -> resident.steward().tick(resident.log(), stopping));
     residents.forEach((group, resident) -> explainIfLeaderless(group, resident.log()));
@@ -166,6 +170,13 @@ final class Residents {
     return residents.keySet().stream()
         .flatMap(group -> commons.view().getGroups(group).getReplicasList().stream())
         .distinct();
+  }
+
+  /** Serves a step of a backup from an image that was taken here, whoever leads its shard now. */
+  void onImageRequest(String node, Packet packet) {
+    var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
+    images.serve(
+        packet.getImageRequest(), it -> router.send(node, reply.setImageResponse(it).build()));
   }
 
   void onProbe(String node, Packet packet) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.port;
 
+import java.util.Arrays;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,4 +24,25 @@ public interface Store {
 
   /** Visits the entries from {@code from} up to but without {@code to}, in order. */
   void scan(byte[] from, byte[] to, Visitor visitor);
+
+  /** A store as it was at one moment. Any one thread at a time may scan it. */
+  interface Frozen {
+    void scan(byte[] from, byte[] to, Visitor visitor);
+
+    /** Frees what it keeps on disk. */
+    default void close() {}
+  }
+
+  /** Later writes do not show in the result. This default copies all, and so suits only memory. */
+  default Frozen freeze() {
+    var copy = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+    scan(new byte[0], new byte[] {-1, -1}, (key, value) -> copy.put(key, value) == null);
+    return (from, to, visitor) -> {
+      for (var entry : copy.subMap(from, to).entrySet()) {
+        if (!visitor.visit(entry.getKey(), entry.getValue())) {
+          return;
+        }
+      }
+    };
+  }
 }

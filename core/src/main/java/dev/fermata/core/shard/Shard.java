@@ -47,6 +47,7 @@ public final class Shard implements Machine<Command, Object> {
   final Settings settings;
   final ShardClock clock;
   final Shelf shelf;
+  final Store store;
   final Images images;
   final Restoration restoration;
 
@@ -62,6 +63,7 @@ public final class Shard implements Machine<Command, Object> {
       int number,
       Log<Command, Object> log,
       Store store,
+      Images images,
       Router router,
       Loop loop,
       LaneScheduler scheduler,
@@ -75,17 +77,18 @@ public final class Shard implements Machine<Command, Object> {
     this.positions = positions;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);
-    this.images = new Images(store);
-    this.space = new Space(images);
-    this.home = new Home(images);
-    this.shelf = new Shelf(images);
+    this.store = store;
+    this.images = images;
+    this.space = new Space(store);
+    this.home = new Home(store);
+    this.shelf = new Shelf(store);
     this.restoration = new Restoration(store);
   }
 
   @Override
   public Object apply(Command command) {
     var result = execute(command);
-    images.applied(command, result);
+    images.applied(number, command, result);
     if (stepDown != null) {
       settings.monitor().applied();
     }
@@ -116,8 +119,8 @@ public final class Shard implements Machine<Command, Object> {
       return;
     }
     save();
-    space = new Space(images);
-    home = new Home(images);
+    space = new Space(store);
+    home = new Home(store);
     piece
         .getCommandsList()
         .forEach(it -> execute(Stored.parse(Command.parser(), it.toByteArray())));

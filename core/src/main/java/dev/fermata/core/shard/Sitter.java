@@ -1,6 +1,7 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
+import dev.fermata.core.port.Store;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.HashSet;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,11 @@ record Sitter(Shard shard, Term term, SpaceLeader space) implements BackupLeader
     space.backupBegins();
     shard.save();
     return shard.clock.applied();
+  }
+
+  @Override
+  public Store.Frozen freeze() {
+    return shard.store.freeze();
   }
 
   @Override

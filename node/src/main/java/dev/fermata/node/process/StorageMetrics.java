@@ -16,6 +16,10 @@ final class StorageMetrics {
     Gauge.builder("fermata.storage.damaged.replicas", () -> storage.health().damagedReplicas())
         .description("Replicas whose state is damaged and not yet repaired")
         .register(registry);
+    Gauge.builder("fermata.storage.state", storage::stateBytes)
+        .description("The size on disk of this node's replicas, without their logs")
+        .baseUnit("bytes")
+        .register(registry);
     FunctionCounter.builder("fermata.scrub.read", storage, it -> it.health().bytesScrubbed())
         .description("Bytes that the scrubber has verified")
         .baseUnit("bytes")

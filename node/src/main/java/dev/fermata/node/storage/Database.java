@@ -162,6 +162,15 @@ final class Database implements Disk.Reader, AutoCloseable {
     return call(() -> LiveFile.of(db, folder));
   }
 
+  /** Its size on disk; 0 once it is closed. */
+  long bytes() {
+    try {
+      return call(() -> db.getLongProperty("rocksdb.live-sst-files-size") + db.getLongProperty("rocksdb.live-blob-file-size"));
+    } catch (Disk.UnreadableException _) {
+      return 0;
+    }
+  }
+
   Disk.@Nullable Damage damage() {
     return damage.get();
   }

@@ -38,19 +38,26 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
   /** The group, a number that grows with each of its databases, and the generation. */
   private static final Pattern FOLDER = Pattern.compile("(\\d+)-(\\d+)-([0-9a-f]+)");
 
-  private static final Disk.View EMPTY =
-      new Disk.View() {
-        @Override
-        public byte @Nullable [] get(byte[] key) {
-          return null;
-        }
+  private static final Disk.View EMPTY = new Blank(null);
 
-        @Override
-        public void scan(byte[] from, byte[] to, Store.Visitor visitor) {}
+  /** A map with nothing in it or, given a failure, with nothing that can be read. */
+  private record Blank(Disk.@Nullable UnreadableException failure) implements Disk.View {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      scan(key, key, (_, _) -> false);
+      return null;
+    }
 
-        @Override
-        public void close() {}
-      };
+    @Override
+    public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
+      if (failure != null) {
+        throw failure;
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
 
   private record Generation(int group, long age, long number, Database database) {}
 
@@ -153,13 +160,12 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     readerOf(from).scan(from, to, visitor);
   }
 
-  /** Without a readable head the view is empty. */
   Disk.View freeze(int group) {
     try {
       Database database = holderOfHead(group);
       return database == null ? EMPTY : database.freeze();
-    } catch (Disk.UnreadableException _) {
-      return EMPTY;
+    } catch (Disk.UnreadableException e) {
+      return new Blank(e);
     }
   }
 
@@ -222,6 +228,10 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
   Disk.@Nullable Damage damage(int group, long generation) {
     Database database = find(group, generation);
     return database == null ? null : database.damage();
+  }
+
+  long bytes(int group) {
+    return generationsOf(group).stream().mapToLong(generation -> generation.database.bytes()).sum();
   }
 
   List<Database> all() {

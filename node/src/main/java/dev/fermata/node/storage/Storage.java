@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * reported, and repaired for the replicas that it concerns.
  */
 public final class Storage implements Records, AutoCloseable {
+  /** A copy is sent uncompressed, and may be this many times as large as the state on disk. */
+  private static final int STATE_COMPRESSION = 4;
+
   private final Path folder;
   private final FileChannel lock;
   private final Tuning tuning;
@@ -139,6 +142,11 @@ public final class Storage implements Records, AutoCloseable {
   public record Health(
       long damageFound, long damagedReplicas, long bytesScrubbed, Duration sinceLastScrub) {}
 
+  /** The size on disk of all replicas' states. */
+  public long stateBytes() {
+    return state.all().stream().mapToLong(Database::bytes).sum();
+  }
+
   public Health health() {
     long damaged = state.all().stream().filter(database -> database.damage() != null).count();
     return new Health(findings.count(), damaged, scrubber.bytesRead(), scrubber.sinceLastPass());
@@ -224,6 +232,12 @@ public final class Storage implements Records, AutoCloseable {
     @Override
     public @Nullable Damage stateDamage(int group, long generation) {
       return state.damage(group, generation);
+    }
+
+    /** So a log takes at most half of the room that it found. */
+    @Override
+    public long roomForLog(int group) {
+      return Math.min(STATE_COMPRESSION * state.bytes(group), folder.resolve("log").toFile().getUsableSpace());
     }
 
     @Override

@@ -18,6 +18,7 @@ public final class Scenarios implements Iterable<String> {
               entry("hot-counter", new HotCounter()),
               entry("work-queue", new WorkQueue()),
               entry("lost-coordinator", new LostCoordinator()),
+              entry("large-shard", new LargeShard()),
               entry("sleepers", new Sleepers()),
               entry("takeover", new Takeover()),
               entry("death-at-peak", new DeathAtPeak()),

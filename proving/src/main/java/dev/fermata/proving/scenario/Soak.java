@@ -66,7 +66,7 @@ final class Soak implements Scenario {
     }
   }
 
-  private static Plan withShortRetentions(Plan plan) {
+  static Plan withShortRetentions(Plan plan) {
     return plan.nodeFlags(
         Stream.concat(plan.nodeFlags().stream(), SHORT_RETENTIONS.stream()).toList());
   }

@@ -1,5 +1,6 @@
 package dev.fermata.proving.simulation;
 
+import dev.fermata.core.tuple.SerialOrder;
 import static java.util.stream.Collectors.toSet;
 
 import dev.fermata.proving.checker.Checker;
@@ -59,7 +60,9 @@ record RestoreCheck(World world, String position) {
       return;
     }
     boolean kept = restored != null && was.equals(restored.position());
-    if (isBelow(was) ? !kept && Clientele.isExactInBackups(submission, old) : kept) {
+    // In later terms the two clusters may give a workflow the same position by chance.
+    boolean inSameTerm = SerialOrder.parse(was).getTerm() == SerialOrder.parse(position).getTerm();
+    if (isBelow(was) ? !kept && Clientele.isExactInBackups(submission, old) : kept && inSameTerm) {
       world.fail(
           Check.EXACT_BACKUP,
           "a backup at %s turned %s into %s".formatted(position, old, restored));

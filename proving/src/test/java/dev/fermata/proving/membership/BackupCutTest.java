@@ -1,5 +1,6 @@
 package dev.fermata.proving.membership;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -76,6 +77,28 @@ class BackupCutTest {
     assertThat(rows("legs")).hasSize(RELAYS * LEGS).allMatch(leg -> leg.getCount() == 1);
   }
 
+  @Test
+  void aSealedImageOutlastsItsLeaderAndAnyAmountOfChange() {
+    old = Fleet.founded(1, 3, 1, 3);
+    var tuple = "{\"text\":\"%s\"}".formatted("x".repeat(900_000));
+    IntStream.range(0, 80).forEach(key -> change("put", "tuple", key, tuple));
+    var image = step(old, on(0).setOpen(1));
+    manifest = step(old, on(0).setDescribe(true)).getManifest();
+    var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition());
+    step(old, on(0).setSeal(seal.setImage(image.getImage())));
+
+    IntStream.range(0, 80).forEach(key -> change("take", "match", key, "{}"));
+    old.<Boolean>await(then -> old.admin(image.getNode()).handOverLeads(() -> then.accept(true)));
+    assertThat(old.overview().shards().getFirst().leader()).isNotEqualTo(image.getNode());
+    fetch(0, image);
+    assertThat(pieces.stream().mapToLong(Piece::getSerializedSize).sum()).isGreaterThan(80L * 900_000);
+  }
+
+  private void change(String verb, String field, int key, String value) {
+    var request = "{\"%s\":[{\"channel\":\"big\",\"key\":\"k%d\",\"%s\":%s}]}".formatted(verb, key, field, value);
+    this.<Status>done(old, then -> desk(old).transact(verb + key, ByteString.copyFromUtf8(request), then));
+  }
+
   /** Says whether the payment is committed in the restored cluster. */
   private boolean judge(String id, boolean beganBefore) {
     var before = endings.get(id);
@@ -149,20 +172,23 @@ class BackupCutTest {
   }
 
   private void backUp() {
-    var images =
-        IntStream.range(0, SHARDS).mapToObj(s -> step(old, on(s).setOpen(1)).getImage()).toList();
+    var images = IntStream.range(0, SHARDS).mapToObj(s -> step(old, on(s).setOpen(1))).toList();
     manifest = step(old, on(0).setDescribe(true)).getManifest();
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition());
     for (int shard = 0; shard < SHARDS; shard++) {
-      step(old, on(shard).setSeal(seal.setImage(images.get(shard))));
+      step(old, on(shard).setSeal(seal.setImage(images.get(shard).getImage())));
     }
     for (int shard = 0; shard < SHARDS; shard++) {
-      var fetch = Fetch.newBuilder().setImage(images.get(shard));
-      do {
-        pieces.add(step(old, on(shard).setFetch(fetch)).getPiece());
-        fetch.setNumber(fetch.getNumber() + 1);
-      } while (!pieces.getLast().getLast());
+      fetch(shard, images.get(shard));
     }
+  }
+
+  private void fetch(int shard, BackupResponse image) {
+    var fetch = Fetch.newBuilder().setImage(image.getImage());
+    do {
+      pieces.add(step(old, on(shard).setNode(image.getNode()).setFetch(fetch)).getPiece());
+      fetch.setNumber(fetch.getNumber() + 1);
+    } while (!pieces.getLast().getLast());
   }
 
   /** A node restarts in the middle of it. */

@@ -62,6 +62,12 @@ public interface Disk {
   /** Calls back once all of a group's state that was readable at this call is durable. */
   void flushState(int group, Runnable durable);
 
+  /**
+   * How many bytes of a group's log are worth keeping for a replica that is being refilled. A copy
+   * takes as long as the state is large, so this grows with the state, while the disk has room.
+   */
+  long roomForLog(int group);
+
   /** What a read, a write or the background scrub has found, if anything. Cheap. */
   @Nullable Damage stateDamage(int group, long generation);
 

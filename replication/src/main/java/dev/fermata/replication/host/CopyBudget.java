@@ -1,5 +1,8 @@
 package dev.fermata.replication.host;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
 import dev.fermata.core.port.Loop;
 
 /** Keeps a loop's copies of state from crowding out its other work. */
@@ -8,6 +11,7 @@ public final class CopyBudget {
 
   private final Loop loop;
   private final long bytesPerSecond;
+  private final Queue<IntSupplier> waiting = new ArrayDeque<>();
   private int incoming;
   private long freeAt;
 
@@ -29,10 +33,26 @@ public final class CopyBudget {
     incoming--;
   }
 
-  /** Runs a task that sends this many bytes, once those before it have had their time. */
-  public void pace(int bytes, Runnable send) {
-    long wait = Math.max(0, freeAt - loop.millis());
-    freeAt = loop.millis() + wait + bytes * 1000L / bytesPerSecond;
-    loop.after(wait, send);
+  /**
+   * Runs a task once those before it have had their time. It returns how many bytes it sent, so a
+   * chunk that is no longer wanted by then delays nobody. Each copy has one task here at most.
+   */
+  public void pace(IntSupplier send) {
+    waiting.add(send);
+    if (waiting.size() == 1) {
+      sendNextWhenFree();
+    }
+  }
+
+  private void sendNextWhenFree() {
+    loop.after(
+        Math.max(0, freeAt - loop.millis()),
+        () -> {
+          freeAt = loop.millis() + waiting.element().getAsInt() * 1000L / bytesPerSecond;
+          waiting.remove();
+          if (!waiting.isEmpty()) {
+            sendNextWhenFree();
+          }
+        });
   }
 }

@@ -373,6 +373,11 @@ public final class MemoryDisk {
     }
 
     @Override
+    public long roomForLog(int group) {
+      return state.bytes(new Generation(group, 0).firstKey(), new Generation(group + 1, 0).firstKey());
+    }
+
+    @Override
     public boolean takeLogLoss(int group) {
       return logLosses.remove(group);
     }

@@ -32,6 +32,10 @@ final class MemoryMap implements Disk.View {
     return entries.size();
   }
 
+  long bytes(byte[] from, byte[] to) {
+    return entries.subMap(from, to).values().stream().mapToLong(value -> value.length).sum();
+  }
+
   void apply(List<Change> changes) {
     for (Change change : changes) {
       switch (change) {

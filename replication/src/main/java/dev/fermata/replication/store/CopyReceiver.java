@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopyReceiver {
   private static final long FIRST_RETRY_MILLIS = 400;
-  private static final long PATIENCE_MILLIS = 10_000;
+  private static final long MIN_PATIENCE_MILLIS = 10_000;
+  private static final long MAX_PATIENCE_MILLIS = 60_000;
   private static final ByteString LOWEST_BYTE = ByteString.copyFrom(new byte[1]);
 
   public final String source;
@@ -95,7 +96,7 @@ public final class CopyReceiver {
   }
 
   private void ask() {
-    retryAt = host.now() + Math.max(FIRST_RETRY_MILLIS, (host.now() - progressAt) / 2);
+    retryAt = host.now() + Math.clamp((host.now() - progressAt) / 2, FIRST_RETRY_MILLIS, MIN_PATIENCE_MILLIS / 2);
     host.send(source, group, Envelope.newBuilder().setFetch(wanted).build(), false);
   }
 
@@ -105,12 +106,18 @@ public final class CopyReceiver {
     }
   }
 
-  /** A source that does not lead is waited for only as long as the copy has taken so far. */
-  public boolean isStuck(@Nullable String leader) {
+  /** How long a copy that has taken this long is waited for, before it is begun again. */
+  static long patienceAfter(long millis) {
+    return Math.clamp(millis, MIN_PATIENCE_MILLIS, MAX_PATIENCE_MILLIS);
+  }
+
+  /** If there is {@code aBetterSource}, a copy that has only just begun is given up sooner. */
+  public boolean isStuck(boolean aBetterSource) {
+    long taken = progressAt - beganAt;
     long patience =
-        source.equals(leader)
-            ? PATIENCE_MILLIS
-            : Math.clamp(progressAt - beganAt, 2 * FIRST_RETRY_MILLIS, PATIENCE_MILLIS);
+        aBetterSource && taken < MIN_PATIENCE_MILLIS
+            ? Math.max(taken, 2 * FIRST_RETRY_MILLIS)
+            : patienceAfter(taken);
     return !writing && host.now() - progressAt > patience;
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.replication.store;
 
+import java.util.function.Predicate;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.disk.Seal;
@@ -14,13 +15,14 @@ import java.util.Optional;
 
 /** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
 public final class CopySender {
-  /** Outlasts the receiver's own patience, and the time that it needs to install a copy. */
-  private static final long EXPIRY_MILLIS = 15_000;
+  /** Beyond the receiver's own patience, for the time that it needs to install a copy. */
+  private static final long GRACE_MILLIS = 5_000;
 
   private static final class Copy {
     final long number;
     final Disk.View view;
     final StateHead head;
+    long beganAt;
     long askedAt;
     boolean busy;
     boolean dropped;
@@ -76,12 +78,12 @@ public final class CopySender {
   private void serve(String receiver, Copy copy, Fetch fetch) {
     copy.busy = true;
     copy.askedAt = host.now();
+    copy.beganAt = fetch.getNumber() == 0 ? copy.askedAt : copy.beganAt;
     host.loop.offload(
         () -> tryToRead(copy, fetch),
         chunk -> {
           if (chunk.isPresent()) {
-            host.copies.pace(
-                chunk.get().getChunk().size(), () -> send(receiver, copy, chunk.get()));
+            host.copies.pace(() -> send(receiver, copy, chunk.get()));
           } else {
             copies.remove(receiver, copy);
             copy.view.close();
@@ -98,13 +100,15 @@ public final class CopySender {
     }
   }
 
-  private void send(String receiver, Copy copy, Envelope chunk) {
+  /** Returns how many bytes it sent. */
+  private int send(String receiver, Copy copy, Envelope chunk) {
     copy.busy = false;
     if (copy.dropped) {
       copy.view.close();
-    } else {
-      host.send(receiver, group, chunk, true);
+      return 0;
     }
+    host.send(receiver, group, chunk, true);
+    return chunk.getChunk().size();
   }
 
   /** Runs on another thread. */
@@ -141,18 +145,18 @@ public final class CopySender {
 
   public void tick() {
     if (!copies.isEmpty()) {
-      dropAskedBefore(host.now() - EXPIRY_MILLIS);
+      dropIf(copy -> host.now() - copy.askedAt > GRACE_MILLIS + CopyReceiver.patienceAfter(copy.askedAt - copy.beganAt));
     }
   }
 
   public void close() {
-    dropAskedBefore(Long.MAX_VALUE);
+    dropIf(_ -> true);
   }
 
-  private void dropAskedBefore(long time) {
+  private void dropIf(Predicate<Copy> condition) {
     for (var open = copies.values().iterator(); open.hasNext(); ) {
       Copy copy = open.next();
-      if (copy.askedAt < time) {
+      if (condition.test(copy)) {
         copy.drop();
         open.remove();
       }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class DurableLog {
   private static final long IDLE_MILLIS = 2000;
 
-  /** Not even a replica that is catching up keeps more than this from being trimmed. */
-  private static final long MAX_BYTES = 2L << 30;
+  /** Up to this many times the usual size, a log is kept for a replica whatever the state's size. */
+  private static final long MIN_GROWTH = 256;
 
   /** The changes of one turn, on their way to the disk. */
   private static final class Write {
@@ -330,7 +330,9 @@ public final class DurableLog {
     }
     // A replica that restarts knows less to be committed than it holds, hence the margin below it.
     long margin = (long) Math.ceil((double) count * host.settings.keptLogBytes() / bytes);
-    long needed = bytes > MAX_BYTES ? last() : Math.min(last(), wanted);
+    boolean tooLong =
+        bytes > MIN_GROWTH * host.settings.keptLogBytes() && bytes > host.disk.roomForLog(group);
+    long needed = tooLong ? last() : Math.min(last(), wanted);
     trimUpTo(Math.min(flushed, needed - margin));
   }
 

@@ -27,6 +27,13 @@ final class Overlay implements Disk.Reader {
     below = map;
   }
 
+  /** A copy of these writes and of the overlays beneath them, which rests on another map. */
+  Overlay copyOnto(Disk.Reader map) {
+    var copy = new Overlay(below instanceof Overlay older ? older.copyOnto(map) : map);
+    copy.writes.putAll(writes);
+    return copy;
+  }
+
   void put(byte[] key, byte[] value) {
     byte[] replaced = writes.put(key, value);
     bytes += value.length + (replaced == null ? key.length + OVERHEAD_BYTES : -replaced.length);

@@ -13,6 +13,7 @@ import dev.fermata.replication.schema.StateHead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,8 @@ public final class StateStore implements Store {
   private final Host host;
   private final int group;
   private final long generation;
-  private final Disk.Reader onDisk = new OnDisk();
-  private Overlay unsaved = new Overlay(onDisk);
+  private final Disk.Reader onDisk;
+  private Overlay unsaved;
   private boolean saving;
   private boolean closed;
   private long savedIndex;
@@ -49,6 +50,8 @@ public final class StateStore implements Store {
     this.host = host;
     this.group = group;
     generation = head.getGeneration();
+    onDisk = new OnDisk(host.disk.state(), this::failedRead);
+    unsaved = new Overlay(onDisk);
     savedIndex = head.getApplied().getIndex();
     flushedIndex = savedIndex;
   }
@@ -94,6 +97,30 @@ public final class StateStore implements Store {
     if (Arrays.compareUnsigned(from, to) < 0) {
       unsaved.scan(from, to, visitor);
     }
+  }
+
+  /** Costs a copy of the unsaved writes' references, and a snapshot of the disk. */
+  @Override
+  public Frozen freeze() {
+    Disk.View view = host.disk.freezeState(group);
+    // After lost writes the disk is older than the overlays take it to be.
+    var _ = checkForDamage();
+    if (isUnreadable()) {
+      view.close();
+      throw failedRead(new Disk.UnreadableException(String.valueOf(readFailure)));
+    }
+    var frozen = unsaved.copyOnto(new OnDisk(view, e -> new DamagedStoreException(e, () -> {})));
+    return new Frozen() {
+      @Override
+      public void scan(byte[] from, byte[] to, Visitor visitor) {
+        frozen.scan(from, to, visitor);
+      }
+
+      @Override
+      public void close() {
+        view.close();
+      }
+    };
   }
 
   /** Says how the machine is stopped after a failed read, by whoever catches that. */
@@ -218,26 +245,32 @@ public final class StateStore implements Store {
   }
 
   private final class OnDisk implements Disk.Reader {
+    private final Disk.Reader map;
+    private final Function<Disk.UnreadableException, DamagedStoreException> failure;
+
+    OnDisk(Disk.Reader map, Function<Disk.UnreadableException, DamagedStoreException> failure) {
+      this.map = map;
+      this.failure = failure;
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
       try {
-        return host.disk.state().get(placeOf(key));
+        return map.get(placeOf(key));
       } catch (Disk.UnreadableException e) {
-        throw failedRead(e);
+        throw failure.apply(e);
       }
     }
 
     @Override
     public void scan(byte[] from, byte[] to, Visitor visitor) {
       try {
-        host.disk
-            .state()
-            .scan(
-                placeOf(from),
-                placeOf(to),
-                (key, value) -> visitor.visit(Keys.withoutPrefix(key), value));
+        map.scan(
+            placeOf(from),
+            placeOf(to),
+            (key, value) -> visitor.visit(Keys.withoutPrefix(key), value));
       } catch (Disk.UnreadableException e) {
-        throw failedRead(e);
+        throw failure.apply(e);
       }
     }
   }

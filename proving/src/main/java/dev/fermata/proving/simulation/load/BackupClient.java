@@ -129,7 +129,8 @@ public final class BackupClient {
     private void fetch(int shard, Runnable done) {
       var fetched = pieces.get(shard);
       take(
-          on(shard).setFetch(Fetch.newBuilder().setImage(imageOf(shard)).setNumber(fetched.size())),
+          atImage(shard)
+              .setFetch(Fetch.newBuilder().setImage(imageOf(shard)).setNumber(fetched.size())),
           response -> {
             fetched.add(response.getPiece());
             if (response.getPiece().getLast()) {
@@ -153,7 +154,11 @@ public final class BackupClient {
     }
 
     private void close() {
-      images.keySet().forEach(shard -> take(on(shard).setClose(imageOf(shard)), _ -> {}));
+      images.keySet().forEach(shard -> take(atImage(shard).setClose(imageOf(shard)), _ -> {}));
+    }
+
+    private BackupRequest.Builder atImage(int shard) {
+      return on(shard).setNode(Objects.requireNonNull(images.get(shard)).getNode());
     }
 
     private long imageOf(int shard) {

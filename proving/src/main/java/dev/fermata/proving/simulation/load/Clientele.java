@@ -135,6 +135,7 @@ public final class Clientele {
       moved.place(order.submission);
       order.cancelledAt().ifPresent(at -> world.record(new Event.Cancellation(order.id, at)));
     }
+    moved.deploy(TRIALS); // The backup may predate the address of a service.
     services.repeatReplies();
     return moved;
   }
@@ -189,10 +190,13 @@ public final class Clientele {
     return order;
   }
 
-  /** A late cancel would rightly end the new workflow, so such an id is left alone. So is the first, which may end before the deploys do. */
+  /**
+   * A late cancel would rightly end the new workflow, so such an id is left alone. So is the first,
+   * which may end before the deploys do.
+   */
   private void perhapsReuse(Order purged) {
     if (!purged.equals(orders.getFirst())
- && purged.cancelledAt().isEmpty()
+        && purged.cancelledAt().isEmpty()
         && purged.id.equals(purged.submission.workflow())
         && dice.chance(0.3)) {
       world.reach(Path.ID_REUSED);

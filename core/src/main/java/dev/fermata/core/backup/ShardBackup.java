@@ -1,0 +1,115 @@
+package dev.fermata.core.backup;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.StoreEntry;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part in one backup: a frozen image of its store, and the tail of its log from there
+ * to the backup's position. Once it is sealed nothing in it changes, whatever the shard goes on to
+ * do, so it can be read on another thread and for as long as its size requires.
+ */
+final class ShardBackup {
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final int BYTES_OF_AN_ENTRY = 96;
+
+  /** Keys before this one are a replica's own: its clock, and how far it has been restored. */
+  private static final byte[] FIRST = {0x10};
+
+  private static final byte[] END = {(byte) 0xff};
+
+  final int shard;
+
+  /** The number that the backup has drawn. */
+  final long backup;
+
+  /** Tells this image from one that a late repeat of the same request has taken, too late. */
+  final long id;
+
+  private final long time;
+  private final Store.Frozen image;
+  private final Queue<ByteString> commands = new ArrayDeque<>();
+
+  /** Null once it is sealed. */
+  private @Nullable Tail tail = new Tail();
+
+  /** Null once the image has been read. */
+  private byte @Nullable [] unread = FIRST;
+
+  private long pieces;
+
+  ShardBackup(int shard, long backup, long id, long time, Store.Frozen image) {
+    this.shard = shard;
+    this.backup = backup;
+    this.id = id;
+    this.time = time;
+    this.image = image;
+  }
+
+  void note(Command command, Object result) {
+    if (tail != null) {
+      tail.note(command, result);
+    }
+  }
+
+  long tailBytes() {
+    return tail == null ? 0 : tail.bytes();
+  }
+
+  boolean isSealed() {
+    return tail == null;
+  }
+
+  /** Every commit below the position must have been decided and applied on this shard. */
+  void seal(Position position) {
+    if (tail != null) {
+      tail.below(position).forEach(command -> commands.add(command.toByteString()));
+      tail = null;
+    }
+  }
+
+  /** Only after the seal, and on one thread at a time. First comes the image, then the tail. */
+  Piece nextPiece() {
+    var piece = Piece.newBuilder().setShard(shard).setNumber(pieces++).setTime(time);
+    if (unread != null) {
+      readImage(unread, piece);
+      return piece.build();
+    }
+    for (long bytes = 0; bytes < PIECE_BYTES && !commands.isEmpty(); ) {
+      bytes += commands.element().size();
+      piece.addCommands(commands.remove());
+    }
+    return piece.setLast(commands.isEmpty()).build();
+  }
+
+  private void readImage(byte[] from, Piece.Builder piece) {
+    long[] bytes = {0};
+    unread = null;
+    image.scan(
+        from,
+        END,
+        (key, value) -> {
+          piece.addEntries(
+              StoreEntry.newBuilder()
+                  .setKey(UnsafeByteOperations.unsafeWrap(key))
+                  .setValue(UnsafeByteOperations.unsafeWrap(value)));
+          bytes[0] += (long) BYTES_OF_AN_ENTRY + key.length + value.length;
+          if (bytes[0] >= PIECE_BYTES) {
+            unread = Arrays.copyOf(key, key.length + 1);
+          }
+          return unread == null;
+        });
+  }
+
+  void close() {
+    image.close();
+  }
+}
