@@ -1,8 +1,8 @@
 package dev.fermata.proving.simulation;
 
-import dev.fermata.core.tuple.SerialOrder;
 import static java.util.stream.Collectors.toSet;
 
+import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.proving.checker.Checker;
 import dev.fermata.proving.checker.Limits;
 import dev.fermata.proving.checker.Rule;

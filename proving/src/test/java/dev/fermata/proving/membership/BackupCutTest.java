@@ -1,6 +1,5 @@
 package dev.fermata.proving.membership;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -91,12 +91,16 @@ class BackupCutTest {
     old.<Boolean>await(then -> old.admin(image.getNode()).handOverLeads(() -> then.accept(true)));
     assertThat(old.overview().shards().getFirst().leader()).isNotEqualTo(image.getNode());
     fetch(0, image);
-    assertThat(pieces.stream().mapToLong(Piece::getSerializedSize).sum()).isGreaterThan(80L * 900_000);
+    assertThat(pieces.stream().mapToLong(Piece::getSerializedSize).sum())
+        .isGreaterThan(80L * 900_000);
   }
 
   private void change(String verb, String field, int key, String value) {
-    var request = "{\"%s\":[{\"channel\":\"big\",\"key\":\"k%d\",\"%s\":%s}]}".formatted(verb, key, field, value);
-    this.<Status>done(old, then -> desk(old).transact(verb + key, ByteString.copyFromUtf8(request), then));
+    var request =
+        "{\"%s\":[{\"channel\":\"big\",\"key\":\"k%d\",\"%s\":%s}]}"
+            .formatted(verb, key, field, value);
+    this.<Status>done(
+        old, then -> desk(old).transact(verb + key, ByteString.copyFromUtf8(request), then));
   }
 
   /** Says whether the payment is committed in the restored cluster. */

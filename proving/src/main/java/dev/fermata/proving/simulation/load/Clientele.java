@@ -135,7 +135,8 @@ public final class Clientele {
       moved.place(order.submission);
       order.cancelledAt().ifPresent(at -> world.record(new Event.Cancellation(order.id, at)));
     }
-    moved.deploy(TRIALS); // The backup may predate the address of a service.
+    // The backup may predate this address.
+    moved.deploy(TRIALS, Map.of("archive", "http://archive"));
     services.repeatReplies();
     return moved;
   }
