@@ -288,7 +288,10 @@ final class Leadership {
   private long lowestPlaceKept() {
     long lowest = Long.MAX_VALUE;
     for (Follower follower : followers.values()) {
-      boolean usesLog = follower.matchIndex == 0 || follower.matchIndex >= log.floor() || follower.isUp(host.now());
+      boolean usesLog =
+          follower.matchIndex == 0
+              || follower.matchIndex >= log.floor()
+              || follower.isUp(host.now());
       if (usesLog && follower.silentMillis(host.now()) < host.settings.absenceMillis()) {
         lowest = Math.min(lowest, Math.max(follower.matchIndex, log.floor()));
       }

@@ -49,7 +49,8 @@ final class ShardLeader implements Server {
             shard.loop,
             shard.settings.monitor(),
             shard.positions);
-    backup = new BackupLeader(shard.number, shard.images, new Sitter(shard, term, space), shard.loop);
+    backup =
+        new BackupLeader(shard.number, shard.images, new Sitter(shard, term, space), shard.loop);
     admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
   }

@@ -165,7 +165,10 @@ final class Database implements Disk.Reader, AutoCloseable {
   /** Its size on disk; 0 once it is closed. */
   long bytes() {
     try {
-      return call(() -> db.getLongProperty("rocksdb.live-sst-files-size") + db.getLongProperty("rocksdb.live-blob-file-size"));
+      return call(
+          () ->
+              db.getLongProperty("rocksdb.live-sst-files-size")
+                  + db.getLongProperty("rocksdb.live-blob-file-size"));
     } catch (Disk.UnreadableException _) {
       return 0;
     }

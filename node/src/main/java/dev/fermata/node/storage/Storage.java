@@ -237,7 +237,8 @@ public final class Storage implements Records, AutoCloseable {
     /** So a log takes at most half of the room that it found. */
     @Override
     public long roomForLog(int group) {
-      return Math.min(STATE_COMPRESSION * state.bytes(group), folder.resolve("log").toFile().getUsableSpace());
+      return Math.min(
+          STATE_COMPRESSION * state.bytes(group), folder.resolve("log").toFile().getUsableSpace());
     }
 
     @Override

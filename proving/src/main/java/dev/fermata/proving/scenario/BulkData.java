@@ -47,12 +47,18 @@ final class BulkData {
     var rows = client.read(Query.of(channel, "k" + key)).results().getFirst();
     return rows.size() == 1
         && rows.getFirst().count() == 1
-        && rows.getFirst().tuple().path("text").asText().equals(text(key, versions.getOrDefault(key, 0)));
+        && rows.getFirst()
+            .tuple()
+            .path("text")
+            .asText()
+            .equals(text(key, versions.getOrDefault(key, 0)));
   }
 
   private void write(int key, int version, Transaction change) {
     var id = "%s-%d-%d".formatted(channel, key, version);
-    var status = client.transact(id, change.put(channel, "k" + key, new Tuple(version, text(key, version)), 1));
+    var status =
+        client.transact(
+            id, change.put(channel, "k" + key, new Tuple(version, text(key, version)), 1));
     if (!status.committed()) {
       throw new IllegalStateException(id + " did not commit: " + status);
     }

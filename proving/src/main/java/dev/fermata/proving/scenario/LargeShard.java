@@ -1,6 +1,5 @@
 package dev.fermata.proving.scenario;
 
-import java.io.UncheckedIOException;
 import dev.fermata.client.Client;
 import dev.fermata.proving.bench.Figures;
 import dev.fermata.proving.bench.Scorecard;
@@ -12,6 +11,7 @@ import dev.fermata.proving.driver.Patience;
 import dev.fermata.proving.driver.Rig;
 import dev.fermata.proving.history.Event.Window;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,11 +39,13 @@ final class LargeShard implements Scenario {
   private static final double MEGABYTES_A_SECOND = 16;
 
   private static final int SPARE_SECONDS = 60;
-  private static final Pattern STATE_BYTES = Pattern.compile("(?m)^fermata_storage_state_bytes (\\S+)");
+  private static final Pattern STATE_BYTES =
+      Pattern.compile("(?m)^fermata_storage_state_bytes (\\S+)");
 
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
-    var setup = terms.setup().with(plan -> Soak.withShortRetentions(plan).nodes(4).shards(1).replicas(3));
+    var setup =
+        terms.setup().with(plan -> Soak.withShortRetentions(plan).nodes(4).shards(1).replicas(3));
     try (var rig = Rig.start(setup, Example.TIDEWELL);
         var client = Client.of(urlsOf(rig), Patience.AMPLE, rig.credentials())) {
       var data = new BulkData(client, rig.chapter() + "-bulk");
@@ -123,7 +125,8 @@ final class LargeShard implements Scenario {
   private static void rebuild(Rig rig, Client client, Duration limit, Scorecard card) {
     var shard = Layout.of(rig.driver()).shards().getFirst();
     var leader = shard.leader().orElse("");
-    var leaving = shard.replicas().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    var leaving =
+        shard.replicas().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
     card.say("Draining %s, while %s leads.".formatted(leaving, leader));
     long beganAt = rig.now();
     var _ =
@@ -142,7 +145,8 @@ final class LargeShard implements Scenario {
       var file = Files.createTempFile(Files.createDirectories(folder), "large-shard", ".backup");
       try {
         long beganAt = rig.now();
-        Commands.run(launcher, "backup", file.toString(), "--cluster", String.join(",", urlsOf(rig)));
+        Commands.run(
+            launcher, "backup", file.toString(), "--cluster", String.join(",", urlsOf(rig)));
         card.atMost("backupSeconds", new Window(beganAt, rig.now()).seconds(), limit.toSeconds());
         card.note("backupMegabytes", Files.size(file) / 1_000_000);
         Commands.run(launcher, "backup", "--verify", file.toString());

@@ -1,9 +1,9 @@
 package dev.fermata.replication.host;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.function.IntSupplier;
 import dev.fermata.core.port.Loop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.IntSupplier;
 
 /** Keeps a loop's copies of state from crowding out its other work. */
 public final class CopyBudget {

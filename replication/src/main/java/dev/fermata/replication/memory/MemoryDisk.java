@@ -374,7 +374,8 @@ public final class MemoryDisk {
 
     @Override
     public long roomForLog(int group) {
-      return state.bytes(new Generation(group, 0).firstKey(), new Generation(group + 1, 0).firstKey());
+      return state.bytes(
+          new Generation(group, 0).firstKey(), new Generation(group + 1, 0).firstKey());
     }
 
     @Override

@@ -11,7 +11,6 @@ import dev.fermata.replication.schema.StateHead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one copy of another replica's state under a new generation, beside the state in use. It
@@ -96,7 +95,10 @@ public final class CopyReceiver {
   }
 
   private void ask() {
-    retryAt = host.now() + Math.clamp((host.now() - progressAt) / 2, FIRST_RETRY_MILLIS, MIN_PATIENCE_MILLIS / 2);
+    retryAt =
+        host.now()
+            + Math.clamp(
+                (host.now() - progressAt) / 2, FIRST_RETRY_MILLIS, MIN_PATIENCE_MILLIS / 2);
     host.send(source, group, Envelope.newBuilder().setFetch(wanted).build(), false);
   }
 

@@ -1,6 +1,5 @@
 package dev.fermata.replication.store;
 
-import java.util.function.Predicate;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.disk.Seal;
@@ -12,6 +11,7 @@ import dev.fermata.replication.schema.StateHead;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
 public final class CopySender {
@@ -145,7 +145,10 @@ public final class CopySender {
 
   public void tick() {
     if (!copies.isEmpty()) {
-      dropIf(copy -> host.now() - copy.askedAt > GRACE_MILLIS + CopyReceiver.patienceAfter(copy.askedAt - copy.beganAt));
+      dropIf(
+          copy ->
+              host.now() - copy.askedAt
+                  > GRACE_MILLIS + CopyReceiver.patienceAfter(copy.askedAt - copy.beganAt));
     }
   }
 

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class DurableLog {
   private static final long IDLE_MILLIS = 2000;
 
-  /** Up to this many times the usual size, a log is kept for a replica whatever the state's size. */
+  /**
+   * Up to this many times the usual size, a log is kept for a replica whatever the state's size.
+   */
   private static final long MIN_GROWTH = 256;
 
   /** The changes of one turn, on their way to the disk. */
