@@ -7,7 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.vertx.core.internal.VertxInternal;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -28,12 +28,12 @@ public final class Port extends ChannelInboundHandlerAdapter {
 
   /** Returns, once it listens, the address that it got. It closes when the threads end. */
   public static InetSocketAddress open(
-      VertxInternal vertx, InetSocketAddress address, List<Server> servers) throws IOException {
+      EventLoop acceptor, InetSocketAddress address, List<Server> servers) throws IOException {
     // A ServerBootstrap would choose each connection's thread itself.
     var bound =
         new Bootstrap()
-            .group(vertx.acceptorEventLoopGroup())
-            .channelFactory(vertx.transport().serverChannelFactory(false))
+            .group(acceptor)
+            .channelFactory(Netty.listeners(acceptor))
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .handler(new Port(List.copyOf(servers)))

@@ -16,7 +16,6 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
-import io.vertx.core.internal.VertxInternal;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,8 +43,7 @@ class ServerTest implements Request.Handler {
   /** GET, http and "/", from HPACK's static table. */
   private static final String GET_ROOT = "\u0082\u0086\u0084";
 
-  private final VertxInternal vertx = (VertxInternal) Vertx.vertx();
-  private final EventLoop loop = vertx.nettyEventLoopGroup().next();
+  private final EventLoop loop = Netty.eventLoops("server", 1).next();
   private final LinkedBlockingQueue<Request> held = new LinkedBlockingQueue<>();
   private final Semaphore cuts = new Semaphore(0);
   private final Vertx client = Vertx.vertx();
@@ -53,13 +51,13 @@ class ServerTest implements Request.Handler {
 
   ServerTest() throws IOException {
     var servers = List.of(new Server(Turns.on(loop), this, null, 3));
-    port = Port.open(vertx, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
+    port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
   }
 
   @AfterEach
   void close() {
     client.close().await();
-    vertx.close().await();
+    loop.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
   }
 
   /** Echoes the target and the body, but holds "/" and answers "/curt" before its body. */

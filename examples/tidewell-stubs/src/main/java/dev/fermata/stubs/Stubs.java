@@ -157,7 +157,10 @@ public final class Stubs implements AutoCloseable {
       var loop = vertx.nettyEventLoopGroup().next();
       servers.add(new Server(Turns.on(loop), new Counter(loop, this::route), null, MOST_SOCKETS));
     }
-    port = Port.open(vertx, new InetSocketAddress(host, wanted), servers).getPort();
+    port =
+        Port.open(
+                vertx.acceptorEventLoopGroup().next(), new InetSocketAddress(host, wanted), servers)
+            .getPort();
   }
 
   private void route(Request request, byte[] body, EventLoop loop) throws IOException {

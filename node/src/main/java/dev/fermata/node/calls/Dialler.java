@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 
+import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -18,7 +19,6 @@ import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.vertx.core.internal.VertxInternal;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,18 +58,15 @@ final class Dialler {
   private final Bootstrap bootstrap;
   private @Nullable CompletableFuture<Trust> trust;
 
-  Dialler(VertxInternal vertx, LaneLoop loop) {
+  Dialler(LaneLoop loop) {
     this.loop = loop;
     this.bootstrap =
-        new Bootstrap()
-            .group(loop.thread())
-            .channelFactory(vertx.transport().channelFactory(false))
-            .resolver(vertx.nameResolver().nettyAddressResolverGroup())
+        Netty.client(loop.thread())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(new Quiet());
-    if (vertx.isNativeTransportEnabled()) {
+    if (Netty.usesEpoll(loop.thread())) {
       bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
     }
   }

@@ -2,7 +2,6 @@ package dev.fermata.node.calls;
 
 import dev.fermata.core.port.Outside;
 import dev.fermata.node.loop.LaneLoop;
-import io.vertx.core.internal.VertxInternal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -33,8 +32,8 @@ public final class HttpOutside implements Outside {
    *
    * @param mostSockets for all services together; calls beyond that wait for a connection
    */
-  public HttpOutside(VertxInternal vertx, LaneLoop loop, ServiceHeaders headers, int mostSockets) {
-    this.dialler = new Dialler(vertx, loop);
+  public HttpOutside(LaneLoop loop, ServiceHeaders headers, int mostSockets) {
+    this.dialler = new Dialler(loop);
     this.loop = loop;
     this.headers = headers;
     this.mostSockets = mostSockets;

@@ -6,14 +6,18 @@ import dev.fermata.node.security.Tokens;
 import dev.fermata.node.security.Tokens.Verdict;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.NetUtil;
-import io.vertx.core.net.HostAndPort;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request away at the door, before any of its body is kept. */
 final class Porter {
   private static final String BEARER = "Bearer ";
+
+  /** A name, an IPv4 address or an IPv6 address in brackets, and perhaps a port. */
+  private static final Pattern AUTHORITY =
+      Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?");
 
   private Porter() {}
 
@@ -45,12 +49,13 @@ final class Porter {
     if (named == null) {
       return false;
     }
-    var authority = HostAndPort.parseAuthority(named, -1);
-    if (authority == null) {
+    var authority = AUTHORITY.matcher(named);
+    if (!authority.matches()) {
       // Browsers take names, such as those with a comma, that do not parse here.
       return true;
     }
-    return !authority.host().equalsIgnoreCase(ownHost) && couldBeASite(authority.host());
+    var host = authority.group(1);
+    return !host.equalsIgnoreCase(ownHost) && couldBeASite(host);
   }
 
   private static boolean couldBeASite(String host) {

@@ -8,8 +8,6 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.http.Turns;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
-import io.vertx.core.Context;
-import io.vertx.core.internal.ContextInternal;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -32,7 +30,6 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private static final int TASKS_BETWEEN_LOOKS_AT_THE_CLOCK = 8;
   private static final long LAG_PROBE_MILLIS = 25;
 
-  private final ContextInternal context;
   private final SingleThreadEventLoop thread;
   private final Pace pace;
   private final Executor helpers;
@@ -49,18 +46,13 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private long lastLateness;
   private volatile long lagMillis;
 
-  LaneLoop(ContextInternal context, Pace pace, Executor helpers, Consumer<Throwable> onFailure) {
-    this.context = context;
-    this.thread = (SingleThreadEventLoop) context.nettyEventLoop();
+  LaneLoop(EventLoop thread, Pace pace, Executor helpers, Consumer<Throwable> onFailure) {
+    this.thread = (SingleThreadEventLoop) thread;
     this.pace = pace;
     this.helpers = helpers;
     this.onFailure = onFailure;
     execute(() -> pace.watch(Thread.currentThread()));
     execute(this::probeLag);
-  }
-
-  public Context context() {
-    return context;
   }
 
   @Override
@@ -76,13 +68,10 @@ public final class LaneLoop implements Loop, Turns, Executor {
 
   @Override
   public void run(Runnable task) {
-    var previous = context.beginDispatch();
     try {
       perform(task);
     } catch (Throwable failure) {
       onFailure.accept(failure);
-    } finally {
-      context.endDispatch(previous);
     }
   }
 

@@ -130,7 +130,7 @@ final class Node {
           var replication = REPLICATION.withTrustDiskAfter(options.trustDiskAfterMillis());
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
-          var outside = new HttpOutside(threads.vertx(), loop, serviceHeaders, shareOfSockets());
+          var outside = new HttpOutside(loop, serviceHeaders, shareOfSockets());
           var lane =
               new Lane(commons, index, loop, network, logs, outside, containment.forLane(loop));
           if (index == 0) {
@@ -160,7 +160,7 @@ final class Node {
       servers.add(gateway.server(shareOfSockets()));
     }
     try {
-      Port.open(threads.vertx(), new InetSocketAddress(own, options.port), servers);
+      Port.open(threads.acceptor(), new InetSocketAddress(own, options.port), servers);
     } catch (IOException e) {
       throw cannotListen(own, options.port, e);
     }

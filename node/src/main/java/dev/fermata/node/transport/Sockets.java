@@ -1,8 +1,8 @@
 package dev.fermata.node.transport;
 
+import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.security.Security;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -10,7 +10,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,13 +30,11 @@ final class Sockets {
   private static final long NANOS_BETWEEN_COMPLAINTS = 10_000_000_000L;
   private static final WriteBufferWaterMark COUNT_EVERY_BYTE = new WriteBufferWaterMark(1, 1);
 
-  private final VertxInternal vertx;
   private final InetAddress own;
   private final @Nullable Security security;
   private final AtomicLong nextComplaintNanos = new AtomicLong(System.nanoTime());
 
-  Sockets(VertxInternal vertx, InetAddress own, @Nullable Security security) {
-    this.vertx = vertx;
+  Sockets(InetAddress own, @Nullable Security security) {
     this.own = own;
     this.security = security;
   }
@@ -46,7 +43,7 @@ final class Sockets {
     var bound =
         new ServerBootstrap()
             .group(loop.thread())
-            .channelFactory(vertx.transport().serverChannelFactory(false))
+            .channelFactory(Netty.listeners(loop.thread()))
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, COUNT_EVERY_BYTE)
@@ -69,10 +66,7 @@ final class Sockets {
 
   void connect(LaneLoop loop, Address to, Consumer<Channel> connected, Consumer<Throwable> failed) {
     var connecting =
-        new Bootstrap()
-            .group(loop.thread())
-            .channelFactory(vertx.transport().channelFactory(false))
-            .resolver(vertx.nameResolver().nettyAddressResolverGroup())
+        Netty.client(loop.thread())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, COUNT_EVERY_BYTE)

@@ -45,7 +45,7 @@ public final class Transport {
       @Nullable Security security) {
     this.lanes = lanes;
     this.directory = directory;
-    this.sockets = new Sockets(threads.vertx(), own, security);
+    this.sockets = new Sockets(own, security);
     for (int lane = 0; lane < lanes.count(); lane++) {
       endpoints.add(new Endpoint(lane, threads.loops()));
     }

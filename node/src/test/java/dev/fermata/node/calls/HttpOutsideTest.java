@@ -41,8 +41,7 @@ class HttpOutsideTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
-  private final HttpOutside outside =
-      new HttpOutside(threads.vertx(), loop, ServiceHeaders.NONE, MOST_SOCKETS);
+  private final HttpOutside outside = new HttpOutside(loop, ServiceHeaders.NONE, MOST_SOCKETS);
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
@@ -161,7 +160,7 @@ class HttpOutsideTest {
   void servicesAtOneAddressShareAConnectionButNotTheirCredentials(@TempDir Path dir)
       throws IOException {
     var file = Files.writeString(dir.resolve("headers"), url("h2c") + " Api-Key: secret");
-    var guarded = new HttpOutside(threads.vertx(), loop, ServiceHeaders.read(file), MOST_SOCKETS);
+    var guarded = new HttpOutside(loop, ServiceHeaders.read(file), MOST_SOCKETS);
     var root = url("h2c").replace("/base/", "");
     for (var post :
         List.of(

@@ -9,6 +9,7 @@ import dev.fermata.core.port.Outside.Broken;
 import dev.fermata.core.port.Outside.Post;
 import dev.fermata.core.port.Outside.Responded;
 import dev.fermata.core.port.Outside.Result;
+import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.vertx.core.Handler;
@@ -47,8 +48,7 @@ class OddServicesTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
-  private final HttpOutside outside =
-      new HttpOutside(threads.vertx(), loop, ServiceHeaders.NONE, 8);
+  private final HttpOutside outside = new HttpOutside(loop, ServiceHeaders.NONE, 8);
   private final Vertx service = Vertx.vertx();
 
   @AfterEach
@@ -263,7 +263,7 @@ class OddServicesTest {
   /** Loopback loses no packet, but the kernel counts a window that stays shut in the same way. */
   @Test
   void aConnectionThatTakesNoMoreBytesIsClosed() throws IOException {
-    assumeTrue(threads.vertx().isNativeTransportEnabled());
+    assumeTrue(Netty.usesEpoll(loop.thread()));
     try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var url = "http://127.0.0.1:" + deaf.getLocalPort();
       var patient = call(url, "echo", ByteString.copyFrom(new byte[16 << 20]));

@@ -3,8 +3,12 @@ package dev.fermata.node.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Invariants;
-import io.vertx.core.net.NetServer;
+import dev.fermata.http.Netty;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,16 +76,21 @@ class LaneLoopTest {
   @Test
   void aTaskThatNeverStopsDoesNotStarveTheSockets() throws IOException {
     var heard = new CompletableFuture<Boolean>();
-    var listening = new CompletableFuture<NetServer>();
-    loop.execute(
-        () ->
-            threads
-                .vertx()
-                .createNetServer()
-                .connectHandler(socket -> socket.handler(_ -> heard.complete(true)))
-                .listen(0, "127.0.0.1")
-                .onSuccess(listening::complete));
-    int port = listening.join().actualPort();
+    var hearing =
+        new SimpleChannelInboundHandler<>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, Object message) {
+            heard.complete(true);
+          }
+        };
+    var listening =
+        new ServerBootstrap()
+            .group(loop.thread())
+            .channelFactory(Netty.listeners(loop.thread()))
+            .childHandler(hearing)
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly();
+    int port = ((InetSocketAddress) listening.channel().localAddress()).getPort();
     loop.execute(() -> spinUntil(heard));
     try (var socket = new Socket("127.0.0.1", port)) {
       socket.getOutputStream().write(1);

@@ -59,11 +59,11 @@ final class Relay implements Request.Handler {
     var purchases = new ConcurrentHashMap<String, Pending>();
     for (int i = 0; i < urls.size(); i++) {
       var loop = threads.loops().get(i);
-      var outside = new HttpOutside(threads.vertx(), loop, ServiceHeaders.NONE, MOST_SOCKETS);
+      var outside = new HttpOutside(loop, ServiceHeaders.NONE, MOST_SOCKETS);
       var server =
           new Server(loop, new Relay(loop, outside, args[0], purchases), null, MOST_SOCKETS);
       var address = new InetSocketAddress(urls.get(i).getHost(), urls.get(i).getPort());
-      Port.open(threads.vertx(), address, List.of(server));
+      Port.open(threads.acceptor(), address, List.of(server));
     }
   }
 

@@ -31,8 +31,7 @@ public final class FramesTarget implements Target, Link.Owner {
   private volatile Throwable failure;
   private final Threads threads = new Threads(1, thrown -> failure = thrown);
   private final LaneLoop loop = threads.loops().getFirst();
-  private final Sockets sockets =
-      new Sockets(threads.vertx(), InetAddress.getLoopbackAddress(), null);
+  private final Sockets sockets = new Sockets(InetAddress.getLoopbackAddress(), null);
 
   @Override
   public List<byte[]> seeds() {

@@ -197,7 +197,7 @@ final class HttpTarget implements Target {
             loop(), door, lane.desk(), lane.admin(), lane.inspector(), METERS, () -> Guard.NONE);
     try {
       var anyPort = new InetSocketAddress("127.0.0.1", 0);
-      address = Port.open(threads.vertx(), anyPort, List.of(gateway.server(99)));
+      address = Port.open(threads.acceptor(), anyPort, List.of(gateway.server(99)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

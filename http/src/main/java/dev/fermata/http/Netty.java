@@ -1,0 +1,61 @@
+package dev.fermata.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.resolver.dns.DnsAddressResolverGroup;
+import io.netty.resolver.dns.DnsNameResolverBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** Netty's event loops and the sockets that fit them: epoll where there is one, and else NIO. */
+public final class Netty {
+  private static final ChannelFactory<SocketChannel> SOCKETS =
+      Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
+
+  private static final ChannelFactory<DatagramChannel> DATAGRAMS =
+      Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
+
+  /** The JDK's resolver would block the event loop. */
+  private static final DnsAddressResolverGroup RESOLVERS =
+      new DnsAddressResolverGroup(
+          new DnsNameResolverBuilder()
+              .datagramChannelFactory(DATAGRAMS)
+              .socketChannelFactory(SOCKETS));
+
+  private Netty() {}
+
+  /** Each loop's thread starts with its first task. */
+  public static EventLoopGroup eventLoops(String name, int count) {
+    var handlers = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), handlers);
+  }
+
+  public static boolean usesEpoll(EventLoop loop) {
+    return loop instanceof IoEventLoop io && io.isIoType(EpollIoHandler.class);
+  }
+
+  /** For connecting from one of the {@link #eventLoops}. It resolves names without blocking. */
+  public static Bootstrap client(EventLoop loop) {
+    return new Bootstrap().group(loop).channelFactory(SOCKETS).resolver(RESOLVERS);
+  }
+
+  /** Makes the sockets on which this loop can listen. */
+  public static ChannelFactory<ServerChannel> listeners(EventLoop loop) {
+    return usesEpoll(loop) ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+}
