@@ -1,21 +1,44 @@
 package dev.fermata.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_LIST_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
+import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+import static io.netty.handler.codec.http2.Http2Exception.streamError;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder.SensitivityDetector;
 import io.netty.handler.codec.http2.Http2Settings;
-import org.jspecify.annotations.Nullable;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.List;
 
-/** The end of an HTTP/2 connection that asks. It never asks anything twice. */
-public final class ClientSession extends Session {
+/**
+ * The end of an HTTP/2 connection that asks. It never asks anything twice. Netty reads the frames
+ * and codes the headers. A stream is in the table until both its halves are over, or it breaks.
+ */
+public final class ClientSession extends Http2FrameAdapter {
+  /** Bodies are taken as they come, and their readers bound them, so no stream ever needs more. */
+  private static final int STREAM_WINDOW_BYTES = 1 << 30;
+
+  private static final int WINDOW_BYTES = 16 << 20;
+
+  final Outbox outbox;
+  final FrameWriter frames;
+  final Outflow outflow;
+  private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
   private final Runnable onSettings;
+  private int takenBytes;
   private long mostStreams = Long.MAX_VALUE;
   private int nextId = 1;
   private boolean dismissed;
@@ -28,15 +51,22 @@ public final class ClientSession extends Session {
    * @param onSettings is run whenever the server has said how many streams it takes
    */
   public ClientSession(Outbox outbox, SensitivityDetector unindexed, Runnable onSettings) {
-    super(outbox, unindexed);
+    this.outbox = outbox;
+    this.frames = new FrameWriter(outbox, unindexed);
+    this.outflow = new Outflow(outbox, frames, this::saidAll);
     this.onSettings = onSettings;
   }
 
   /** Greets the server, and returns the handler that reads what it says. */
   public ChannelHandler start() {
     outbox.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
-    return greet(
-        new Http2Settings().pushEnabled(false).maxHeaderListSize(DEFAULT_HEADER_LIST_SIZE));
+    frames.settings(
+        new Http2Settings()
+            .pushEnabled(false)
+            .maxHeaderListSize(DEFAULT_HEADER_LIST_SIZE)
+            .initialWindowSize(STREAM_WINDOW_BYTES));
+    frames.widenWindow(WINDOW_BYTES - DEFAULT_WINDOW_SIZE);
+    return new FrameReader(this);
   }
 
   /** It will never have room again. The ids have run out once they overflow. */
@@ -63,25 +93,220 @@ public final class ClientSession extends Session {
   }
 
   public void ask(Stream stream, Http2Headers headers, ByteString body) {
-    enter(nextId, stream);
+    stream.id = nextId;
+    streams.put(nextId, stream);
     nextId += 2;
     say(stream, headers, body);
   }
 
-  @Override
-  @Nullable Stream stranger(int id) {
-    return null;
+  public int size() {
+    return streams.size();
+  }
+
+  public List<Stream> streams() {
+    return List.copyOf(streams.values());
+  }
+
+  private boolean isOpen(Stream stream) {
+    return streams.containsKey(stream.id);
+  }
+
+  /** Sends this end's half of a stream. */
+  private void say(Stream stream, Http2Headers headers, ByteString body) {
+    if (sayHeaders(stream, headers, body.isEmpty())) {
+      if (body.isEmpty()) {
+        saidAll(stream);
+      } else {
+        outflow.send(stream, body);
+      }
+    }
+  }
+
+  private boolean sayHeaders(Stream stream, Http2Headers headers, boolean last) {
+    try {
+      frames.headers(stream.id, headers, last);
+      return true;
+    } catch (Http2Exception tablesOutOfStep) {
+      outbox.hangUp();
+      return false;
+    }
+  }
+
+  private void saidAll(Stream stream) {
+    stream.saidAll = true;
+    if (stream.heardAll) {
+      streams.remove(stream.id);
+    }
+  }
+
+  /** Ends a stream from this end, unless it is over. The stream is not told. */
+  public void reset(Stream stream, Http2Error why) {
+    if (forget(stream)) {
+      frames.reset(stream.id, why);
+    }
+  }
+
+  private void breakOff(Stream stream, String why) {
+    if (forget(stream)) {
+      stream.broke(why);
+    }
+  }
+
+  /** A server that has begun to answer is not believed. */
+  private void decline(Stream stream, String why) {
+    if (stream.begun) {
+      breakOff(stream, why);
+    } else if (forget(stream)) {
+      stream.declined(why);
+    }
+  }
+
+  private boolean forget(Stream stream) {
+    boolean wasOpen = streams.remove(stream.id) != null;
+    if (wasOpen) {
+      outflow.drop(stream);
+    }
+    return wasOpen;
+  }
+
+  /** The other end has broken the rules on one stream. */
+  void refuse(int id, Http2Exception fault) {
+    frames.reset(id, fault.error());
+    var stream = streams.get(id);
+    if (stream != null) {
+      breakOff(stream, String.valueOf(fault.getMessage()));
+    }
+  }
+
+  /** Says goodbye, and closes the connection. */
+  public void leave(Http2Error why) {
+    frames.goAway(0, why);
+    outbox.hangUp();
+  }
+
+  void breakAll(String why) {
+    streams().forEach(stream -> breakOff(stream, why));
   }
 
   @Override
-  int lastAccepted() {
+  public void onHeadersRead(
+      ChannelHandlerContext context, int id, Http2Headers headers, int padding, boolean last)
+      throws Http2Exception {
+    var stream = streams.get(id);
+    if (stream == null || (!stream.begun && !last && isInterim(headers))) {
+      return;
+    }
+    if (stream.heardAll) {
+      throw streamError(id, STREAM_CLOSED, "headers came after the end");
+    }
+    if (!stream.begun) {
+      stream.begun = true;
+      stream.owedBytes = declaredLength(id, headers);
+      if (!stream.begin(headers)) {
+        throw streamError(id, PROTOCOL_ERROR, "the headers were malformed");
+      }
+    } else if (!last) {
+      throw streamError(id, PROTOCOL_ERROR, "headers came in the middle of a body");
+    }
+    if (last) {
+      heardAll(stream);
+    }
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext context,
+      int id,
+      Http2Headers headers,
+      int dependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean last)
+      throws Http2Exception {
+    onHeadersRead(context, id, headers, padding, last);
+  }
+
+  private static boolean isInterim(Http2Headers headers) {
+    var status = headers.status();
+    return status != null && status.length() == 3 && status.charAt(0) == '1';
+  }
+
+  private static long declaredLength(int id, Http2Headers headers) throws Http2Exception {
+    var text = headers.get(CONTENT_LENGTH);
+    long length = text == null ? -1 : Numerals.parse(text);
+    if (text != null && length < 0) {
+      throw streamError(id, PROTOCOL_ERROR, "the content-length was no number");
+    }
+    return length;
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean last)
+      throws Http2Exception {
+    int length = data.readableBytes();
+    took(length + padding);
+    var stream = streams.get(id);
+    if (stream == null) {
+      return 0;
+    }
+    if (!stream.begun || stream.heardAll) {
+      throw streamError(id, stream.begun ? STREAM_CLOSED : PROTOCOL_ERROR, "data came out of turn");
+    }
+    if (stream.owedBytes >= 0 && (stream.owedBytes -= length) < 0) {
+      throw streamError(id, PROTOCOL_ERROR, "the body was longer than its content-length");
+    }
+    stream.add(data);
+    if (last) {
+      heardAll(stream);
+    }
     return 0;
+  }
+
+  private void took(int bytes) {
+    takenBytes += bytes;
+    if (takenBytes > WINDOW_BYTES / 2) {
+      frames.widenWindow(takenBytes);
+      takenBytes = 0;
+    }
+  }
+
+  private void heardAll(Stream stream) throws Http2Exception {
+    if (!isOpen(stream)) {
+      return;
+    }
+    if (stream.owedBytes > 0) {
+      throw streamError(stream.id, PROTOCOL_ERROR, "the body was shorter than its content-length");
+    }
+    stream.heardAll = true;
+    if (stream.saidAll) {
+      streams.remove(stream.id);
+    }
+    stream.end();
+  }
+
+  @Override
+  public void onRstStreamRead(ChannelHandlerContext context, int id, long error)
+      throws Http2Exception {
+    var stream = streams.get(id);
+    if (stream != null && error == Http2Error.REFUSED_STREAM.code()) {
+      decline(stream, "the stream was refused");
+    } else if (stream != null) {
+      breakOff(stream, "the stream was reset with error " + error);
+    }
   }
 
   @Override
   public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
       throws Http2Exception {
-    super.onSettingsRead(context, settings);
+    frames.settingsAck();
+    if (settings.headerTableSize() != null) {
+      frames.limitHeaderTable(settings.headerTableSize());
+    }
+    if (settings.initialWindowSize() != null) {
+      outflow.setInitialWindow(settings.initialWindowSize(), streams.values());
+    }
     if (settings.maxConcurrentStreams() != null) {
       mostStreams = settings.maxConcurrentStreams();
     }
@@ -97,5 +322,28 @@ public final class ClientSession extends Session {
         decline(stream, "the server went away without taking the request");
       }
     }
+  }
+
+  @Override
+  public void onWindowUpdateRead(ChannelHandlerContext context, int id, int bytes)
+      throws Http2Exception {
+    var stream = streams.get(id);
+    if (id == 0) {
+      outflow.widen(bytes);
+    } else if (stream != null) {
+      outflow.widen(stream, bytes);
+    }
+  }
+
+  @Override
+  public void onPingRead(ChannelHandlerContext context, long data) {
+    frames.pingAck(data);
+  }
+
+  @Override
+  public void onPushPromiseRead(
+      ChannelHandlerContext context, int id, int promised, Http2Headers headers, int padding)
+      throws Http2Exception {
+    throw connectionError(PROTOCOL_ERROR, "nothing may be pushed");
   }
 }

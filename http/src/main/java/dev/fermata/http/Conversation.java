@@ -2,6 +2,7 @@ package dev.fermata.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -21,6 +22,7 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
 
   private final Outbox outbox;
+  private final Connection connection;
   private final Request.Handler handler;
   private final boolean mayUpgrade;
 
@@ -39,15 +42,62 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private @Nullable Asked current;
 
-  Conversation(Outbox outbox, Request.Handler handler, boolean mayUpgrade) {
+  /** Runs while a request is arriving, from a read that ends inside it until its last byte. */
+  private Deadlines.@Nullable Deadline deadline;
+
+  /** Whether the last part that was decoded ended a request, and more bytes have not come since. */
+  private boolean betweenRequests = true;
+
+  Conversation(Outbox outbox, Connection connection, boolean mayUpgrade) {
     this.outbox = outbox;
-    this.handler = handler;
+    this.connection = connection;
+    this.handler = connection.handler();
     this.mayUpgrade = mayUpgrade;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    context.pipeline().addBefore(context.name(), null, new HttpRequestDecoder(LIMITS));
+    var decoder =
+        new HttpRequestDecoder(LIMITS) {
+          @Override
+          protected void decode(ChannelHandlerContext in, ByteBuf bytes, List<Object> parts)
+              throws Exception {
+            super.decode(in, bytes, parts);
+            betweenRequests = !parts.isEmpty() && parts.getLast() instanceof LastHttpContent;
+          }
+        };
+    context.pipeline().addBefore(context.name(), null, decoder);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    watchDeadline();
+    context.fireChannelReadComplete();
+  }
+
+  /** A client that waits for its turn, or for a response, is not late. */
+  private void watchDeadline() {
+    boolean awaited = !betweenRequests && early.isEmpty() && (current == null || !current.heardAll);
+    if (!awaited || !outbox.isOpen()) {
+      cancelDeadline();
+    } else if (deadline == null) {
+      deadline = connection.awaitRest(this::timeOut);
+    }
+  }
+
+  private void cancelDeadline() {
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+  }
+
+  private void timeOut() {
+    if (current != null) {
+      current.isLast = true;
+      current.takeBody().timedOut();
+    }
+    outbox.part();
   }
 
   @Override
@@ -72,6 +122,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       hear(context, early.remove());
     }
     context.channel().config().setAutoRead(early.isEmpty());
+    watchDeadline();
   }
 
   private void catchUpSoon(ChannelHandlerContext context) {
@@ -102,6 +153,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     early.forEach(ReferenceCountUtil::release);
     early.clear();
+    cancelDeadline();
     if (current != null) {
       current.takeBody().cut();
     }
@@ -163,6 +215,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         hangUp();
         return;
       }
+      if (deadline != null) {
+        deadline.received(more.content().readableBytes());
+      }
       body.add(more.content());
       if (more instanceof LastHttpContent) {
         end();
@@ -171,6 +226,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
     private void end() {
       heardAll = true;
+      cancelDeadline();
       if (answered) {
         takeBody().end();
         finish();
@@ -186,16 +242,17 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
     private void upgrade(Http2Settings offer) {
       Upgrade.accept(outbox);
-      var session = new ServerSession(outbox, handler);
+      outbox.flush();
+      var session = Http2Handler.of(connection);
       var pipeline = context.pipeline();
-      pipeline.addAfter(context.name(), null, session.start());
-      pipeline.addAfter(context.name(), null, new Preface(() -> {}, outbox::hangUp));
+      pipeline.addAfter(context.name(), null, session);
       try {
         stream = session.inherit(method, offer);
       } catch (Http2Exception fault) {
-        session.leave(fault.error());
+        session.onError(session.context(), false, fault);
       }
       context.channel().config().setAutoRead(true);
+      betweenRequests = true;
       // Last, since the decoder hands the session whatever it has left over.
       pipeline.remove(Conversation.this).remove(HttpRequestDecoder.class);
     }
@@ -235,6 +292,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         outbox.part();
       } else {
         catchUpSoon(context);
+        watchDeadline();
       }
     }
 

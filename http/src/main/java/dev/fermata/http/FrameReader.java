@@ -10,9 +10,9 @@ import java.util.List;
 /** A session's place in the pipeline, where Netty's reader turns bytes into its events. */
 final class FrameReader extends ByteToMessageDecoder {
   private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader();
-  private final Session session;
+  private final ClientSession session;
 
-  FrameReader(Session session) {
+  FrameReader(ClientSession session) {
     this.session = session;
   }
 

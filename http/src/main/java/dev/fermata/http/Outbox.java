@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** All that one turn says on a connection, which leaves in one write when the turn ends. */
@@ -18,11 +20,20 @@ public final class Outbox {
 
   private final Channel channel;
   private final Turns loop;
-  private final Runnable write = this::write;
+  private final @Nullable ObjLongConsumer<ChannelFuture> onWrite;
+  private final Runnable write = this::flush;
   private @Nullable ByteBuf gathered;
   private boolean parting;
 
   public Outbox(Channel channel, Turns loop) {
+    this(channel, loop, null);
+  }
+
+  /**
+   * @param onWrite is told of every write and its size
+   */
+  Outbox(Channel channel, Turns loop, @Nullable ObjLongConsumer<ChannelFuture> onWrite) {
+    this.onWrite = onWrite;
     this.channel = channel;
     this.loop = loop;
     channel.config().setWriteBufferWaterMark(FULL);
@@ -48,7 +59,7 @@ public final class Outbox {
     if (gathered != null && gathered.readableBytes() > FULL.high()) {
       var full = gathered;
       gathered = null;
-      var _ = channel.write(full, channel.voidPromise());
+      write(full);
     }
     return channel.isWritable();
   }
@@ -60,7 +71,7 @@ public final class Outbox {
   /** Closes the connection at once. What the socket will take of the last words still goes. */
   public void hangUp() {
     parting = true;
-    write();
+    flush();
     var _ = channel.close();
   }
 
@@ -73,19 +84,30 @@ public final class Outbox {
   }
 
   private void closeWhenWritten() {
-    write();
+    flush();
     var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
-  private void write() {
+  private void write(ByteBuf bytes) {
+    if (onWrite == null) {
+      // A failure goes to the pipeline, whose last handler hangs up.
+      var _ = channel.write(bytes, channel.voidPromise());
+    } else {
+      int size = bytes.readableBytes();
+      onWrite.accept(
+          channel.write(bytes).addListener(ChannelFutureListener.CLOSE_ON_FAILURE), size);
+    }
+  }
+
+  /** Writes what has gathered, without waiting for the end of the turn. */
+  void flush() {
     var bytes = gathered;
     gathered = null;
     if (bytes != null) {
       if (channel.bytesBeforeWritable() > MOST_BACKLOG_BYTES) {
         var _ = channel.close();
       }
-      // A failure goes to the pipeline, whose last handler hangs up.
-      var _ = channel.write(bytes, channel.voidPromise());
+      write(bytes);
     }
     channel.flush();
   }

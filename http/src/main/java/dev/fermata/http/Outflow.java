@@ -20,7 +20,6 @@ final class Outflow {
   /** Those whose own window is open, and that wait for the connection's or for the socket. */
   private final SequencedSet<Stream> waiting = new LinkedHashSet<>();
 
-  private long unsentBytes;
   private long window = DEFAULT_WINDOW_SIZE;
   private int initialWindow = DEFAULT_WINDOW_SIZE;
 
@@ -32,7 +31,6 @@ final class Outflow {
 
   void send(Stream stream, ByteString body) {
     stream.unsent = body;
-    unsentBytes += body.size();
     if (waiting.isEmpty() && isClear()) {
       sendFrame(stream);
     }
@@ -40,12 +38,7 @@ final class Outflow {
     resume();
   }
 
-  long unsentBytes() {
-    return unsentBytes;
-  }
-
   void drop(Stream stream) {
-    unsentBytes -= stream.unsent.size();
     stream.unsent = ByteString.EMPTY;
     waiting.remove(stream);
   }
@@ -105,7 +98,6 @@ final class Outflow {
     if (length == 0) {
       return;
     }
-    unsentBytes -= length;
     window -= length;
     stream.credit -= length;
     boolean last = length == body.size();

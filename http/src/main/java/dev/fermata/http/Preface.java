@@ -26,7 +26,6 @@ final class Preface extends ByteToMessageDecoder {
       ifNot.run();
       context.pipeline().remove(this);
     } else if (length == WORDS.readableBytes()) {
-      bytes.skipBytes(length);
       ifSo.run();
       context.pipeline().remove(this);
     }

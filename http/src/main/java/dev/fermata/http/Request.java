@@ -13,9 +13,12 @@ public interface Request {
 
     /** What came was no request. It must respond at once, with this status. */
     void refuse(Request request, int status);
+
+    /** The server has ended a request or a connection. For metrics. */
+    default void gaveUp(Server.Abuse why) {}
   }
 
-  /** Takes a request's body. Exactly one of {@link #end} and {@link #cut} comes last. */
+  /** Takes a request's body. Exactly one of its last three methods is called, at the end. */
   interface Body {
     Body IGNORED = new Body() {};
 
@@ -25,6 +28,11 @@ public interface Request {
     default void end() {}
 
     default void cut() {}
+
+    /** The rest has not come in time. It may still respond, at once. */
+    default void timedOut() {
+      cut();
+    }
   }
 
   String method();

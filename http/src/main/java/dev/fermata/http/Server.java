@@ -1,5 +1,7 @@
 package dev.fermata.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandler;
@@ -11,6 +13,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,22 +30,58 @@ public final class Server {
   /** The name of the handler that stays last, whatever the connection comes to speak. */
   private static final String LAST = "last";
 
-  private final Turns loop;
-  private final Request.Handler handler;
-  private final @Nullable Supplier<SslHandler> tls;
-  private int spareSockets;
+  private static final long NANOS_BETWEEN_REPORTS = SECONDS.toNanos(10);
 
   /**
-   * Serves nothing until a port deals to it.
+   * What clients may make a server do.
    *
-   * @param mostSockets connections beyond this are closed, so that the disk keeps its descriptors
+   * @param maxSockets connections beyond this are closed, so that the disk keeps its descriptors
+   * @param maxHeldBytes of responses that clients have not read, and requests that they have not
+   *     finished. Beyond that, connections are closed, those that hold most first
+   * @param requestTimeoutMillis how long a request may stall between its first byte and its last
+   * @param maxRapidResets how many young HTTP/2 streams one connection may reset in ten seconds
    */
+  public record Limits(
+      int maxSockets, long maxHeldBytes, long requestTimeoutMillis, int maxRapidResets) {
+    /** For clients that may be hostile. */
+    public static Limits of(int maxSockets) {
+      long heldBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 32 << 20, 256 << 20);
+      return new Limits(maxSockets, heldBytes, 20_000, 1_000);
+    }
+
+    /** For a stub, whose callers cancel calls by the thousand and are frozen by tests. */
+    public static Limits lenient(int maxSockets) {
+      return new Limits(maxSockets, 1L << 30, 600_000, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Why a server gave up on a request or a connection. */
+  public enum Abuse {
+    PROTOCOL,
+    SLOW_REQUEST,
+    UNREAD_RESPONSES
+  }
+
+  final Turns loop;
+  final Request.Handler handler;
+  final Limits limits;
+  final Deadlines deadlines;
+
+  private final @Nullable Supplier<SslHandler> tls;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private long heldBytes;
+  private @Nullable Connection largest;
+  private boolean sheddingIsDue;
+  private long nextReportAtNanos = System.nanoTime();
+
+  /** Serves nothing until a port deals to it. */
   public Server(
-      Turns loop, Request.Handler handler, @Nullable Supplier<SslHandler> tls, int mostSockets) {
+      Turns loop, Request.Handler handler, @Nullable Supplier<SslHandler> tls, Limits limits) {
     this.loop = loop;
     this.handler = handler;
     this.tls = tls;
-    this.spareSockets = mostSockets;
+    this.limits = limits;
+    this.deadlines = new Deadlines(loop, limits.requestTimeoutMillis());
   }
 
   /** May be called from any thread. */
@@ -53,19 +95,69 @@ public final class Server {
     if (!loop.thread().register(channel).isSuccess()) {
       return;
     }
-    var _ = channel.closeFuture().addListener(_ -> spareSockets++);
-    if (--spareSockets < 0 || !sendsAtOnce(channel)) {
+    if (connections.size() >= limits.maxSockets() || !sendsAtOnce(channel)) {
       var _ = channel.close();
       return;
     }
-    var outbox = new Outbox(channel, loop);
-    Runnable multiplexed = () -> add(channel, new ServerSession(outbox, handler).start());
-    Runnable serial = () -> add(channel, new Conversation(outbox, handler, tls == null));
     if (tls != null) {
       pipeline.addFirst(tls.get());
     }
     pipeline.addFirst(new IdleStateHandler(0, 0, IDLE_SECONDS));
-    add(channel, new Preface(multiplexed, serial));
+    serve(channel, next -> pipeline.addBefore(LAST, null, next));
+  }
+
+  /** Speaks whichever version of HTTP the client begins with. */
+  void serve(Channel channel, Consumer<ChannelHandler> add) {
+    var connection = new Connection(this, channel);
+    connections.add(connection);
+    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    var outbox = new Outbox(channel, loop, connection::holdUntil);
+    add.accept(
+        new Preface(
+            () -> add.accept(Http2Handler.of(connection)),
+            () -> add.accept(new Conversation(outbox, connection, tls == null))));
+  }
+
+  void held(Connection connection, long moreBytes) {
+    heldBytes += moreBytes;
+    if (largest == null || connection.heldBytes() > largest.heldBytes()) {
+      largest = connection;
+    }
+    if (heldByTheRest() > limits.maxHeldBytes() && !sheddingIsDue) {
+      sheddingIsDue = true;
+      // As a task of its own, since closing a connection calls back into its requests.
+      loop.thread().execute(() -> loop.run(this::shed));
+    }
+  }
+
+  /** One connection is left out, since one honest response may be larger than the limit. */
+  private long heldByTheRest() {
+    return heldBytes - (largest == null ? 0 : largest.heldBytes());
+  }
+
+  /** Frees a quarter of the limit, so that the connections are seldom sorted. */
+  private void shed() {
+    sheddingIsDue = false;
+    long excess = heldByTheRest() - limits.maxHeldBytes() / 4 * 3;
+    var largestFirst = Comparator.comparingLong(Connection::heldBytes).reversed();
+    for (var connection : connections.stream().sorted(largestFirst).skip(1).toList()) {
+      if (excess <= 0 || connection.heldBytes() == 0) {
+        break;
+      }
+      excess -= connection.heldBytes();
+      connection.report(
+          Abuse.UNREAD_RESPONSES,
+          "its unread responses and unfinished requests held " + connection.heldBytes() + " bytes");
+      connection.abort();
+    }
+  }
+
+  void report(Abuse abuse, Channel channel, String why) {
+    handler.gaveUp(abuse);
+    if (System.nanoTime() - nextReportAtNanos >= 0) {
+      nextReportAtNanos = System.nanoTime() + NANOS_BETWEEN_REPORTS;
+      LOG.warn("Gave up on the HTTP client {}: {}", channel.remoteAddress(), why);
+    }
   }
 
   private static boolean sendsAtOnce(Channel channel) {
@@ -74,10 +166,6 @@ public final class Server {
     } catch (ChannelException alreadyGone) {
       return false;
     }
-  }
-
-  private static void add(Channel channel, ChannelHandler next) {
-    channel.pipeline().addBefore(LAST, null, next);
   }
 
   /** Hangs up on a connection that is idle or in trouble. */

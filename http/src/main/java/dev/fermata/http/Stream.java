@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Headers;
 
-/** One request and its response in a {@link Session}. A subclass hears the other end's half. */
+/**
+ * One request and its response in a {@link ClientSession}. A subclass hears the other end's half.
+ */
 public abstract class Stream {
   int id;
 

@@ -50,7 +50,7 @@ class ServerTest implements Request.Handler {
   private final int port;
 
   ServerTest() throws IOException {
-    var servers = List.of(new Server(Turns.on(loop), this, null, 3));
+    var servers = List.of(new Server(Turns.on(loop), this, null, Server.Limits.of(3)));
     port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
   }
 
@@ -225,11 +225,17 @@ class ServerTest implements Request.Handler {
 
   @Test
   void aClientThatBreaksTheRulesIsToldSoAndHungUpOn() throws IOException {
-    var protocolError = frame(7, 0, 0, "\0\0\0\0\0\0\0\1");
-    assertThat(say(PREFACE + frame(1, 5, 2, GET_ROOT))).endsWith(protocolError);
-    assertThat(say(PREFACE + frame(0, 0, 0, "data"))).endsWith(protocolError);
+    assertThat(say(PREFACE + frame(1, 5, 2, GET_ROOT))).containsPattern(goodbye(1));
+    assertThat(say(PREFACE + frame(0, 0, 0, "data"))).containsPattern(goodbye(1));
     assertThat(say(PREFACE + frame(8, 0, 0, "\u007f\u00ff\u00ff\u00ff")))
-        .endsWith(frame(7, 0, 0, "\0\0\0\0\0\0\0\3"));
+        .containsPattern(goodbye(3));
+  }
+
+  /**
+   * A last frame that is a GOAWAY with this error, for any last stream and with any explanation.
+   */
+  private static String goodbye(int error) {
+    return "(?s)\7\0\0\0\0\0....\0\0\0" + (char) error + "[ -~]*$";
   }
 
   /** Telling every stream of every failed write would take this test hours. */

@@ -66,11 +66,10 @@ public final class SessionsTarget implements Target, Request.Handler {
     }
     unended = 0;
     var channel = new EmbeddedChannel();
-    var outbox = new Outbox(channel, Turns.on(channel.eventLoop()));
     if (input[0] % 2 == 0) {
-      answerOn(channel, outbox);
+      answerOn(channel);
     } else {
-      askOn(channel, outbox);
+      askOn(channel, new Outbox(channel, Turns.on(channel.eventLoop())));
     }
     int step = 1 + Byte.toUnsignedInt(input[0]);
     for (int at = 1; at < input.length && channel.isOpen(); at += step) {
@@ -91,12 +90,9 @@ public final class SessionsTarget implements Target, Request.Handler {
     }
   }
 
-  private void answerOn(EmbeddedChannel channel, Outbox outbox) {
-    var pipeline = channel.pipeline();
-    pipeline.addLast(
-        new Preface(
-            () -> pipeline.addLast(new ServerSession(outbox, this).start()),
-            () -> pipeline.addLast(new Conversation(outbox, this, true))));
+  private void answerOn(EmbeddedChannel channel) {
+    new Server(Turns.on(channel.eventLoop()), this, null, Server.Limits.of(1))
+        .serve(channel, channel.pipeline()::addLast);
   }
 
   private void askOn(EmbeddedChannel channel, Outbox outbox) {

@@ -97,7 +97,9 @@ class RunawayIT {
 
     for (var id : PAUSED) {
       var status = fateOf(id);
-      assertThat(status.toString()).containsPattern("Culprits.java:\\d+: the code used more");
+      assertThat(status.at("/paused/reason").asText()).as("%s", status).isEqualTo("runaway");
+      assertThat(status.at("/paused/detail").asText())
+          .containsPattern("Culprits.java:\\d+: the code used more");
     }
     for (var id : HALTED) {
       assertThat(fateOf(id).path("detail").asText()).as(id).containsPattern("Culprits.java:\\d+");

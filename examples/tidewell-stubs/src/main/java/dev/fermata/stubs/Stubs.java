@@ -155,7 +155,12 @@ public final class Stubs implements AutoCloseable {
     var servers = new ArrayList<Server>();
     while (servers.size() < loops) {
       var loop = vertx.nettyEventLoopGroup().next();
-      servers.add(new Server(Turns.on(loop), new Counter(loop, this::route), null, MOST_SOCKETS));
+      servers.add(
+          new Server(
+              Turns.on(loop),
+              new Counter(loop, this::route),
+              null,
+              Server.Limits.lenient(MOST_SOCKETS)));
     }
     port =
         Port.open(

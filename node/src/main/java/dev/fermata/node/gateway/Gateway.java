@@ -53,7 +53,7 @@ public final class Gateway implements Request.Handler {
   /** What a port needs to deal connections to this lane, up to this many. */
   public Server server(int mostSockets) {
     var tls = door instanceof Door.Locked(var security) ? security.serving() : null;
-    return new Server(loop, this, tls, mostSockets);
+    return new Server(loop, this, tls, Server.Limits.of(mostSockets));
   }
 
   @Override
@@ -101,6 +101,11 @@ public final class Gateway implements Request.Handler {
       exchange.addHeader("allow", allowed);
       exchange.refuse(new Problem(405, "This path takes only " + allowed + "."));
     }
+  }
+
+  @Override
+  public void gaveUp(Server.Abuse why) {
+    meters.gaveUp(why);
   }
 
   @Override

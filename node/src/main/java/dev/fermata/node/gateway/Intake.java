@@ -79,6 +79,12 @@ final class Intake {
       exchange.refuse(new Problem(400, "The body did not arrive whole."));
     }
 
+    @Override
+    public void timedOut() {
+      drop();
+      exchange.refuse(new Problem(408, "The rest of the body did not arrive in time."));
+    }
+
     private void drop() {
       dropped = true;
       unfinished.remove(this);

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.http.Server;
 import dev.fermata.node.loop.LaneLoop;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.Timer;
@@ -19,6 +21,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
@@ -61,6 +64,14 @@ public final class Meters {
   void answered(Route route, int status, long nanos) {
     var series = new Series(route.method().name(), route.template(), status);
     requests.computeIfAbsent(series, this::timer).record(nanos, NANOSECONDS);
+  }
+
+  void gaveUp(Server.Abuse why) {
+    Counter.builder("fermata.http.abandoned")
+        .description("Requests and connections that the node ended, since their client misbehaved")
+        .tag("cause", why.name().toLowerCase(Locale.ROOT))
+        .register(registry)
+        .increment();
   }
 
   private Timer timer(Series series) {

@@ -61,7 +61,11 @@ final class Relay implements Request.Handler {
       var loop = threads.loops().get(i);
       var outside = new HttpOutside(loop, ServiceHeaders.NONE, MOST_SOCKETS);
       var server =
-          new Server(loop, new Relay(loop, outside, args[0], purchases), null, MOST_SOCKETS);
+          new Server(
+              loop,
+              new Relay(loop, outside, args[0], purchases),
+              null,
+              Server.Limits.lenient(MOST_SOCKETS));
       var address = new InetSocketAddress(urls.get(i).getHost(), urls.get(i).getPort());
       Port.open(threads.acceptor(), address, List.of(server));
     }

@@ -1,0 +1,82 @@
+package dev.fermata.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Ends the requests that have begun to arrive and do not finish. Each has a time limit, which every
+ * byte received extends a little, so a slow upload lives and a trickle does not. Time is counted in
+ * ticks, so that a pause of this process ends no request.
+ */
+final class Deadlines {
+  private static final int TICKS = 10;
+
+  /** The slowest upload that never runs out of time. */
+  private static final long MIN_BYTES_PER_SECOND = 1_000;
+
+  /** One request's. */
+  final class Deadline {
+    private final Runnable onExpiry;
+    private final Runnable onEnd;
+    private long leftMillis = timeoutMillis;
+
+    private Deadline(Runnable onExpiry, Runnable onEnd) {
+      this.onExpiry = onExpiry;
+      this.onEnd = onEnd;
+    }
+
+    void received(int bytes) {
+      leftMillis = Math.min(timeoutMillis, leftMillis + bytes * 1_000L / MIN_BYTES_PER_SECOND);
+    }
+
+    /** Says whether it was still running. */
+    boolean cancel() {
+      boolean wasRunning = running.remove(this);
+      if (wasRunning) {
+        onEnd.run();
+      }
+      return wasRunning;
+    }
+  }
+
+  private final Turns loop;
+  private final long timeoutMillis;
+  private final Set<Deadline> running = new LinkedHashSet<>();
+  private boolean ticking;
+
+  Deadlines(Turns loop, long timeoutMillis) {
+    this.loop = loop;
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  /**
+   * @param onEnd is run once, when it expires or is cancelled
+   */
+  Deadline start(Runnable onExpiry, Runnable onEnd) {
+    var deadline = new Deadline(onExpiry, onEnd);
+    running.add(deadline);
+    tickLater();
+    return deadline;
+  }
+
+  private void tickLater() {
+    if (!ticking && !running.isEmpty()) {
+      ticking = true;
+      var _ =
+          loop.thread().schedule(() -> loop.run(this::tick), timeoutMillis / TICKS, MILLISECONDS);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    running.forEach(deadline -> deadline.leftMillis -= timeoutMillis / TICKS);
+    for (var late : running.stream().filter(deadline -> deadline.leftMillis < 0).toList()) {
+      if (late.cancel()) {
+        late.onExpiry.run();
+      }
+    }
+    tickLater();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.fermata.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.EmptyHttp2Headers;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response, on a stream of an {@link Http2Handler}. */
+final class Http2Exchange implements Request {
+  /** About what Netty keeps for one frame that waits for the socket. */
+  private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  private static final Http2Headers CONTINUE =
+      ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.CONTINUE.codeAsText());
+
+  final long beganAtNanos = System.nanoTime();
+
+  private final Http2Handler codec;
+  private final Connection connection;
+  private final Http2Stream stream;
+  private final String method;
+  private final String target;
+  private Http2Headers headers;
+  private Body body = Body.IGNORED;
+  private Deadlines.@Nullable Deadline deadline;
+
+  /** The last write of the response. Null until it is answered. */
+  private @Nullable ChannelFuture written;
+
+  Http2Exchange(
+      Http2Handler codec,
+      Connection connection,
+      Http2Stream stream,
+      String method,
+      Http2Headers headers) {
+    this.codec = codec;
+    this.connection = connection;
+    this.stream = stream;
+    this.method = method;
+    this.target = Objects.toString(headers.path(), "");
+    this.headers = headers;
+  }
+
+  void begin(boolean whole) {
+    if (!whole) {
+      deadline = connection.awaitRest(this::timeOut);
+    }
+    body = connection.handler().begin(this);
+    if (!whole && written == null && headers.contains(EXPECT, HttpHeaderValues.CONTINUE, true)) {
+      var _ = send(CONTINUE, ByteString.EMPTY, false);
+    }
+  }
+
+  void add(ByteBuf chunk) {
+    if (deadline != null) {
+      deadline.received(chunk.readableBytes());
+    }
+    body.add(chunk);
+  }
+
+  void end() {
+    takeBody().end();
+    headers = EmptyHttp2Headers.INSTANCE;
+  }
+
+  void closed() {
+    takeBody().cut();
+  }
+
+  private void timeOut() {
+    takeBody().timedOut();
+    hangUp();
+  }
+
+  private Body takeBody() {
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+    var taken = body;
+    body = Body.IGNORED;
+    return taken;
+  }
+
+  @Override
+  public String method() {
+    return method;
+  }
+
+  @Override
+  public String target() {
+    return target;
+  }
+
+  @Override
+  public @Nullable String header(AsciiString lowerCaseName) {
+    var value = headers.get(lowerCaseName);
+    return value == null ? null : value.toString();
+  }
+
+  @Override
+  public @Nullable String authority() {
+    var authority = headers.authority();
+    return authority == null ? header(HOST) : authority.toString();
+  }
+
+  @Override
+  public void respond(Response response) {
+    if (!isOpen()) {
+      return;
+    }
+    if (connection.isFull()) {
+      reset(Http2Error.ENHANCE_YOUR_CALM);
+    } else {
+      var bytes = method.equals("HEAD") ? ByteString.EMPTY : response.body();
+      written = send(response.fields(), bytes, true);
+    }
+  }
+
+  private ChannelFuture send(Http2Headers fields, ByteString bytes, boolean last) {
+    var context = codec.context();
+    var encoder = codec.encoder();
+    var sent =
+        encoder.writeHeaders(
+            context, stream.id(), fields, 0, last && bytes.isEmpty(), context.newPromise());
+    if (!bytes.isEmpty()) {
+      var data = Unpooled.wrappedBuffer(bytes.asReadOnlyByteBuffer());
+      sent = encoder.writeData(context, stream.id(), data, 0, last, context.newPromise());
+    }
+    codec.flushSoon();
+    connection.holdUntil(sent, FRAME_OVERHEAD_BYTES + bytes.size());
+    return sent;
+  }
+
+  /** The reset follows the response, which it would otherwise cancel. */
+  @Override
+  public void hangUp() {
+    takeBody().cut();
+    headers = EmptyHttp2Headers.INSTANCE;
+    if (written == null) {
+      reset(Http2Error.NO_ERROR);
+    } else {
+      var _ = written.addListener(_ -> connection.loop().last(() -> reset(Http2Error.NO_ERROR)));
+    }
+  }
+
+  private void reset(Http2Error why) {
+    if (isOpen()) {
+      var context = codec.context();
+      var _ = codec.resetStream(context, stream.id(), why.code(), context.newPromise());
+      codec.flushSoon();
+    }
+  }
+
+  private boolean isOpen() {
+    return stream.state() != Http2Stream.State.CLOSED
+        && !stream.isResetSent()
+        && codec.context().channel().isActive();
+  }
+}

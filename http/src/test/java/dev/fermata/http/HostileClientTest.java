@@ -1,0 +1,231 @@
+package dev.fermata.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.EventLoop;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients that break the rules of RFC 9113, flood the server, stall, or never read. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HostileClientTest implements Request.Handler {
+  private static final int DATA = 0;
+  private static final int HEADERS = 1;
+  private static final int RESET = 3;
+  private static final int SETTINGS = 4;
+  private static final int PING = 6;
+  private static final int GO_AWAY = 7;
+  private static final int WINDOW_UPDATE = 8;
+  private static final int CONTINUATION = 9;
+
+  private static final String PREFACE =
+      "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0, "");
+  private static final String GET_ROOT = "\u0082\u0086\u0084";
+  private static final String GET_LARGE = "\u0082\u0086\4\6/large";
+  private static final String CANCEL = "\0\0\0\10";
+  private static final ByteString LARGE = ByteString.copyFrom(new byte[12 << 20]);
+
+  private final EventLoop loop = Netty.eventLoops("server", 1).next();
+  private final LinkedBlockingQueue<Server.Abuse> abuses = new LinkedBlockingQueue<>();
+  private final List<Socket> sockets = new ArrayList<>();
+  private int port;
+
+  private void serve(long requestTimeoutMillis) throws IOException {
+    var limits = new Server.Limits(100, 32 << 20, requestTimeoutMillis, 1_000);
+    var servers = List.of(new Server(Turns.on(loop), this, null, limits));
+    port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    for (var socket : sockets) {
+      socket.close();
+    }
+    loop.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+  }
+
+  /** Holds "/" for ever. */
+  @Override
+  public Request.Body begin(Request request) {
+    return new Request.Body() {
+      @Override
+      public void end() {
+        if (!request.target().equals("/")) {
+          var body = request.target().equals("/large") ? LARGE : ByteString.EMPTY;
+          request.respond(new Response(200, "text/plain", List.of(), body));
+        }
+      }
+
+      @Override
+      public void timedOut() {
+        refuse(request, 408);
+      }
+    };
+  }
+
+  @Override
+  public void refuse(Request request, int status) {
+    request.respond(new Response(status, "text/plain", List.of(), ByteString.copyFromUtf8("no")));
+  }
+
+  @Override
+  public void gaveUp(Server.Abuse why) {
+    abuses.add(why);
+  }
+
+  private static String frame(int type, int flags, int stream, String payload) {
+    var head = ByteBuffer.allocate(9).putInt(payload.length() << 8 | type).put((byte) flags);
+    return new String(head.putInt(stream).array(), ISO_8859_1) + payload;
+  }
+
+  private static String whole(int stream) {
+    return frame(HEADERS, 5, stream, GET_ROOT);
+  }
+
+  private static String begun(int stream) {
+    return frame(HEADERS, 4, stream, GET_ROOT);
+  }
+
+  private static String streams(int count, IntFunction<String> each) {
+    return IntStream.range(0, count).mapToObj(i -> each.apply(2 * i + 1)).collect(joining());
+  }
+
+  private Socket send(String bytes) throws IOException {
+    var socket = new Socket("127.0.0.1", port);
+    sockets.add(socket);
+    try {
+      socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+    } catch (SocketException _) {
+      // The server did not wait for the end.
+    }
+    return socket;
+  }
+
+  /** The first reset, goodbye or answer to a ping. */
+  private static String verdictOn(Socket socket) throws IOException {
+    var in = new DataInputStream(socket.getInputStream());
+    while (true) {
+      int head = in.readInt();
+      in.skipNBytes(5);
+      var payload = ByteBuffer.wrap(in.readNBytes(head >>> 8));
+      switch (head & 0xff) {
+        case RESET -> {
+          return "reset " + payload.getInt(0);
+        }
+        case GO_AWAY -> {
+          return "goodbye " + payload.getInt(4);
+        }
+        case PING -> {
+          return "served";
+        }
+        default -> {}
+      }
+    }
+  }
+
+  static List<Arguments> violations() {
+    return List.of(
+        arguments("data on an idle stream", frame(DATA, 0, 1, "x"), "goodbye 1"),
+        arguments("a reset of an idle stream", frame(RESET, 0, 1, CANCEL), "goodbye 1"),
+        arguments("a window for an idle stream", frame(WINDOW_UPDATE, 0, 1, CANCEL), "goodbye 1"),
+        arguments("a continuation of nothing", frame(CONTINUATION, 4, 1, GET_ROOT), "goodbye 1"),
+        arguments("an even stream", whole(2), "goodbye 1"),
+        // Netty cannot tell it from one that was closed. The RFC asks for a goodbye.
+        arguments("a stream below the last", whole(5) + whole(3), "reset 5"),
+        arguments("data after the end", whole(1) + frame(DATA, 0, 1, "x"), "reset 5"),
+        arguments("headers after the end", whole(1) + frame(HEADERS, 5, 1, ""), "reset 5"),
+        arguments(
+            "data after a reset",
+            begun(1) + frame(RESET, 0, 1, CANCEL) + frame(DATA, 0, 1, "x"),
+            "reset 5"),
+        arguments("trailers that do not end it", begun(1) + frame(HEADERS, 4, 1, ""), "reset 1"),
+        arguments("no path", frame(HEADERS, 5, 1, "\u0082\u0086"), "reset 1"),
+        arguments("a name in upper case", frame(HEADERS, 5, 1, GET_ROOT + "\0\1X\1y"), "reset 1"),
+        arguments(
+            "a body that is too short",
+            frame(HEADERS, 4, 1, GET_ROOT + "\134\0012") + frame(DATA, 1, 1, "x"),
+            "reset 1"),
+        arguments(
+            "rapid resets",
+            streams(1_500, id -> whole(id) + frame(RESET, 0, id, CANCEL)),
+            "goodbye 11"),
+        arguments("empty data", begun(1) + frame(DATA, 0, 1, "").repeat(100), "goodbye 11"),
+        arguments(
+            "empty continuations",
+            frame(HEADERS, 1, 1, GET_ROOT) + frame(CONTINUATION, 0, 1, "").repeat(100),
+            "goodbye 11"),
+        arguments(
+            "a few resets", streams(500, id -> whole(id) + frame(RESET, 0, id, CANCEL)), "served"));
+  }
+
+  /** The numbers are RFC 9113's error codes. */
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("violations")
+  void aViolationIsRefused(String name, String frames, String verdict) throws IOException {
+    serve(60_000);
+    var socket = send(PREFACE + frames + frame(PING, 0, 0, "12345678"));
+    assertThat(verdictOn(socket)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PUT /a HTTP/1.1\r\nContent-Length: 9\r\n\r\n",
+        "PUT /a HTTP/1.1\r\nContent-Length: 9\r\n\r\nhalf",
+        "GET /a HTTP/1.1\r\n\r\nPUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n"
+      })
+  void aBodyThatNeverComesIsTimedOut(String request) throws IOException {
+    serve(200);
+    var heard = new String(send(request).getInputStream().readAllBytes(), ISO_8859_1);
+    assertThat(heard).contains("HTTP/1.1 408");
+    assertThat(abuses).containsExactly(Server.Abuse.SLOW_REQUEST);
+  }
+
+  @Test
+  void aStalledStreamOrHeadIsTimedOutButAWaitIsNot() throws IOException {
+    serve(200);
+    var waiting = send("GET / HTTP/1.1\r\n\r\n");
+    var multiplexed = send(PREFACE + whole(1) + begun(3));
+
+    assertThat(verdictOn(multiplexed)).isEqualTo("reset 0");
+    assertThat(send("GET /a HTTP/1.1\r\nHalf: a hea").getInputStream().read()).isEqualTo(-1);
+    assertThat(abuses).hasSize(2);
+    assertThat(waiting.getInputStream().available()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientsThatNeverReadAreClosedOnceTheyHoldTooMuchTogether(boolean http2) throws Exception {
+    serve(60_000);
+    for (int i = 0; i < 10; i++) {
+      send(http2 ? PREFACE + frame(HEADERS, 5, 1, GET_LARGE) : "GET /large HTTP/1.1\r\n\r\n");
+    }
+    for (int i = 0; i < 4; i++) {
+      assertThat(abuses.take()).isEqualTo(Server.Abuse.UNREAD_RESPONSES);
+    }
+    assertThat(send("GET /a HTTP/1.0\r\n\r\n").getInputStream().readAllBytes())
+        .asString(ISO_8859_1)
+        .startsWith("HTTP/1.1 200");
+  }
+}
