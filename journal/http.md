@@ -104,3 +104,28 @@ The module `http` is about 1,650 lines that Vert.x used to keep for us, HTTP/1.1
 
 One run of the first step collapsed at 2,000 a second, with a p99 of 25 s and every answer right. It had G1 and a heap that was touched at the start, and its
 profile was mostly the collector and the kernel clearing pages. Runs without this work did the same that day, so we blame the machine's first touch of memory, but did not prove it.
+
+## The server went back to Netty's codec
+
+An outside review sent 13 hostile cases. Netty's own HTTP/2 codec refused 12, and our server 5: it served on through 5,000 rapid
+resets or empty frames, and ignored frames on idle streams. The table above had called Netty's layer too dear without trying it. So we tried it, for the
+server alone, at 2,000 purchases a second on 12 quiet cores, in three runs each:
+
+| Server side | CPU ms a purchase | Answer-to-ack p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Ours | 3.41, 3.40, 3.32 | 10.3, 11.7, 10.2 | 23, 25, 21 |
+| `Http2FrameCodec` | 3.51, 3.39, 3.39 | 14.9, 11.9, 12.0 | 42, 24, 29 |
+
+That is about 1.5% of the CPU, within the spread of the runs. The latencies are a little worse, but two clusters ran side by side, and this one's neighbour was
+a heavier one. Only three of a purchase's fifteen exchanges are served; the other twelve are calls, and they keep our own table of streams.
+Services that post their answers later make more served exchanges, and that was not measured.
+
+We took the class beneath `Http2FrameCodec`, which has the same guards. It makes no object for each frame, and does not visit every open stream when a window fills.
+
+- **Rapid resets** have our own count: 1,000 in ten seconds, of streams younger than a second. Netty's counts every reset, and would hang up on a
+  client that gives up a few hundred long waits.
+- **A request that stalls** for 20 s, in its head or its body, is ended, with a 408 if its head has come. Each byte of a body earns it a millisecond.
+- **Unread responses** were bounded for each connection, but not for all together. They now share one limit on a lane, and the connections that hold most are closed.
+- Netty answers a new stream whose id is below the last with a reset, where RFC 9113 asks for the end of the connection.
+
+Vert.x left the node at the same time. It had only lent its event loops, its choice of epoll and its resolver, all through internal classes.

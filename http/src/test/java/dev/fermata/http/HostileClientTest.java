@@ -43,6 +43,7 @@ class HostileClientTest implements Request.Handler {
       "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0, "");
   private static final String GET_ROOT = "\u0082\u0086\u0084";
   private static final String GET_LARGE = "\u0082\u0086\4\6/large";
+  private static final String TRAILER = "\0\1x\1y";
   private static final String CANCEL = "\0\0\0\10";
   private static final ByteString LARGE = ByteString.copyFrom(new byte[12 << 20]);
 
@@ -154,12 +155,13 @@ class HostileClientTest implements Request.Handler {
         // Netty cannot tell it from one that was closed. The RFC asks for a goodbye.
         arguments("a stream below the last", whole(5) + whole(3), "reset 5"),
         arguments("data after the end", whole(1) + frame(DATA, 0, 1, "x"), "reset 5"),
-        arguments("headers after the end", whole(1) + frame(HEADERS, 5, 1, ""), "reset 5"),
+        arguments("headers after the end", whole(1) + frame(HEADERS, 5, 1, TRAILER), "reset 5"),
         arguments(
             "data after a reset",
             begun(1) + frame(RESET, 0, 1, CANCEL) + frame(DATA, 0, 1, "x"),
             "reset 5"),
-        arguments("trailers that do not end it", begun(1) + frame(HEADERS, 4, 1, ""), "reset 1"),
+        arguments(
+            "trailers that do not end it", begun(1) + frame(HEADERS, 4, 1, TRAILER), "reset 1"),
         arguments("no path", frame(HEADERS, 5, 1, "\u0082\u0086"), "reset 1"),
         arguments("a name in upper case", frame(HEADERS, 5, 1, GET_ROOT + "\0\1X\1y"), "reset 1"),
         arguments(
