@@ -29,6 +29,7 @@
     <module>examples/tidewell</module>
     <module>examples/tidewell-stubs</module>
     <module>examples/classics</module>
+    <module>examples/recipes</module>
     <module>proving</module>
     <module>cli</module>
   </modules>

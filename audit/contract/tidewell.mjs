@@ -119,7 +119,7 @@ export const TIDEWELL = {
     await purchase.answer('s1', 'credit');
     (await purchase.call('down')).respond(503, quote('down', 1), { 'retry-after': '0' });
     (await purchase.call('moved')).respond(307, quote('moved', 1), { location: '/supplier/quote' });
-    (await purchase.call('created')).respond(201, quote('created', 1));
+    (await purchase.call('created')).respond(201, quote('created', 400));
     (await purchase.call('garbled')).respond(200, '<html>');
     (await purchase.call('empty')).respond(200, '');
     (await purchase.call('lost')).hangUp();
@@ -128,8 +128,28 @@ export const TIDEWELL = {
     await sleep(25_000);
     for (const call of [late, await purchase.call('lost')]) assertProblem(await desk.reply(call, quote('late', 1)), 410);
     await purchase.answer('approver');
-    assert.deepEqual((await resultOf(purchase)).quotes, ['s1']);
+    assert.deepEqual((await resultOf(purchase)).quotes, ['s1', 'created']);
     for (const { name } of purchase.input.suppliers) assert.equal(purchase.sends(name).length, 1, name);
+  },
+
+  async 'a keyed call is retried unchanged on 408, 429 and 5xx, up to its attempts, and no sooner than Retry-After'(desk) {
+    const purchase = await desk.purchase({ attempts: 4, suppliers: [...suppliers(true, 's1', 'down', 'gone', 'told'), ...suppliers(false, 'once')] });
+    (await purchase.call('once')).respond(503, {});
+    (await purchase.call('gone')).respond(404, {});
+    answerOf(await desk.reply(await purchase.accept('told'), {}, '?status=503'));
+    for (const nth of range(4)) (await purchase.call('down', nth)).respond(500, {});
+    (await purchase.call('s1', 0)).respond(408, {});
+    (await purchase.call('s1', 1)).hangUp();
+    (await purchase.call('s1', 2)).respond(503, {});
+    const throttled = await purchase.call('s1', 3);
+    const throttledAt = now();
+    throttled.respond(429, {}, { 'retry-after': '3' });
+    (await purchase.call('s1', 4)).respond(200, quote('fifth', 1));
+    assert.ok(now() - throttledAt >= 3000, 'it came before Retry-After was over');
+    await purchase.answer('credit', 'approver');
+    assert.deepEqual((await resultOf(purchase)).quotes, ['fifth']);
+    assert.deepEqual(['s1', 'down', 'gone', 'told', 'once'].map((name) => purchase.sends(name).length), [5, 4, 1, 1, 1]);
+    for (const field of ['key', 'token', 'bytes']) assert.equal(new Set(purchase.sends('s1').map((send) => send[field])).size, 1, field);
   },
 
   async 'a keyed call comes again after each broken connection, unchanged'(desk) {

@@ -65,3 +65,39 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is running out of file descriptors."
           description: Raise its limit, or have clients share connections over HTTP/2.
+
+      - alert: FermataServiceDown
+        expr: sum by (service) (fermata_service_backing_off) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.service }} fails every call, so its calls are held back."
+          description: The nodes' logs have the last error. The calls are sent once it responds again.
+
+      - alert: FermataServiceFailing
+        expr: >-
+          sum by (service) (rate(fermata_service_attempts_total{outcome="unavailable"}[5m]))
+          > 0.1 + 0.25 * sum by (service) (rate(fermata_service_attempts_total[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over a quarter of the attempts at {{ $labels.service }} fail."
+          description: "'fermata show' has each call's last error."
+
+      - alert: FermataAfterCommitCallsFailed
+        expr: sum by (service) (fermata_service_calls{state="failed"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.service }} has refused {{ $value }} calls of workflows that have committed."
+          description: "See 'fermata calls --state failed', and then 'fermata resend' or 'fermata discard'."
+
+      - alert: FermataAfterCommitCallsStuck
+        expr: >-
+          sum by (service) (fermata_service_calls{state="pending"})
+          > 60 * sum by (service) (rate(fermata_service_attempts_total{outcome="succeeded"}[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} after-commit calls wait for {{ $labels.service }}, more than it takes in a minute."
+          description: "'fermata calls --state pending' says why. It may have no address."

@@ -105,3 +105,41 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="FermataFewDescriptorsLeft"}', value: 1 }]
+
+  - name: a service is down
+    interval: 1m
+    input_series:
+      - { series: 'fermata_service_backing_off{service="s"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataServiceDown"}', value: 1 }]
+
+  - name: a service fails half of its calls
+    interval: 1m
+    input_series:
+      - { series: 'fermata_service_attempts_total{service="s",outcome="unavailable"}', values: 0+600x20 }
+      - { series: 'fermata_service_attempts_total{service="s",outcome="succeeded"}', values: 0+600x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataServiceFailing"}', value: 1 }]
+
+  - name: an after-commit call has failed
+    interval: 1m
+    input_series:
+      - { series: 'fermata_service_calls{service="s",state="failed"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataAfterCommitCallsFailed"}', value: 1 }]
+
+  - name: an after-commit call has no address
+    interval: 1m
+    input_series:
+      - { series: 'fermata_service_calls{service="s",state="pending"}', values: 1x20 }
+      - { series: 'fermata_service_attempts_total{service="s",outcome="succeeded"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataAfterCommitCallsStuck"}', value: 1 }]

@@ -1,5 +1,10 @@
 package dev.fermata.api;
 
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
 /** An outside call ended without a usable answer. */
 public final class CallFailed extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -17,9 +22,19 @@ public final class CallFailed extends RuntimeException {
 
   private final Kind kind;
   private final int status;
+  private final TreeMap<String, String> headers;
+  private final String body;
 
   public CallFailed(Kind kind, int status, String message) {
+    this(kind, status, message, Map.of(), "");
+  }
+
+  /** {@code headers} have their names in lower case. */
+  public CallFailed(
+      Kind kind, int status, String message, Map<String, String> headers, String body) {
     super(message, null, false, false);
+    this.headers = new TreeMap<>(headers);
+    this.body = body;
     this.kind = kind;
     this.status = status;
   }
@@ -31,5 +46,23 @@ public final class CallFailed extends RuntimeException {
   /** The HTTP status of a refusal, or else 0. */
   public int status() {
     return status;
+  }
+
+  /** A header of a refusal, whatever the case of its name. Repeated ones are joined by commas. */
+  public Optional<String> header(String name) {
+    return Optional.ofNullable(headers.get(name.toLowerCase(Locale.ROOT)));
+  }
+
+  /** A copy of all headers of a refusal, with names in lower case. Cookies are never recorded. */
+  public Map<String, String> headers() {
+    return new TreeMap<>(headers);
+  }
+
+  /**
+   * The body of a refusal or of an unreadable answer, as text, or else empty. Of a status that was
+   * retried it is the first 16 KiB.
+   */
+  public String body() {
+    return body;
   }
 }

@@ -4,7 +4,9 @@ import java.time.Duration;
 
 /**
  * Something that an outside service does: {@code POST BASE_URL/name}, where the deploy gives the
- * service's base URL. Any 2xx is a success, and a recorded answer is never fetched again.
+ * service's base URL. The name may have several segments, and {@code {component}} for a component
+ * of the request; {@link Http} places others. Any 2xx is a success, and a recorded answer is never
+ * fetched again.
  *
  * <p>Each method that returns a changed operation may narrow the type of its request, so that a
  * chain of them can be assigned to a typed constant without type arguments.
@@ -25,8 +27,8 @@ public record Operation<Q extends Record, A extends Record>(
    *
    * @param onCancel empty for none
    */
-  public record Options(Retry retry, String onCancel) {
-    private static final Options STANDARD = new Options(Retry.standard(), "");
+  public record Options(String method, Retry retry, String onCancel, boolean acceptedIsAnswer) {
+    private static final Options STANDARD = new Options("POST", Retry.standard(), "", false);
   }
 
   public Operation(String service, String name, Class<A> answer, boolean resent, Duration timeout) {
@@ -62,7 +64,7 @@ public record Operation<Q extends Record, A extends Record>(
           "A once call is never sent again. If '%s' honours Idempotency-Key, call keyed() first."
               .formatted(service));
     }
-    return with(new Options(retry, options.onCancel));
+    return with(new Options(options.method, retry, options.onCancel, options.acceptedIsAnswer));
   }
 
   /**
@@ -75,7 +77,26 @@ public record Operation<Q extends Record, A extends Record>(
     if (operation.isEmpty()) {
       throw new IllegalArgumentException("Name the operation that is told of a cancellation.");
     }
-    return with(new Options(options.retry, operation));
+    return with(new Options(options.method, options.retry, operation, options.acceptedIsAnswer));
+  }
+
+  /**
+   * Uses another HTTP method than POST. That does not make it keyed: add {@link #keyed} to a GET, a
+   * PUT or a DELETE that is safe to repeat.
+   */
+  public <R extends Q> Operation<R, A> method(String method) {
+    if (!method.matches("[A-Z]{1,20}") || method.equals("CONNECT")) {
+      throw new IllegalArgumentException("'" + method + "' is no method such as GET or PATCH.");
+    }
+    return with(new Options(method, options.retry, options.onCancel, options.acceptedIsAnswer));
+  }
+
+  /**
+   * Takes a 202 and its body as the answer, in place of waiting for the service to post one. It is
+   * for a service that knows nothing of reply tokens, and names a job to poll.
+   */
+  public <R extends Q> Operation<R, A> acceptedIsAnswer() {
+    return with(new Options(options.method, options.retry, options.onCancel, true));
   }
 
   /** Leaves out the class, whose hash code differs between JVMs. */

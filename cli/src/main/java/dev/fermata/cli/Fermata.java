@@ -19,6 +19,7 @@ import dev.fermata.cli.proving.DemoCommand;
 import dev.fermata.cli.proving.LoadCommand;
 import dev.fermata.cli.proving.SimulateCommand;
 import dev.fermata.cli.proving.StubsCommand;
+import dev.fermata.cli.workflows.CallsCommand;
 import dev.fermata.cli.workflows.CancelCommand;
 import dev.fermata.cli.workflows.DeployCommand;
 import dev.fermata.cli.workflows.ListCommand;
@@ -59,6 +60,9 @@ import picocli.CommandLine.ScopeType;
       ListCommand.class,
       ShowCommand.class,
       CancelCommand.class,
+      CallsCommand.class,
+      CallsCommand.Resend.class,
+      CallsCommand.Discard.class,
       ReplayCommand.class,
       PutCommand.class,
       TakeCommand.class,

@@ -4,11 +4,13 @@ import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.TO_WORK;
 import static dev.fermata.client.Requests.encode;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** The routes under {@code /v1/admin}. Get one from {@link Client#admin}. */
 public final class Admin {
@@ -23,12 +25,38 @@ public final class Admin {
 
   /** Stores a program, and the base URLs of its services. Returns once any node can run it. */
   public Deployed deploy(byte[] jar, Map<String, String> services) {
-    var path =
-        services.entrySet().stream()
-            .map(service -> "service=" + encode(service.getKey() + "=" + service.getValue()))
-            .collect(joining("&", "/v1/admin/programs?", ""));
+    return deploy(jar, services, Map.of(), Set.of());
+  }
+
+  /**
+   * Also sets the most calls that services are sent at once.
+   *
+   * @param changeShared the services that may be changed although other programs use them
+   */
+  public Deployed deploy(
+      byte[] jar,
+      Map<String, String> services,
+      Map<String, Integer> limits,
+      Set<String> changeShared) {
+    var query = new StringJoiner("&", "/v1/admin/programs?", "");
+    services.forEach((name, url) -> query.add("service=" + encode(name + "=" + url)));
+    limits.forEach((name, calls) -> query.add("limit=" + encode(name + "=" + calls)));
+    changeShared.forEach(name -> query.add("changeShared=" + encode(name)));
+    var path = query.toString();
     var answer = requests.send("POST", path, "application/java-archive", jar, TO_WORK);
     return Requests.parse(answer, Deployed.class);
+  }
+
+  /**
+   * Sends a workflow's failed after-commit calls again: the one with this key, or with null all.
+   */
+  public Status resendCalls(String id, @Nullable String key) {
+    return requests.ask("POST", callsPath(id, key), null, TO_ANSWER, Status.class);
+  }
+
+  /** Gives up a workflow's undelivered calls for good: the one with this key, or with null all. */
+  public Status discardCalls(String id, @Nullable String key) {
+    return requests.ask("DELETE", callsPath(id, key), null, TO_ANSWER, Status.class);
   }
 
   /** A workflow's journal and program, for a replay. Whoever has it can answer its open calls. */
@@ -73,5 +101,9 @@ public final class Admin {
   private String found(Map<String, ?> order) {
     var answer = requests.ask("POST", "/v1/admin/founding", order, TO_WORK, JsonNode.class);
     return answer.path("id").asText();
+  }
+
+  private static String callsPath(String id, @Nullable String key) {
+    return "/v1/admin/calls/" + encode(id) + (key == null ? "" : "?key=" + encode(key));
   }
 }

@@ -156,6 +156,21 @@ public final class Client implements AutoCloseable {
     return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
   }
 
+  /**
+   * One page of the after-commit calls that are not delivered, as {@code GET /v1/calls} has it.
+   *
+   * @param state {@code pending}, {@code failed}, or null for both
+   */
+  public JsonNode calls(@Nullable String state, @Nullable String service, @Nullable String after) {
+    var path =
+        "/v1/calls?limit="
+            + PAGE_WORKFLOWS
+            + parameter("state", state)
+            + parameter("service", service)
+            + parameter("after", after);
+    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
+  }
+
   /** A workflow's branches, staged effects and journal, as {@code GET /v1/inspections} has them. */
   public JsonNode inspect(String id) {
     return requests.ask("GET", "/v1/inspections/" + encode(id), null, TO_WORK, JsonNode.class);

@@ -25,6 +25,11 @@ public abstract class Stream {
   /** The message begins. False if it is malformed, which breaks the stream. */
   protected abstract boolean begin(Http2Headers headers);
 
+  /** For a response whose declared length is that of a body which is not sent, as after a HEAD. */
+  protected final void expectNoBody() {
+    owedBytes = 0;
+  }
+
   /** More of its body, which is good only during this call. */
   protected abstract void add(ByteBuf chunk);
 

@@ -117,6 +117,26 @@ public final class Run {
     return status();
   }
 
+  /**
+   * Lets time pass until none of its after-commit calls is pending, for a day at most. Fails unless
+   * it commits and they are all delivered.
+   */
+  public Run delivered() {
+    committed();
+    time.passUntil(() -> status().getAfterCommit().getPending() == 0, Duration.ofDays(1));
+    if (status().hasAfterCommit()) {
+      Dossier dossier = cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+      throw new AssertionError(
+          dossier.calls().stream()
+              .map(
+                  call ->
+                      "%s/%s: %s"
+                          .formatted(call.getService(), call.getOperation(), call.getLastError()))
+              .collect(joining("; ", id + " has after-commit calls that are not delivered. ", "")));
+    }
+    return this;
+  }
+
   /** Its journal so far, for a later version of the code to be replayed against. */
   public Recording recording() {
     return new Recording(cluster.done(then -> cluster.lane().inspector().export(id, then)));

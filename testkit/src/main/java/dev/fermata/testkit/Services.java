@@ -14,7 +14,8 @@ final class Services implements Outside {
 
   void add(Operation<?, ?> operation, Stub<?, ?> stub) {
     addresses.put(operation.service(), "http://" + operation.service() + ".test");
-    stubs.put(operation.service() + "/" + operation.name(), stub);
+    stubs.put(
+        operation.options().method() + " " + operation.service() + "/" + operation.name(), stub);
   }
 
   Map<String, String> addresses() {
@@ -23,7 +24,10 @@ final class Services implements Outside {
 
   @Override
   public void send(Post post, Consumer<Result> then) {
-    var name = post.service() + "/" + post.operation();
+    if (stubs.values().stream().anyMatch(stub -> stub.receiveCancellation(post, then))) {
+      return;
+    }
+    var name = post.method() + " " + post.service() + "/" + post.operation();
     var stub = stubs.get(name);
     if (stub == null) {
       throw new AssertionError(post.workflow() + " calls " + name + ", which has no stub.");

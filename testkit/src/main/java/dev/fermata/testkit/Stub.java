@@ -1,16 +1,25 @@
 package dev.fermata.testkit;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.api.Operation;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.route.Outcome;
+import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
-import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.HttpAnswers;
+import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * call and holds it until the test takes it with {@link #next}.
  */
 public final class Stub<Q extends Record, A extends Record> {
-  private static final int OK = 200;
+  private static final int NO_CONTENT = 204;
   private static final int ACCEPTED = 202;
 
   /** A call that waits for its answer. Each way to answer says whether that came in time. */
@@ -38,7 +47,16 @@ public final class Stub<Q extends Record, A extends Record> {
     }
 
     public boolean answer(A answer) {
-      return reply(OK, TestCluster.json(answer).toStringUtf8());
+      var response = HttpAnswers.encode(answer);
+      return reply(response.getStatus(), response.getBody().toStringUtf8());
+    }
+
+    /**
+     * Whether its service has been told that nobody waits for it. See {@link Operation#onCancel}.
+     */
+    public boolean isCancelled() {
+      time.passUntil(() -> cancelled.contains(token), Duration.ofSeconds(1));
+      return cancelled.contains(token);
     }
 
     public boolean fail(int status) {
@@ -61,7 +79,12 @@ public final class Stub<Q extends Record, A extends Record> {
   private final List<Q> requests = new ArrayList<>();
   private final Queue<Held> held = new ArrayDeque<>();
   private @Nullable Function<Q, A> answerer;
-  private int toBreak;
+  private final List<String> keys = new ArrayList<>();
+  private final Set<String> accepted = new HashSet<>();
+  private final Set<String> cancelled = new HashSet<>();
+
+  /** What the next requests get in place of an answer. */
+  private final Queue<Outside.Result> mishaps = new ArrayDeque<>();
 
   Stub(String name, Class<Q> requestType, SoloCluster cluster, SkippedTime time) {
     this.name = name;
@@ -78,8 +101,31 @@ public final class Stub<Q extends Record, A extends Record> {
 
   /** The next so many requests arrive, but their connections break. */
   public Stub<Q, A> breakConnections(int calls) {
-    toBreak = calls;
-    return this;
+    return enqueue(calls, new Outside.Broken("the test broke the connection"));
+  }
+
+  /** The next so many attempts get no connection, and so never arrive. */
+  public Stub<Q, A> refuseConnections(int attempts) {
+    return enqueue(attempts, new Outside.Broken("the test refused the connection", true));
+  }
+
+  /** The next so many requests get this status, which the operation's policy may retry. */
+  public Stub<Q, A> failWith(int status, int calls) {
+    return failWith(status, Map.of(), "", calls);
+  }
+
+  /** The same with headers, such as {@code Retry-After}, and a body. */
+  public Stub<Q, A> failWith(int status, Map<String, String> headers, String body, int calls) {
+    var all = new ArrayList<HttpHeader>();
+    new TreeMap<>(headers)
+        .forEach(
+            (header, value) ->
+                all.add(
+                    HttpHeader.newBuilder()
+                        .setName(header.toLowerCase(Locale.ROOT))
+                        .setValue(value)
+                        .build()));
+    return enqueue(calls, new Outside.Responded(status, ByteString.copyFromUtf8(body), all));
   }
 
   /** The oldest call that is held. Lets time pass until there is one. */
@@ -95,19 +141,48 @@ public final class Stub<Q extends Record, A extends Record> {
     return List.copyOf(requests);
   }
 
+  /** The {@code Idempotency-Key} of each of those requests. */
+  public List<String> keys() {
+    return List.copyOf(keys);
+  }
+
   void receive(Outside.Post post, Consumer<Outside.Result> then) {
-    var request = Decoder.TUPLE.decode(post.body(), requestType);
-    requests.add(request);
-    Outside.Result result;
-    if (toBreak > 0) {
-      toBreak--;
-      result = new Outside.Broken("the test broke the connection");
-    } else if (answerer != null) {
-      result = new Outside.Responded(OK, TestCluster.json(answerer.apply(request)));
-    } else {
-      held.add(new Held(request, post.replyToken()));
-      result = new Outside.Responded(ACCEPTED, ByteString.EMPTY);
+    var mishap = mishaps.poll();
+    boolean arrives = !(mishap instanceof Outside.Broken broken && broken.unsent());
+    var request =
+        HttpRequests.decode(name, new HttpRequests.Request(post.http(), post.body()), requestType);
+    if (arrives) {
+      requests.add(request);
+      keys.add(post.idempotencyKey());
     }
+    var result = mishap != null ? mishap : respond(request, post);
     cluster.scheduler().after(1, () -> then.accept(result));
+  }
+
+  /** Says whether the notice is about one of this stub's calls. */
+  boolean receiveCancellation(Outside.Post post, Consumer<Outside.Result> then) {
+    if (!accepted.contains(post.idempotencyKey()) || post.operation().equals(name)) {
+      return false;
+    }
+    cancelled.add(post.replyToken());
+    cluster
+        .scheduler()
+        .after(1, () -> then.accept(new Outside.Responded(NO_CONTENT, ByteString.EMPTY)));
+    return true;
+  }
+
+  private Outside.Result respond(Q request, Outside.Post post) {
+    if (answerer == null) {
+      accepted.add(post.idempotencyKey());
+      held.add(new Held(request, post.replyToken()));
+      return new Outside.Responded(ACCEPTED, ByteString.EMPTY);
+    }
+    var answer = HttpAnswers.encode(answerer.apply(request));
+    return new Outside.Responded(answer.getStatus(), answer.getBody(), answer.getHeadersList());
+  }
+
+  private Stub<Q, A> enqueue(int calls, Outside.Result mishap) {
+    mishaps.addAll(Collections.nCopies(calls, mishap));
+    return this;
   }
 }

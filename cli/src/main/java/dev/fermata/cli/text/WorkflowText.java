@@ -71,7 +71,11 @@ public final class WorkflowText {
             ? ""
             : "\nThis is events %s to %s, of %s. 'fermata replay' runs them all.\n"
                 .formatted(portrait.path("from"), portrait.path("until"), workflow.path("events"));
-    return facts + part + "\n" + portrait(portrait, workflow.path("incidents"), running);
+    return facts
+        + part
+        + "\n"
+        + CallText.section(workflow.path("calls"))
+        + portrait(portrait, workflow.path("incidents"), running);
   }
 
   public static String portrait(JsonNode portrait, JsonNode incidents, boolean running) {
@@ -84,6 +88,10 @@ public final class WorkflowText {
     var reason = status.path("reason");
     return status.path("state").asText()
         + (reason.isTextual() ? " (" + Table.text(reason) + ")" : "")
+        + (status.has("afterCommit")
+            ? ", after-commit calls: %s pending, %s failed"
+                .formatted(status.at("/afterCommit/pending"), status.at("/afterCommit/failed"))
+            : "")
         + (status.path("committing").asBoolean() ? ", committing" : "");
   }
 

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -38,13 +40,27 @@ public final class DeployCommand implements Callable<Integer> {
       description = "Where a service is: http, https, or h2c and h2 for one that speaks HTTP/2.")
   private Map<String, String> services = new LinkedHashMap<>();
 
+  @Option(
+      names = "--limit",
+      paramLabel = "NAME=CALLS",
+      showDefaultValue = Visibility.NEVER,
+      description = "The most calls that the cluster sends a service at once. 0 removes the limit.")
+  private Map<String, Integer> limits = new LinkedHashMap<>();
+
+  @Option(
+      names = "--change-shared",
+      paramLabel = "NAME",
+      showDefaultValue = Visibility.NEVER,
+      description = "Changes this service's address or limit although other programs use it too.")
+  private Set<String> changeShared = new LinkedHashSet<>();
+
   @Override
   public Integer call() throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IOException(jar + " is no file. Name the JAR that 'mvn package' leaves in target.");
     }
     try (var client = cluster.connect()) {
-      var program = client.admin().deploy(Files.readAllBytes(jar), services);
+      var program = client.admin().deploy(Files.readAllBytes(jar), services, limits, changeShared);
       System.out.printf(
           "Deployed %s as %.12s: %s%n",
           jar.getFileName(), program.hash(), String.join(", ", program.types()));

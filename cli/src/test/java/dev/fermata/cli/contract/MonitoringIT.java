@@ -45,6 +45,9 @@ class MonitoringIT {
   @Test
   void everyMetricThatIsChartedOrAlertedOnExists() throws IOException {
     rig.stock("charted");
+    rig.http.put("/v1/workflows/charted", Rig.purchase("charted")).is(202);
+    rig.http.post(rig.partners.approvalPath("charted"), "{'ref': 'boss', 'approved': true}");
+    rig.http.ending("charted");
     var used =
         Pattern.compile("\\b(fermata|jvm|process)_\\w+")
             .matcher(Files.readString(ALERTS) + Files.readString(DASHBOARD))

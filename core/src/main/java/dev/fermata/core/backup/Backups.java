@@ -111,7 +111,9 @@ public final class Backups {
         .setReplicas(view.getReplicasPerShard())
         .setDeployedIn(view.getDeployedIn())
         .putAllTypes(view.getTypesMap())
-        .putAllServices(view.getServicesMap());
+        .putAllServices(view.getServicesMap())
+        .putAllServiceLimits(view.getServiceLimitsMap())
+        .putAllServiceUsers(view.getServiceUsersMap());
   }
 
   private void describe(Manifest.Builder manifest, Position position) {
@@ -123,7 +125,9 @@ public final class Backups {
     var restored =
         Restored.newBuilder()
             .putAllTypes(manifest.getTypesMap())
-            .putAllServices(manifest.getServicesMap());
+            .putAllServices(manifest.getServicesMap())
+            .putAllServiceLimits(manifest.getServiceLimitsMap())
+            .putAllServiceUsers(manifest.getServiceUsersMap());
     await(
         Asks.control(
             router,

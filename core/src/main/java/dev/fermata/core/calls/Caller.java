@@ -172,7 +172,8 @@ public final class Caller {
             token.text(),
             grant.trace,
             intent.getRequest(),
-            patienceMillis(intent));
+            patienceMillis(intent),
+            intent.getHttp());
     inFlight++;
     Consumer<Outside.Result> then =
         result -> {
@@ -234,20 +235,20 @@ public final class Caller {
   private Answer answerOf(Grant grant, Outside.Responded response) {
     var call = grant.intent.getCall();
     int status = response.status();
-    if (status == ACCEPTED) {
+    if (status == ACCEPTED && !grant.intent.getHttp().getAcceptedIsAnswer()) {
       return Answer.newBuilder().setCall(call).setKind(Answer.Kind.ACCEPTED).build();
     }
-    if (Retries.isSuccess(status)) {
-      return answer(call, status, grant.intent.getDetached() ? ByteString.EMPTY : response.body());
+    if (Retries.isSuccess(status) && grant.intent.getDetached()) {
+      return answer(call, status, ByteString.EMPTY);
     }
     var body = response.body();
-    var failure = answer(call, status, body).toBuilder().addAllHeaders(response.headers());
+    var answer = answer(call, status, body).toBuilder().addAllHeaders(response.headers());
     if (Retries.retries(grant.intent, status)) {
       long retryAfter = Retries.retryAfterMillis(response.headers(), loop.wallMillis());
-      failure.setBody(body.substring(0, Math.min(body.size(), MAX_RETRIED_BODY_BYTES)));
-      failure.getAttemptBuilder().setNonce(grant.nonce).setRetryAfterMillis(retryAfter);
+      answer.setBody(body.substring(0, Math.min(body.size(), MAX_RETRIED_BODY_BYTES)));
+      answer.getAttemptBuilder().setNonce(grant.nonce).setRetryAfterMillis(retryAfter);
     }
-    return failure.build();
+    return answer.build();
   }
 
   /** What a service has said, in a response or in a reply of its own. */

@@ -116,7 +116,12 @@ final class Draft {
     boolean inForce =
         deploy.getTypesList().stream()
                 .allMatch(type -> deploy.getProgram().equals(next.getTypesMap().get(type)))
-            && next.getServicesMap().entrySet().containsAll(deploy.getServicesMap().entrySet());
+            && next.getServicesMap().entrySet().containsAll(deploy.getServicesMap().entrySet())
+            && next.getServiceUsersMap()
+                .entrySet()
+                .containsAll(deploy.getServiceUsersMap().entrySet())
+            && deploy.getServiceLimitsMap().entrySet().stream()
+                .allMatch(it -> next.getServiceLimitsOrDefault(it.getKey(), 0) == it.getValue());
     if (inForce) {
       return null;
     }
@@ -124,6 +129,8 @@ final class Draft {
       return "another deploy overtook this one. Deploy again if this one should stand.";
     }
     deploy.getTypesList().forEach(type -> next.putTypes(type, deploy.getProgram()));
+    next.putAllServiceLimits(deploy.getServiceLimitsMap());
+    next.putAllServiceUsers(deploy.getServiceUsersMap());
     next.putAllServices(deploy.getServicesMap()).setDeployedIn(version);
     return null;
   }
@@ -133,6 +140,8 @@ final class Draft {
     if (next.getRestoring()) {
       next.setRestoring(false).setDeployedIn(version);
       next.putAllTypes(restored.getTypesMap()).putAllServices(restored.getServicesMap());
+      next.putAllServiceLimits(restored.getServiceLimitsMap());
+      next.putAllServiceUsers(restored.getServiceUsersMap());
     }
     return next.hasOrigin() ? null : "this cluster was not founded from a backup";
   }

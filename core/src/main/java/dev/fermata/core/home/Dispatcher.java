@@ -385,7 +385,7 @@ final class Dispatcher implements Duty, CallQueue.Listener {
   private int limitOf(String service) {
     int limit = router.view().getServiceLimitsOrDefault(service, 0);
     int shards = Groups.shardCount(router.view());
-    return limit == 0
+    return limit <= 0
         ? MAX_IN_FLIGHT
         : Math.max(1, limit / shards + (shard < limit % shards ? 1 : 0));
   }

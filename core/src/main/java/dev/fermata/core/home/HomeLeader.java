@@ -237,7 +237,14 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private Extracted extract(Extract extract) {
-    return HistoryPages.extract(home.workflows.find(extract.getWorkflow()), extract);
+    var workflow = home.workflows.find(extract.getWorkflow());
+    var extracted = HistoryPages.extract(workflow, extract);
+    if (workflow == null || extract.hasCursor()) {
+      return extracted;
+    }
+    var calls =
+        workflow.calls().reports(UndeliveredCalls.MAX_ROWS).stream().map(dispatcher::explain);
+    return extracted.toBuilder().addAllCalls(calls.toList()).build();
   }
 
   private ListedCalls list(ListCalls asked) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.inspect;
 
+import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.Status;
@@ -18,6 +19,7 @@ public record Dossier(
     Status status,
     boolean committing,
     List<Incident> incidents,
+    List<CallReport> calls,
     @Nullable History history,
     Program program) {
 

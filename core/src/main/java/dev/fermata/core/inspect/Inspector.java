@@ -70,6 +70,7 @@ public final class Inspector {
                         found.getStatus(),
                         found.getCommitting(),
                         found.getIncidentsList(),
+                        found.getCallsList(),
                         history,
                         program))));
   }

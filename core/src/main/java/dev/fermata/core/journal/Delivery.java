@@ -212,7 +212,7 @@ final class Delivery {
     leaveQueue();
     enter(Stage.ACCEPTED, 0);
     if (!detached) {
-      intent = intent.toBuilder().clearRequest().build();
+      intent = intent.toBuilder().clearRequest().clearHttp().build();
     }
   }
 
@@ -301,9 +301,9 @@ final class Delivery {
   /** A closed call keeps its names if it had trouble to show, or if a 202 may yet earn a notice. */
   private void forgetIntent(boolean mayYetBeAccepted) {
     if (mayYetBeAccepted && !intent.getOnCancel().isEmpty()) {
-      intent = intent.toBuilder().clearRequest().build();
+      intent = intent.toBuilder().clearRequest().clearHttp().build();
     } else if (failedAttempts > 0) {
-      intent = intent.toBuilder().clearRequest().clearOnCancel().build();
+      intent = intent.toBuilder().clearRequest().clearHttp().clearOnCancel().build();
     } else {
       intent = Intent.getDefaultInstance();
     }

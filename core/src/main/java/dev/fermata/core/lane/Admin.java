@@ -6,6 +6,7 @@ import dev.fermata.core.control.Asks;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.program.Library;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
@@ -78,6 +79,10 @@ public final class Admin {
   /** Makes a JAR the program for its workflow types, and says where its services are. */
   public void deploy(
       ByteString jar, Map<String, String> services, Consumer<Outcome<Deployed>> then) {
+    deploy(jar, ServiceSettings.of(services), then);
+  }
+
+  public void deploy(ByteString jar, ServiceSettings services, Consumer<Outcome<Deployed>> then) {
     if (jar.size() > MOST_JAR_BYTES) {
       then.accept(invalid("a JAR may have up to " + MOST_JAR_BYTES + " bytes"));
     } else if (!hasJoined()) {

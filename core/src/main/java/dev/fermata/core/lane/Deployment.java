@@ -6,17 +6,19 @@ import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.Library;
 import dev.fermata.core.program.Loading;
 import dev.fermata.core.program.Proofreading;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.program.Upload;
+import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.workflow.Program;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -30,14 +32,14 @@ final class Deployment {
   private final Errands errands;
   private final Library library;
   private final ByteString jar;
-  private final Map<String, String> services;
+  private final ServiceSettings services;
   private final Errands.Errand<Outcome<Admin.Deployed>> errand;
 
   Deployment(
       Errands errands,
       Library library,
       ByteString jar,
-      Map<String, String> services,
+      ServiceSettings services,
       Consumer<Outcome<Admin.Deployed>> then) {
     this.errands = errands;
     this.library = library;
@@ -80,7 +82,7 @@ final class Deployment {
   /** Only now is the view fresh enough to say which services have an address. */
   private void proofread(Program program) {
     var known = errands.router.view().getServicesMap().keySet();
-    var reading = new Proofreading(program, services.keySet(), known);
+    var reading = new Proofreading(program, services.addresses().keySet(), known);
     if (reading.errors().isEmpty()) {
       compare(program, reading);
     } else {
@@ -94,7 +96,7 @@ final class Deployment {
     others.remove(program.hash());
     var missing = new HashSet<>(others);
     Errands.Errand<Boolean> comparing =
-        errands.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, reading.warnings()));
+        errands.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, reading));
     for (var hash : others) {
       library.load(
           hash,
@@ -111,18 +113,30 @@ final class Deployment {
     }
   }
 
-  private void announce(Program program, List<String> warnings) {
+  private void announce(Program program, Proofreading reading) {
     if (errand.hasEnded()) {
       return;
     }
+    // The deploy takes effect only if no other has since this view, so the check cannot be
+    // overtaken.
+    var view = errands.router.view();
+    var conflicts = services.conflicts(view, program.types());
+    if (!conflicts.isEmpty()) {
+      errand.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));
+      return;
+    }
+    var warnings = new ArrayList<>(reading.warnings());
+    warnings.addAll(services.warnings(Groups.shardCount(view)));
     var types = program.types().stream().sorted().toList();
     var deployed = new Admin.Deployed(Jars.name(program.hash()), types, warnings);
     var deploy =
         Deploy.newBuilder()
             .setProgram(program.hash())
             .addAllTypes(types)
-            .putAllServices(services)
-            .setAfter(errands.router.view().getVersion());
+            .putAllServices(services.addresses())
+            .putAllServiceLimits(services.limits())
+            .putAllServiceUsers(services.users(view, program.types(), reading.called()))
+            .setAfter(view.getVersion());
     var request = ControlRequest.newBuilder().setDeploy(deploy);
     errand.atEnd(Asks.control(errands.router, request, answer -> end(answer, deployed))::cancel);
   }

@@ -2,13 +2,14 @@ package dev.fermata.core.port;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.HttpOptions;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The services that programs call. */
 public interface Outside {
   /**
-   * One HTTP POST.
+   * One HTTP request.
    *
    * @param trace a W3C traceparent, or empty
    * @param patienceMillis when to give up on the connection; 0 for never
@@ -22,7 +23,42 @@ public interface Outside {
       String replyToken,
       String trace,
       ByteString body,
-      long patienceMillis) {}
+      long patienceMillis,
+      HttpOptions http) {
+
+    /** A POST of JSON to the operation's name. */
+    public Post(
+        String service,
+        String baseUrl,
+        String operation,
+        String workflow,
+        String idempotencyKey,
+        String replyToken,
+        String trace,
+        ByteString body,
+        long patienceMillis) {
+      this(
+          service,
+          baseUrl,
+          operation,
+          workflow,
+          idempotencyKey,
+          replyToken,
+          trace,
+          body,
+          patienceMillis,
+          HttpOptions.getDefaultInstance());
+    }
+
+    public String method() {
+      return http.getMethod().isEmpty() ? "POST" : http.getMethod();
+    }
+
+    /** The path below the base URL, and the query. */
+    public String target() {
+      return http.getTarget().isEmpty() ? operation : http.getTarget();
+    }
+  }
 
   /** What came of a post. */
   sealed interface Result {}
@@ -30,7 +66,7 @@ public interface Outside {
   /**
    * The service's whole response.
    *
-   * @param headers may be left out of a success
+   * @param headers those of a success are left out unless the request's options ask for them
    */
   record Responded(int status, ByteString body, List<HttpHeader> headers) implements Result {
     public Responded(int status, ByteString body) {

@@ -9,6 +9,7 @@ import dev.fermata.core.workflow.binding.TypeCheck;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,6 +106,11 @@ public final class Proofreading {
 
   private void report(Object where, String role, Optional<String> problem) {
     problem.ifPresent(why -> errors.add("%s: in %s, %s".formatted(where, role, why)));
+  }
+
+  /** The services whose names the program spells out. */
+  public Set<String> called() {
+    return Collections.unmodifiableSet(called);
   }
 
   /** Why the program should not be deployed. */

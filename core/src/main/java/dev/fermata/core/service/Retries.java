@@ -31,6 +31,7 @@ public final class Retries {
   public static boolean retries(Intent intent, int status) {
     var statuses = intent.getRetry().getStatusesList();
     return intent.getKind() == Intent.Kind.KEYED
+        && !isSuccess(status)
         && !isUsedUp(intent, 1)
         && (statuses.isEmpty() ? isTransient(status) : statuses.contains(status));
   }

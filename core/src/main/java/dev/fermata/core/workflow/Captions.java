@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
@@ -29,11 +30,7 @@ final class Captions {
     var at = branch.location().toString();
     return switch (wait) {
       case Wait.Calling(var intent, _) ->
-          new Need(
-              "call",
-              intent.getService() + "/" + intent.getOperation(),
-              clip(intent.getRequest()),
-              at);
+          new Need("call", subject(intent), clip(intent.getRequest()), at);
       case Wait.Matching matching ->
           new Need("match", some(matching.wants(), Captions::want), null, at);
       case Wait.Sleeping(var timer) ->
@@ -78,6 +75,12 @@ final class Captions {
     return text.size() <= MOST_BYTES
         ? text.toStringUtf8()
         : text.substring(0, MOST_BYTES).toStringUtf8() + "…";
+  }
+
+  private static String subject(Intent call) {
+    var http = call.getHttp();
+    var target = http.getTarget().isEmpty() ? call.getOperation() : clip(http.getTargetBytes());
+    return (http.getMethod() + " " + call.getService() + "/" + target).strip();
   }
 
   private static String answer(Answer answer) {

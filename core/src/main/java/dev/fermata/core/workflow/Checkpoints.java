@@ -13,6 +13,9 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.journal.SavedChannels;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Teaches the continuations' codec the interpreter's own objects. Records need no teaching. */
@@ -62,7 +65,12 @@ final class Checkpoints implements HostObjects {
       case Branch branch -> List.of(branch.save());
       case ByteString bytes -> List.of(bytes.toByteArray());
       case CallFailed failed ->
-          List.of(failed.kind(), failed.status(), String.valueOf(failed.getMessage()));
+          List.of(
+              failed.kind(),
+              failed.status(),
+              String.valueOf(failed.getMessage()),
+              flatten(failed.headers()),
+              failed.body());
       case MessageLite message ->
           List.of(MESSAGES.indexOf(message.getDefaultInstanceForType()), message.toByteArray());
       default -> null;
@@ -77,10 +85,26 @@ final class Checkpoints implements HostObjects {
     return switch (parts.getFirst()) {
       case Branch.Saved saved -> Branch.restore(saved);
       case byte[] bytes -> ByteString.copyFrom(bytes);
-      case CallFailed.Kind kind -> new CallFailed(kind, (int) parts.get(1), (String) parts.get(2));
+      case CallFailed.Kind kind -> failure(kind, parts);
       case Integer tag -> message(MESSAGES.get(tag), (byte[]) parts.get(1));
       default -> throw new IllegalArgumentException("it holds an unknown kind of object");
     };
+  }
+
+  private static CallFailed failure(CallFailed.Kind kind, List<?> parts) {
+    var headers = new TreeMap<String, String>();
+    var flat = (List<?>) parts.get(3);
+    for (int i = 0; i < flat.size(); i += 2) {
+      headers.put((String) flat.get(i), (String) flat.get(i + 1));
+    }
+    return new CallFailed(
+        kind, (int) parts.get(1), (String) parts.get(2), headers, (String) parts.get(4));
+  }
+
+  /** Names and values in turn. A map might not be filled yet when its owner is rebuilt. */
+  private static List<String> flatten(Map<String, String> headers) {
+    return List.copyOf(
+        headers.entrySet().stream().flatMap(it -> Stream.of(it.getKey(), it.getValue())).toList());
   }
 
   private static MessageLite message(MessageLite blank, byte[] bytes) {

@@ -118,14 +118,14 @@ final class KnownCalls {
     entry.waiter = waiter;
     entry.intent = intent;
     waiters++;
-    awaitedBytes += intent.getRequest().size();
+    awaitedBytes += bytesOf(intent);
     enqueue(entry);
   }
 
   void detach(ByteString key) {
     var entry = entry(key);
     waiters--;
-    awaitedBytes -= entry.intent == null ? 0 : entry.intent.getRequest().size();
+    awaitedBytes -= entry.intent == null ? 0 : bytesOf(entry.intent);
     entry.waiter = null;
     entry.intent = null;
     if (!entry.recorded) {
@@ -184,6 +184,10 @@ final class KnownCalls {
         abandoned.stream().filter(entry -> entry.answer == null).map(entry -> entry.key).toList();
     abandoned.clear();
     return cancels;
+  }
+
+  private static int bytesOf(Intent intent) {
+    return intent.getRequest().size() + intent.getHttp().getSerializedSize();
   }
 
   private void enqueue(Entry entry) {

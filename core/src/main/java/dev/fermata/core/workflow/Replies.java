@@ -9,10 +9,12 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.core.workflow.binding.Misfit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Turns findings and answers into what the program's waiting call returns or throws. */
 final class Replies {
@@ -35,8 +37,7 @@ final class Replies {
     switch (answer.getKind()) {
       case VALUE -> {
         try {
-          return new Reply.Value(
-              Decoder.ANSWER.decode(answer.getBody(), calling.answerType(), encoding));
+          return new Reply.Value(HttpAnswers.decode(answer, calling.answerType(), encoding));
         } catch (Misfit misfit) {
           kind = CallFailed.Kind.UNREADABLE;
           problem = "was answered, but " + misfit.describe("answer");
@@ -58,7 +59,12 @@ final class Replies {
     var message =
         "The call of " + intent.getService() + "/" + intent.getOperation() + " " + problem;
     int status = kind == CallFailed.Kind.REFUSED ? answer.getStatus() : 0;
-    return new Reply.Failure(new CallFailed(kind, status, message), where.toString());
+    var headers = new TreeMap<String, String>();
+    answer
+        .getHeadersList()
+        .forEach(it -> headers.merge(it.getName(), it.getValue(), (a, b) -> a + ", " + b));
+    var failed = new CallFailed(kind, status, message, headers, answer.getBody().toStringUtf8());
+    return new Reply.Failure(failed, where.toString());
   }
 
   private static Object value(Wait.Matching matching, Finding finding, Encoding encoding) {

@@ -9,6 +9,7 @@ import dev.fermata.api.Retry;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.IntentOrBuilder;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.RetryPolicy;
@@ -17,6 +18,7 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.core.workflow.matching.Want;
 import java.time.Duration;
 import java.util.List;
@@ -75,13 +77,18 @@ final class Requests {
 
   /** All of an intent but its key. */
   static Intent.Builder call(Operation<?, ?> operation, Record request, Encoding encoding) {
+    var _ = name(HttpRequests.withoutPlaceholders(operation.name()));
+    var sent = HttpRequests.encode(operation, request, encoding);
     var intent =
         Intent.newBuilder()
             .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
             .setService(name(operation.service()))
-            .setOperation(name(operation.name()))
-            .setRequest(message(request, encoding))
+            .setOperation(operation.name())
+            .setRequest(message(sent.body()))
             .setTimeoutMillis(millis(operation.timeout()));
+    if (sent.http().getSerializedSize() > 0) {
+      intent.setHttp(sent.http());
+    }
     var options = operation.options();
     if (!options.onCancel().isEmpty()) {
       intent.setOnCancel(name(options.onCancel()));
@@ -89,6 +96,18 @@ final class Requests {
     return options.retry().equals(Retry.standard())
         ? intent
         : intent.setRetry(policy(options.retry()));
+  }
+
+  /** What tells a call from others beside its body. Keys hash this, so it must never change. */
+  static String signature(IntentOrBuilder call) {
+    var text = new StringBuilder(call.getService()).append(' ').append(call.getOperation());
+    var http = call.getHttp();
+    if (!http.getTarget().isEmpty()) {
+      text.append('\n').append(http.getMethod()).append(' ').append(http.getTarget());
+      http.getHeadersList()
+          .forEach(it -> text.append('\n').append(it.getName()).append(": ").append(it.getValue()));
+    }
+    return text.toString();
   }
 
   private static RetryPolicy.Builder policy(Retry retry) {
@@ -116,11 +135,11 @@ final class Requests {
     boolean fits = !name.isEmpty() && name.length() <= MOST_NAME_CHARS && !name.contains("..");
     for (int i = 0; fits && i < name.length(); i++) {
       char c = name.charAt(i);
-      fits = c < 128 && (Character.isLetterOrDigit(c) || "-_./".indexOf(c) >= 0);
+      fits = c < 128 && (Character.isLetterOrDigit(c) || "-_./:".indexOf(c) >= 0);
     }
     if (!fits) {
       throw new IllegalArgumentException(
-          "\"" + name + "\" cannot name a service or an operation. Use letters, digits and -_./");
+          "\"" + name + "\" cannot name a service or an operation. Use letters, digits and -_./:");
     }
     return name;
   }

@@ -273,7 +273,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   }
 
   private Intent withKey(String purpose, Intent.Builder call) {
-    var name = purpose + " " + call.getService() + " " + call.getOperation();
+    var name = purpose + " " + Requests.signature(call);
     return call.setCall(interpreter.nextKey(name, call.getRequest())).build();
   }
 

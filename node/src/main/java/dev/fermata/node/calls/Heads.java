@@ -1,8 +1,6 @@
 package dev.fermata.node.calls;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
-import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.fermata.core.port.Outside.Post;
@@ -13,25 +11,36 @@ import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** What comes before the body in the requests to one service, in both versions of HTTP. */
 final class Heads {
-  private static final AsciiString KEY = AsciiString.of("idempotency-key");
-  private static final AsciiString WORKFLOW = AsciiString.of("fermata-workflow");
-  private static final AsciiString TOKEN = AsciiString.of("fermata-reply-token");
-  private static final AsciiString TRACE = AsciiString.of("traceparent");
+  /** A header's name, as HTTP/1.1 servers are used to it and as HTTP/2 requires it. */
+  private record Name(String spelled, AsciiString lowerCase) {
+    Name(String spelled) {
+      this(spelled, AsciiString.of(spelled.toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  private static final Name KEY = new Name("Idempotency-Key");
+  private static final Name WORKFLOW = new Name("Fermata-Workflow");
+  private static final Name TOKEN = new Name("Fermata-Reply-Token");
+  private static final Name TRACE = new Name("traceparent");
+  private static final Name TYPE = new Name("Content-Type");
+  private static final Name LENGTH = new Name("Content-Length");
+  private static final Name AUTHORIZATION = new Name("Authorization");
+  private static final Set<String> BODILESS = Set.of("GET", "HEAD", "DELETE");
 
   final Target target;
   private final AsciiString scheme;
   private final AsciiString authority;
-  private final String constantText;
-  private final AsciiString[] constantFields;
+  private final List<ServiceHeaders.Header> credentials;
 
   /** Most services have one operation. */
-  private String lastOperation = "";
+  private String lastTarget = "";
 
   private AsciiString lastPath;
 
@@ -39,16 +48,8 @@ final class Heads {
     this.target = target;
     this.scheme = (target.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
     this.authority = AsciiString.of(target.authority());
-    this.lastPath = AsciiString.of(target.pathOf(lastOperation));
-    var text = new StringBuilder("Host: " + authority + "\r\nContent-Type: application/json\r\n");
-    var fields = new ArrayList<>(List.of(CONTENT_TYPE, APPLICATION_JSON));
-    for (var header : credentials) {
-      text.append(header.name()).append(": ").append(header.value()).append("\r\n");
-      fields.add(AsciiString.of(header.name().toLowerCase(Locale.ROOT)));
-      fields.add(AsciiString.of(header.value()));
-    }
-    this.constantText = text.toString();
-    this.constantFields = fields.toArray(AsciiString[]::new);
+    this.credentials = credentials;
+    this.lastPath = AsciiString.of(target.pathOf(lastTarget));
   }
 
   /** Credentials stay out of HPACK's table for secrecy, and the rest since they would churn it. */
@@ -58,51 +59,75 @@ final class Heads {
   }
 
   /** For HTTP/1.1. */
-  byte[] text(Post post) {
-    var trace =
-        post.trace().isEmpty() ? "" : "traceparent: " + Target.printable(post.trace()) + "\r\n";
-    return ("POST "
-            + pathOf(post)
-            + " HTTP/1.1\r\n"
-            + constantText
-            + trace
-            + "Idempotency-Key: "
-            + post.idempotencyKey()
-            + "\r\nFermata-Workflow: "
-            + Target.printable(post.workflow())
-            + "\r\nFermata-Reply-Token: "
-            + post.replyToken()
-            + "\r\nContent-Length: "
-            + post.body().size()
-            + "\r\n\r\n")
-        .getBytes(US_ASCII);
+  byte[] text(Posting posting) {
+    var text = new StringBuilder(320).append(posting.post.method()).append(' ');
+    text.append(pathOf(posting.post).toString())
+        .append(" HTTP/1.1\r\nHost: ")
+        .append(authority.toString());
+    forEachHeader(
+        posting,
+        (name, value) -> text.append("\r\n").append(name.spelled).append(": ").append(value));
+    return text.append("\r\n\r\n").toString().getBytes(US_ASCII);
   }
 
   /** For HTTP/2. */
-  Http2Headers fields(Post post) {
-    int at = constantFields.length;
-    var fields = Arrays.copyOf(constantFields, at + (post.trace().isEmpty() ? 8 : 10));
-    at = put(fields, at, KEY, post.idempotencyKey());
-    at = put(fields, at, WORKFLOW, Target.printable(post.workflow()));
-    at = put(fields, at, TOKEN, post.replyToken());
-    at = put(fields, at, CONTENT_LENGTH, Integer.toString(post.body().size()));
-    if (!post.trace().isEmpty()) {
-      put(fields, at, TRACE, Target.printable(post.trace()));
-    }
+  Http2Headers fields(Posting posting) {
+    var fields = new ArrayList<AsciiString>(16);
+    forEachHeader(
+        posting,
+        (name, value) -> {
+          fields.add(name.lowerCase);
+          fields.add(new AsciiString(value.getBytes(US_ASCII), false));
+        });
     return ReadOnlyHttp2Headers.clientHeaders(
-        false, HttpMethod.POST.asciiName(), pathOf(post), scheme, authority, fields);
+        false,
+        HttpMethod.valueOf(posting.post.method()).asciiName(),
+        pathOf(posting.post),
+        scheme,
+        authority,
+        fields.toArray(AsciiString[]::new));
   }
 
-  private static int put(AsciiString[] fields, int at, AsciiString name, String value) {
-    fields[at] = name;
-    fields[at + 1] = new AsciiString(value.getBytes(US_ASCII), false);
-    return at + 2;
+  /** A header that the node adds as a credential replaces the call's own of that name. */
+  private void forEachHeader(Posting posting, BiConsumer<Name, String> add) {
+    var post = posting.post;
+    boolean typed = false;
+    for (var header : post.http().getHeadersList()) {
+      typed |= CONTENT_TYPE.contentEquals(header.getName());
+      if (!isCredential(header.getName(), posting)) {
+        add.accept(new Name(header.getName()), header.getValue());
+      }
+    }
+    credentials.forEach(header -> add.accept(new Name(header.name()), header.value()));
+    if (posting.accessToken != null) {
+      add.accept(AUTHORIZATION, "Bearer " + posting.accessToken);
+    }
+    if (!post.trace().isEmpty()) {
+      add.accept(TRACE, Target.printable(post.trace()));
+    }
+    // A request for an access token is no call, and has none of these.
+    if (!post.idempotencyKey().isEmpty()) {
+      add.accept(KEY, post.idempotencyKey());
+      add.accept(WORKFLOW, Target.printable(post.workflow()));
+      add.accept(TOKEN, post.replyToken());
+    }
+    if (!typed && !post.body().isEmpty()) {
+      add.accept(TYPE, "application/json");
+    }
+    if (!post.body().isEmpty() || !BODILESS.contains(post.method())) {
+      add.accept(LENGTH, Integer.toString(post.body().size()));
+    }
+  }
+
+  private boolean isCredential(String name, Posting posting) {
+    return (posting.accessToken != null && name.equals("authorization"))
+        || credentials.stream().anyMatch(header -> header.name().equalsIgnoreCase(name));
   }
 
   private AsciiString pathOf(Post post) {
-    if (!post.operation().equals(lastOperation)) {
-      lastOperation = post.operation();
-      lastPath = AsciiString.of(target.pathOf(lastOperation));
+    if (!post.target().equals(lastTarget)) {
+      lastTarget = post.target();
+      lastPath = AsciiString.of(target.pathOf(lastTarget));
     }
     return lastPath;
   }

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One post, from when it waits for a connection until its one result. */
 final class Posting {
@@ -35,11 +36,15 @@ final class Posting {
    * Cookies are credentials, and the rest is about the connection. Neither belongs in a journal.
    */
   private static final Set<String> UNRECORDED =
-      Set.of("set-cookie", "connection", "keep-alive", "transfer-encoding", "content-length");
+      Set.of("set-cookie", "connection", "keep-alive", "transfer-encoding");
 
   final Post post;
   final boolean repeat;
   final Heads heads;
+
+  /** Set before it is sent, if its service uses OAuth. */
+  @Nullable String accessToken;
+
   private final LaneLoop loop;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
@@ -61,6 +66,10 @@ final class Posting {
     this.staleAtMillis = repeat ? loop.millis() + FRESH_MILLIS : Long.MAX_VALUE;
   }
 
+  boolean isHead() {
+    return post.method().equals("HEAD");
+  }
+
   boolean isStale() {
     return loop.millis() > staleAtMillis;
   }
@@ -79,7 +88,7 @@ final class Posting {
   void begin(
       int status,
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
-    if (Retries.isSuccess(status)) {
+    if (Retries.isSuccess(status) && !post.http().getReadsHeaders()) {
       return;
     }
     var kept = new ArrayList<HttpHeader>();

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -33,7 +34,12 @@ final class SerialLine extends Line {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     var decoder =
-        new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(MOST_CHUNK_BYTES));
+        new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(MOST_CHUNK_BYTES)) {
+          @Override
+          protected boolean isContentAlwaysEmpty(HttpMessage response) {
+            return (posting != null && posting.isHead()) || super.isContentAlwaysEmpty(response);
+          }
+        };
     context.pipeline().addBefore(context.name(), null, decoder);
     trustFor(TRUSTED_IDLE_MILLIS);
   }
@@ -56,7 +62,7 @@ final class SerialLine extends Line {
   @Override
   void send(Posting next) {
     posting = next;
-    outbox.buffer().writeBytes(next.heads.text(next.post));
+    outbox.buffer().writeBytes(next.heads.text(next));
     outbox.add(next.post.body());
   }
 

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The credentials that outside services ask for. They come from a file on each node and are added
@@ -13,10 +16,11 @@ import java.util.regex.Pattern;
  * and not to a service's name: deploying that name with another address sends none along.
  */
 public final class ServiceHeaders {
-  public static final ServiceHeaders NONE = new ServiceHeaders(List.of());
+  public static final ServiceHeaders NONE = new ServiceHeaders(List.of(), List.of());
 
   private static final Pattern LINE =
       Pattern.compile("(\\S+)\\s+([A-Za-z0-9_-]+):\\s*([!-~][ -~]*)");
+  private static final Pattern OAUTH = Pattern.compile("(\\S+)\\s+oauth\\s+(\\S+)\\s+(.+)");
   private static final Pattern OURS =
       Pattern.compile(
           "host|connection|transfer-encoding|content-(type|length)|idempotency-key|fermata-.*",
@@ -30,25 +34,48 @@ public final class ServiceHeaders {
   }
 
   private final List<Header> headers;
+  private final List<OAuthClient> clients;
 
-  private ServiceHeaders(List<Header> headers) {
+  private ServiceHeaders(List<Header> headers, List<OAuthClient> clients) {
     this.headers = headers;
+    this.clients = clients;
   }
 
-  /** Reads lines of the form {@code BASE_URL NAME: VALUE}. No error repeats what a line says. */
+  /**
+   * Reads lines of the forms {@code BASE_URL NAME: VALUE} and {@code BASE_URL oauth TOKEN_URL
+   * NAME=VALUE…}. No error repeats what a line says.
+   */
   public static ServiceHeaders read(Path file) throws IOException {
     if (!Files.isReadable(file)) {
       throw new IOException("Cannot read " + file + ". Check --service-headers.");
     }
     var lines = Files.readAllLines(file);
     var headers = new ArrayList<Header>();
+    var clients = new ArrayList<OAuthClient>();
     for (int i = 0; i < lines.size(); i++) {
       var line = lines.get(i).strip();
-      if (!line.isEmpty() && !line.startsWith("#")) {
-        headers.add(parse(line, "Line %d of %s".formatted(i + 1, file)));
+      var where = "Line %d of %s".formatted(i + 1, file);
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      var oauth = OAUTH.matcher(line);
+      if (oauth.matches()) {
+        clients.add(parseClient(oauth, where));
+      } else {
+        headers.add(parse(line, where));
       }
     }
-    return new ServiceHeaders(headers);
+    return new ServiceHeaders(headers, clients);
+  }
+
+  private static OAuthClient parseClient(Matcher parts, String where) throws IOException {
+    try {
+      return OAuthClient.parse(Target.parse(parts.group(1)), parts.group(2), parts.group(3));
+    } catch (IllegalArgumentException _) {
+      throw new IOException(
+          where
+              + " is not of the form 'BASE_URL oauth TOKEN_URL client_id=ID client_secret=SECRET'.");
+    }
   }
 
   private static Header parse(String line, String where) throws IOException {
@@ -68,5 +95,13 @@ public final class ServiceHeaders {
 
   List<Header> of(Target service) {
     return headers.stream().filter(header -> service.liesUnder(header.under())).toList();
+  }
+
+  /** Of several clients, the one for the longest base URL. */
+  @Nullable OAuthClient clientOf(Target service) {
+    return clients.stream()
+        .filter(client -> service.liesUnder(client.under()))
+        .max(Comparator.comparingInt(client -> client.under().path().length()))
+        .orElse(null);
   }
 }

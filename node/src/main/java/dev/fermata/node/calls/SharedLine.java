@@ -92,7 +92,7 @@ final class SharedLine extends Line {
 
   @Override
   void send(Posting posting) {
-    session.ask(new Call(posting), posting.heads.fields(posting.post), posting.post.body());
+    session.ask(new Call(posting), posting.heads.fields(posting), posting.post.body());
   }
 
   @Override
@@ -126,6 +126,9 @@ final class SharedLine extends Line {
       var text = headers.status();
       status = text == null || text.length() != 3 ? -1 : (int) Numerals.parse(text);
       posting.begin(status, headers);
+      if (posting.isHead() || status == 304) {
+        expectNoBody();
+      }
       return status >= 200;
     }
 

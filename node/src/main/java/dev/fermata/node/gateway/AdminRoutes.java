@@ -12,12 +12,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.lane.Admin;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -88,7 +90,17 @@ final class AdminRoutes {
       var _ = Target.parse(baseUrl);
       services.put(service.substring(0, equals), baseUrl);
     }
-    admin.deploy(exchange.body(), services, answering(exchange, AdminRoutes::deployed));
+    var limits = new LinkedHashMap<String, Integer>();
+    for (var limit : exchange.parameters("limit")) {
+      if (!limit.matches("[^=]+=[0-9]{1,7}")) {
+        throw new IllegalArgumentException("'limit' must be of the form NAME=CALLS.");
+      }
+      var pair = limit.split("=", 2);
+      limits.put(pair[0], Integer.parseInt(pair[1]));
+    }
+    var settings =
+        new ServiceSettings(services, limits, Set.copyOf(exchange.parameters("changeShared")));
+    admin.deploy(exchange.body(), settings, answering(exchange, AdminRoutes::deployed));
   }
 
   private static Documents.Fields deployed(Admin.Deployed program) {

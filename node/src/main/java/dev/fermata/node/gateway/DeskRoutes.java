@@ -15,6 +15,7 @@ import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -84,7 +85,12 @@ final class DeskRoutes {
 
   private void reply(Exchange exchange) {
     int status = Parameters.replyStatus(exchange.parameter("status"));
-    if (status == 200) {
+    var format = exchange.parameter("format");
+    if (format != null && !format.equals("text")) {
+      throw new IllegalArgumentException("'format' must be text, or be left out for JSON.");
+    }
+    boolean empty = status == 204 && exchange.body().isEmpty();
+    if (Retries.isSuccess(status) && format == null && !empty) {
       // The first answer stands, so a garbled one must be turned away while it can be put right.
       var _ = Json.parse(exchange.body());
     }

@@ -72,6 +72,7 @@ final class Reports {
             write(json, incident);
           }
           json.writeEndArray();
+          CallRoutes.write(json, "calls", dossier.calls());
           writePortrait(json, dossier, guard);
         });
   }

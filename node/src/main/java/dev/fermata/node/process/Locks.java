@@ -30,7 +30,9 @@ final class Locks {
   @Option(
       names = "--service-headers",
       paramLabel = "FILE",
-      description = "Credentials for outside services, as lines of 'BASE_URL NAME: VALUE'.")
+      description =
+          "Credentials for outside services, as lines of 'BASE_URL NAME: VALUE' or 'BASE_URL oauth"
+              + " TOKEN_URL client_id=ID client_secret=SECRET'.")
   private @Nullable Path serviceHeaders;
 
   String scheme() {

@@ -48,10 +48,12 @@ final class Metrics implements Monitor {
   private final Map<Integer, Census> censuses = new ConcurrentHashMap<>();
   private final Map<Integer, List<Gauge>> shards = new ConcurrentHashMap<>();
   private final Map<List<String>, Counter> refusals = new ConcurrentHashMap<>();
+  private final ServiceMetrics services;
   private volatile boolean ready;
 
   Metrics(MeterRegistry registry) {
     this.registry = registry;
+    services = new ServiceMetrics(registry, censuses.values());
     answerToAck =
         Timer.builder("fermata.answer.to.ack")
             .description("From the arrival of a workflow's last answer at any node to its commit")
@@ -169,8 +171,14 @@ final class Metrics implements Monitor {
   }
 
   @Override
+  public void attempted(String service, Attempted outcome) {
+    services.attempted(service, outcome);
+  }
+
+  @Override
   public void leading(int shard, Census census) {
     censuses.put(shard, census);
+    services.counted(census);
     shards.computeIfAbsent(shard, this::gauges);
   }
 

@@ -4,6 +4,7 @@
 // fills the element in and says after how many milliseconds it would like to be called again.
 
 import { Unauthorized, useToken } from './api.js';
+import { callsPage } from './calls.js';
 import { clusterPage } from './cluster.js';
 import { card, field, form, h } from './dom.js';
 import { tuplesPage } from './tuples.js';
@@ -14,6 +15,7 @@ const PAGES = new Map([
   ['cluster', clusterPage],
   ['workflows', workflowsPage],
   ['workflow', workflowPage],
+  ['calls', callsPage],
   ['tuples', tuplesPage],
 ]);
 const RETRY_MILLIS = 2000;

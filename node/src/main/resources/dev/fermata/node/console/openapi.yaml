@@ -156,6 +156,10 @@ paths:
           in: query
           description: Any but 2xx records a failure, which is never retried. 202 is refused.
           schema: { type: integer, minimum: 200, maximum: 599, default: 200 }
+        - name: format
+          in: query
+          description: Without this, a success must be JSON, or be empty with the status 204.
+          schema: { type: string, enum: [text] }
       requestBody:
         content:
           application/json: { schema: {} }
@@ -341,6 +345,14 @@ paths:
         - name: service
           in: query
           description: NAME=BASE_URL
+          schema: { type: array, items: { type: string } }
+        - name: limit
+          in: query
+          description: NAME=CALLS, the most calls that the cluster sends a service at once. 0 removes it.
+          schema: { type: array, items: { type: string } }
+        - name: changeShared
+          in: query
+          description: A service that may be changed although other programs use it. Otherwise that is 409.
           schema: { type: array, items: { type: string } }
       requestBody:
         required: true
@@ -618,6 +630,9 @@ components:
                   rewinds: { type: integer }
                   undone: { type: integer }
                   worker: { type: string }
+            calls:
+              $ref: '#/components/schemas/Calls'
+              description: Its open calls and those that had failed attempts, up to 250.
             portrait: { $ref: '#/components/schemas/Portrait' }
             replayStopped:
               type: string

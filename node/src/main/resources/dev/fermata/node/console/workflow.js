@@ -1,18 +1,19 @@
 // One workflow: its branches, what they wait for, what it has staged, and its journal.
 
 import { ask, get } from './api.js';
+import { callTable } from './calls.js';
 import { badge, card, code, count, div, h, link, note, span, table, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
 const MOST_INDENTS = 6;
 
 export function workflowPage({ id = '' }) {
-  const element = view((workflow) => [summary(workflow, cancel), details(workflow)]);
+  const element = view((workflow) => [summary(workflow, cancel), calls(workflow, refresh), details(workflow)]);
 
   async function refresh() {
     const workflow = await get(`/v1/inspections/${encodeURIComponent(id)}`);
     element.show(workflow);
-    return workflow.state === 'running' ? REFRESH_MILLIS : 0;
+    return workflow.state === 'running' || workflow.afterCommit ? REFRESH_MILLIS : 0;
   }
 
   function cancel() {
@@ -45,6 +46,10 @@ function summary(workflow, cancel) {
     h('dl', {}, Object.entries(facts).filter(([, value]) => value != null)
       .map(([name, value]) => h('div', {}, h('dt', {}, name), h('dd', {}, value)))),
     [workflow.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)));
+}
+
+function calls(workflow, refresh) {
+  return workflow.calls.length > 0 && card('Calls that are open, or had failed attempts', callTable(workflow.calls, refresh));
 }
 
 function details({ portrait, replayStopped, state, events, incidents, input, result }) {
@@ -106,7 +111,7 @@ function journal(entries, incidents) {
   const rows = [...incidents, ...entries].sort((a, b) => a.event - b.event).map((row) => (row.need
     ? [row.event, row.branch || 'main', [describe(row.need), row.outcome && div('note', code(row.outcome))], span('note', code(row.need.at))]
     : h('tr', { className: 'incident' }, h('td', { colSpan: 4 }, incident(row)))));
-  return card('Journal', rows.length > 0 ? table(['Event#', 'Branch', 'What', 'At'], rows) : note('Nothing has happened yet.'));
+  return card('Journal', rows.length > 0 ? table(['Event#', 'Branch', 'What', 'At'], rows) : note('No wait has ended yet.'));
 }
 
 function incident({ resumes, rewinds, undone, worker }) {

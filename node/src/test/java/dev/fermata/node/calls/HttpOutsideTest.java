@@ -8,6 +8,7 @@ import dev.fermata.core.port.Outside.Broken;
 import dev.fermata.core.port.Outside.Post;
 import dev.fermata.core.port.Outside.Responded;
 import dev.fermata.core.port.Outside.Result;
+import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.vertx.core.Vertx;
@@ -61,6 +62,8 @@ class HttpOutsideTest {
     var response = request.response();
     switch (request.path().substring("/base/".length())) {
       case "echo" -> response.end(body);
+      case "sized" ->
+          response.putHeader("content-length", "100").putHeader("set-cookie", "a=b").end();
       case "last" -> response.putHeader("connection", "close").end(body);
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[Posting.MOST_ANSWER_BYTES + 1]));
@@ -117,6 +120,45 @@ class HttpOutsideTest {
     assertThat(call(scheme, "cut")).isInstanceOf(Broken.class);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
     assertThat(seen).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aHeadGetsNoBodyAndLeavesItsConnectionUsable(String scheme) {
+    var http =
+        HttpOptions.newBuilder().setMethod("HEAD").setTarget("sized?a=1").setReadsHeaders(true);
+    http.addHeadersBuilder().setName("x-own").setValue("1");
+    var post =
+        new Post(
+            "service",
+            url(scheme),
+            "",
+            "po",
+            "key",
+            "token",
+            "",
+            ByteString.EMPTY,
+            0,
+            http.build());
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, result::complete));
+
+    assertThat(((Responded) result.join()).headers())
+        .extracting(it -> it.getName())
+        .containsExactly("content-length");
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(seen.getFirst().query()).isEqualTo("a=1");
+    assertThat(seen.getFirst().getHeader("x-own")).isEqualTo("1");
+    assertThat(seen.getFirst().getHeader("content-type")).isNull();
+    assertThat(seen.getLast().connection()).isSameAs(seen.getFirst().connection());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void onlyACallThatGotNoConnectionIsUnsent(String scheme) {
+    assertThat(((Broken) call("dead", scheme + "://127.0.0.1:1", "echo", 0).join()).unsent())
+        .isTrue();
+    assertThat(((Broken) call(scheme, "drop")).unsent()).isFalse();
   }
 
   @Test

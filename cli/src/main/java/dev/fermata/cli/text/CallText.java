@@ -1,0 +1,37 @@
+package dev.fermata.cli.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** Outside calls, with their attempts. */
+public final class CallText {
+  private CallText() {}
+
+  /** Those of several workflows. */
+  public static String list(JsonNode calls) {
+    var table = new Table("WORKFLOW", "CALL", "KEY", "STATE", "FAILED", "NEXT TRY", "LAST ERROR");
+    calls.forEach(call -> add(table, call.path("workflow"), name(call), call));
+    return table.toString();
+  }
+
+  /** Those of one workflow, and an empty line; nothing if it has none. */
+  static String section(JsonNode calls) {
+    var table = new Table("CALL", "KIND", "KEY", "STATE", "FAILED", "NEXT TRY", "LAST ERROR");
+    calls.forEach(call -> add(table, name(call), call.path("kind"), call));
+    return calls.isEmpty() ? "" : table + "\n";
+  }
+
+  private static void add(Table table, Object first, Object second, JsonNode call) {
+    table.add(
+        first,
+        second,
+        call.path("key"),
+        call.path("state"),
+        call.path("failedAttempts"),
+        call.path("nextTry"),
+        call.path("lastError"));
+  }
+
+  private static String name(JsonNode call) {
+    return call.path("service").asText() + "/" + call.path("operation").asText();
+  }
+}

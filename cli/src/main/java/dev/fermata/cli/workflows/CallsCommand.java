@@ -1,0 +1,221 @@
+package dev.fermata.cli.workflows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.CallText;
+import dev.fermata.client.Client;
+import dev.fermata.client.RefusedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "calls",
+    description = "Lists the after-commit calls and cancellation notices that are not delivered.",
+    footer = {"%nExample:", "  fermata calls --state failed --service shipper"})
+public final class CallsCommand implements Callable<Integer> {
+  private static final int AT_ONCE = 32;
+
+  private record Listed(String workflow, String key) {}
+
+  @Option(names = "--state", description = "pending or failed.")
+  private @Nullable String state;
+
+  @Option(names = "--service", description = "Only those of this service.")
+  private @Nullable String service;
+
+  @Option(names = "--limit", description = "How many at most.")
+  private int limit = 100;
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() {
+    try (var client = cluster.connect()) {
+      var found = new ArrayList<JsonNode>();
+      try {
+        forEachPage(
+            client,
+            state,
+            service,
+            page -> {
+              found.addAll(page);
+              return found.size() <= limit;
+            });
+      } finally {
+        output.print(found.stream().limit(limit).toList(), CallText::list);
+      }
+      if (found.size() > limit) {
+        Output.tell("There are more. Raise --limit, or give a --service.");
+      }
+    }
+    return 0;
+  }
+
+  /** Goes on while the reader says so, and fails at the end if a shard was left out. */
+  private static void forEachPage(
+      Client client,
+      @Nullable String state,
+      @Nullable String service,
+      Predicate<List<JsonNode>> reader) {
+    var silent = new TreeSet<Integer>();
+    for (var after = ""; after != null; ) {
+      var page = client.calls(state, service, after);
+      page.path("silent").forEach(shard -> silent.add(shard.asInt()));
+      after =
+          reader.test(page.path("calls").valueStream().toList())
+              ? page.path("next").textValue()
+              : null;
+    }
+    if (!silent.isEmpty()) {
+      throw new IllegalStateException(
+          "Shards "
+              + silent
+              + " did not answer, so their calls are left out. 'fermata status' says why.");
+    }
+  }
+
+  /** What resending and discarding have in common: the choice of calls. */
+  abstract static class Resolving implements Callable<Integer> {
+    @Parameters(
+        paramLabel = "ID",
+        arity = "0..*",
+        showDefaultValue = Visibility.NEVER,
+        description = "The workflows whose calls are meant.")
+    private List<String> ids = new ArrayList<>();
+
+    @Option(
+        names = "--key",
+        description = "Only the call with this key, as 'fermata calls' shows it.")
+    private @Nullable String key;
+
+    @Option(names = "--all", description = "In place of ids: all calls that have failed.")
+    private boolean all;
+
+    @Option(names = "--service", description = "With --all: only those of this service.")
+    private @Nullable String service;
+
+    @Mixin private ClusterUrls cluster = new ClusterUrls();
+
+    abstract void resolve(Client client, String id, @Nullable String key);
+
+    abstract String verb();
+
+    String state() {
+      return "failed";
+    }
+
+    @Override
+    public Integer call() {
+      if (all != ids.isEmpty() || (all && key != null) || (!all && service != null)) {
+        throw new IllegalArgumentException(
+            "Give either ids, perhaps with --key, or --all, perhaps with --service.");
+      }
+      try (var client = cluster.connect()) {
+        for (var id : ids) {
+          resolve(client, id, key);
+          System.out.printf("%s the calls of %s.%n", verb(), id);
+        }
+        if (all) {
+          resolveAll(client);
+        }
+      }
+      return 0;
+    }
+
+    /** Lists them first, since a call that fails again would otherwise be met again and again. */
+    private void resolveAll(Client client) {
+      var calls = new ArrayList<Listed>();
+      forEachPage(
+          client,
+          state(),
+          service,
+          page -> {
+            page.forEach(
+                it -> calls.add(new Listed(it.path("workflow").asText(), it.path("key").asText())));
+            return true;
+          });
+      long resolved =
+          calls.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      AT_ONCE, call -> resolveIfStillThere(client, call.workflow, call.key)))
+              .filter(done -> done)
+              .count();
+      System.out.printf("%s %,d calls.%n", verb(), resolved);
+    }
+
+    private boolean resolveIfStillThere(Client client, String id, String callKey) {
+      try {
+        resolve(client, id, callKey);
+        return true;
+      } catch (RefusedException refused) {
+        if (refused.status() != 404) {
+          throw refused;
+        }
+        return false;
+      }
+    }
+  }
+
+  @Command(
+      name = "resend",
+      description = "Sends after-commit calls that have failed again, under the same keys.",
+      footer = {
+        "%nExamples:",
+        "  fermata resend po-17",
+        "  fermata resend --all --service shipper"
+      })
+  public static final class Resend extends Resolving {
+    @Override
+    void resolve(Client client, String id, @Nullable String key) {
+      client.admin().resendCalls(id, key);
+    }
+
+    @Override
+    String verb() {
+      return "Resent";
+    }
+  }
+
+  @Command(
+      name = "discard",
+      description = "Gives up after-commit calls for good. Each is logged by its home's leader.",
+      footer = {
+        "%nExamples:",
+        "  fermata discard po-17",
+        "  fermata discard --all --pending --service fax"
+      })
+  public static final class Discard extends Resolving {
+    @Option(
+        names = "--pending",
+        description = "With --all: those that are pending, in place of the failed.")
+    private boolean pending;
+
+    @Override
+    void resolve(Client client, String id, @Nullable String key) {
+      client.admin().discardCalls(id, key);
+    }
+
+    @Override
+    String verb() {
+      return "Discarded";
+    }
+
+    @Override
+    String state() {
+      return pending ? "pending" : "failed";
+    }
+  }
+}

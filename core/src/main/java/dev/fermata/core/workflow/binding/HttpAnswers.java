@@ -1,0 +1,92 @@
+package dev.fermata.core.workflow.binding;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.workflow.binding.HttpShape.Place;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Builds an answer's record from the status, the headers and the body of a success. */
+public final class HttpAnswers {
+  private static final int OK = 200;
+
+  private HttpAnswers() {}
+
+  /**
+   * Throws a {@link Misfit}. An empty body counts as {@code {}}, and the body is not read at all if
+   * no component comes from it.
+   */
+  public static Object decode(Answer answer, Class<?> type, Encoding encoding) {
+    var shape = HttpShape.of(type);
+    boolean hasFields = Shape.of(type).components.size() > shape.parts().size();
+    // Workflows of the first encoding were told that such a 200 is unreadable, and must replay so.
+    boolean strict = encoding == Encoding.V0 && answer.getStatus() == 0;
+    if (shape.parts().isEmpty() && (strict || (hasFields && !answer.getBody().isEmpty()))) {
+      return Decoder.ANSWER.decode(answer.getBody(), type, encoding);
+    }
+    var fields = new TreeMap<String, Json>();
+    if (hasFields && !answer.getBody().isEmpty()) {
+      if (!(parse(answer.getBody()) instanceof Json.Fields(var given))) {
+        throw new Misfit("must be an object");
+      }
+      fields.putAll(given);
+    }
+    int status = answer.getStatus() == 0 ? OK : answer.getStatus();
+    for (var part : shape.parts()) {
+      var value = value(part, status, answer.getHeadersList(), answer.getBody());
+      fields.put(part.component().name(encoding), value);
+    }
+    return Decoder.ANSWER.decode(new Json.Fields(fields), JsonType.of(type), encoding);
+  }
+
+  /** The reverse of {@link #decode}, for stubs. Its status is always set. */
+  public static Answer encode(Record record) {
+    var fields = new TreeMap<>(((Json.Fields) Json.parse(Encoder.encode(record))).fields());
+    var shape = HttpShape.of(record.getClass());
+    var answer = Answer.newBuilder().setStatus(OK);
+    for (var part : shape.parts()) {
+      var value = Objects.requireNonNull(fields.remove(part.component().jsonName()));
+      switch (part.place()) {
+        case STATUS -> answer.setStatus(((Json.Decimal) value).value().intValue());
+        case HEADER ->
+            HttpShape.texts(value, part.name())
+                .forEach(text -> answer.addHeadersBuilder().setName(part.name()).setValue(text));
+        case BODY ->
+            answer.setBody(
+                part.isText()
+                    ? ByteString.copyFromUtf8(String.join("", HttpShape.texts(value, "A body")))
+                    : value.withScale());
+        case QUERY -> {}
+      }
+    }
+    return (shape.has(Place.BODY) ? answer : answer.setBody(new Json.Fields(fields).withScale()))
+        .build();
+  }
+
+  static Json value(HttpShape.Part part, int status, List<HttpHeader> headers, ByteString body) {
+    var type = part.component().type();
+    return switch (part.place()) {
+      case STATUS -> HttpShape.value(List.of(Integer.toString(status)), type);
+      case HEADER -> {
+        var named = headers.stream().filter(header -> header.getName().equals(part.name()));
+        yield HttpShape.value(named.map(HttpHeader::getValue).toList(), type);
+      }
+      case BODY ->
+          part.isText()
+              ? new Json.Text(body.toStringUtf8())
+              : body.isEmpty() ? HttpShape.value(List.of(), type) : parse(body);
+      case QUERY -> Json.Literal.NULL;
+    };
+  }
+
+  private static Json parse(ByteString body) {
+    try {
+      return Json.parse(body);
+    } catch (Json.Malformed e) {
+      throw new Misfit("is not JSON. " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.fermata.node.calls;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Outside;
+import dev.fermata.core.tuple.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's access token for one OAuth client. It is fetched when a call needs it, and renewed in
+ * the background once half of its life has passed. It is only ever in memory.
+ */
+final class AccessTokens {
+  private static final int UNAUTHORIZED = 401;
+  private static final int MAX_WAITING = 100_000;
+
+  /** For a server that does not say. */
+  private static final long USUAL_LIFE_SECONDS = 300;
+
+  private static final long MAX_LIFE_SECONDS = 86_400;
+
+  /** So that many calls do not become many requests to a server that is failing. */
+  private static final long PAUSE_AFTER_FAILURE_MILLIS = 1_000;
+
+  private record Waiter(Consumer<String> granted, Consumer<String> failed) {}
+
+  private final OAuthClient client;
+  private final Loop loop;
+  private final Outside server;
+  private List<Waiter> waiting = new ArrayList<>();
+  private @Nullable String token;
+  private long expiresAt;
+  private long nextFetchAt = Long.MIN_VALUE;
+  private boolean fetching;
+  private String lastError = "";
+
+  AccessTokens(OAuthClient client, Loop loop, Outside server) {
+    this.client = client;
+    this.loop = loop;
+    this.server = server;
+  }
+
+  /** Calls back with a token, or with why there is none. No such text holds a secret. */
+  void authorize(Consumer<String> granted, Consumer<String> failed) {
+    if (!fetching && loop.millis() >= nextFetchAt) {
+      fetching = true;
+      long askedAt = loop.millis();
+      server.send(client.tokenRequest(), result -> onFetched(askedAt, result));
+    }
+    if (token != null && loop.millis() < expiresAt) {
+      granted.accept(token);
+    } else if (fetching && waiting.size() < MAX_WAITING) {
+      waiting.add(new Waiter(granted, failed));
+    } else {
+      failed.accept(fetching ? "too many calls wait for one" : lastError);
+    }
+  }
+
+  /** Passes a call's result on. A 401 drops the token, but never sends the call again. */
+  void observe(String used, Outside.Result result, Consumer<Outside.Result> then) {
+    if (result instanceof Outside.Responded response
+        && response.status() == UNAUTHORIZED
+        && used.equals(token)) {
+      token = null;
+      nextFetchAt = Long.MIN_VALUE;
+    }
+    then.accept(result);
+  }
+
+  private void onFetched(long askedAt, Outside.Result result) {
+    fetching = false;
+    var fresh = result instanceof Outside.Responded response ? read(askedAt, response) : null;
+    if (result instanceof Outside.Broken broken) {
+      lastError = client + ": " + broken.why();
+    }
+    if (fresh == null) {
+      nextFetchAt = loop.millis() + PAUSE_AFTER_FAILURE_MILLIS;
+    }
+    var served = waiting;
+    waiting = new ArrayList<>();
+    for (var waiter : served) {
+      if (fresh == null) {
+        waiter.failed.accept(lastError);
+      } else {
+        waiter.granted.accept(fresh);
+      }
+    }
+  }
+
+  private @Nullable String read(long askedAt, Outside.Responded response) {
+    var json = parse(response);
+    if (response.status() / 100 != 2
+        || !(json.at(List.of("access_token")) instanceof Json.Text(var text))
+        || !text.matches("[!-~]{1,16384}")) {
+      // Only the standard's error code is repeated, since the rest of the body may be anything.
+      var code =
+          json.at(List.of("error")) instanceof Json.Text(var it) && it.matches("[a-z_]{1,40}")
+              ? it
+              : "no token";
+      lastError = "%s answered %d (%s)".formatted(client, response.status(), code);
+      return null;
+    }
+    long lifeMillis = 1_000 * Math.clamp(lifeSeconds(json), 1, MAX_LIFE_SECONDS);
+    token = text;
+    nextFetchAt = askedAt + lifeMillis / 2;
+    expiresAt = askedAt + lifeMillis * 9 / 10;
+    return text;
+  }
+
+  private static long lifeSeconds(Json response) {
+    return switch (response.at(List.of("expires_in"))) {
+      case Json.Decimal(var seconds) -> seconds.longValue();
+      case Json.Text(var seconds) when seconds.matches("[0-9]{1,9}") -> Long.parseLong(seconds);
+      case null, default -> USUAL_LIFE_SECONDS;
+    };
+  }
+
+  private static Json parse(Outside.Responded response) {
+    try {
+      return Json.parse(response.body());
+    } catch (Json.Malformed _) {
+      return Json.Literal.NULL;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.fermata.node.process;
+
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.ServiceCensus;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Outside calls by service, as the shards that this node leads count them. */
+final class ServiceMetrics {
+  /** A program may compute the names of services, so any further ones share one label. */
+  private static final int MAX_SERVICES = 200;
+
+  private static final String OTHERS = "(others)";
+
+  private final MeterRegistry registry;
+  private final Collection<Census> censuses;
+
+  /** For each label, a counter for each outcome. */
+  private final Map<String, List<Counter>> attempts = new ConcurrentHashMap<>();
+
+  /** {@code censuses} is a live view. */
+  ServiceMetrics(MeterRegistry registry, Collection<Census> censuses) {
+    this.registry = registry;
+    this.censuses = censuses;
+  }
+
+  void attempted(String service, Monitor.Attempted outcome) {
+    metersOf(service).get(outcome.ordinal()).increment();
+  }
+
+  void counted(Census census) {
+    census.getServicesList().forEach(service -> metersOf(service.getService()));
+  }
+
+  private List<Counter> metersOf(String service) {
+    var known = attempts.get(service);
+    return known != null ? known : attempts.computeIfAbsent(labelOf(service), this::register);
+  }
+
+  private String labelOf(String service) {
+    return attempts.containsKey(service) || attempts.size() < MAX_SERVICES ? service : OTHERS;
+  }
+
+  private List<Counter> register(String label) {
+    calls(label, "in_flight", ServiceCensus::getInFlight);
+    calls(label, "waiting", ServiceCensus::getWaiting);
+    calls(label, "pending", ServiceCensus::getPending);
+    calls(label, "failed", ServiceCensus::getFailed);
+    Gauge.builder("fermata.service.backing.off", () -> sum(label, it -> it.getBackingOff() ? 1 : 0))
+        .description("Shards that hold this service's calls back, since it keeps failing")
+        .tag("service", label)
+        .register(registry);
+    return Stream.of(Monitor.Attempted.values())
+        .map(
+            outcome ->
+                Counter.builder("fermata.service.attempts")
+                    .description("Attempts at outside calls that have ended")
+                    .tags("service", label, "outcome", outcome.name().toLowerCase(Locale.ROOT))
+                    .register(registry))
+        .toList();
+  }
+
+  private void calls(String label, String state, ToLongFunction<ServiceCensus> count) {
+    Gauge.builder("fermata.service.calls", () -> sum(label, count))
+        .description(
+            "Calls being sent, those that branches wait for, and undelivered after-commit ones")
+        .tags("service", label, "state", state)
+        .register(registry);
+  }
+
+  private long sum(String label, ToLongFunction<ServiceCensus> count) {
+    return censuses.stream()
+        .flatMap(census -> census.getServicesList().stream())
+        .filter(service -> labelOf(service.getService()).equals(label))
+        .mapToLong(count)
+        .sum();
+  }
+}

@@ -1,0 +1,56 @@
+// Outside calls with their attempts: those of one workflow, and all that are not delivered.
+
+import { ask, get } from './api.js';
+import { address, badge, card, code, div, field, form, h, link, note, silence, span, table, view } from './dom.js';
+
+const REFRESH_MILLIS = 2000;
+const STATES = ['pending', 'failed'];
+
+export function callsPage(filter) {
+  const results = view((page) => [
+    silence(page.silent),
+    page.calls.length > 0 ? callTable(page.calls, refresh, true) : note('There are none.'),
+    page.next && link('calls', { ...filter, after: page.next }, 'Next page'),
+  ]);
+
+  async function refresh() {
+    results.show(await get(`/v1/calls?${new URLSearchParams(filter)}`));
+    return REFRESH_MILLIS;
+  }
+
+  const states = ['', ...STATES].map((value) => h('option', { value, selected: value === filter.state }, value || 'any'));
+  return {
+    element: card('After-commit calls and cancellation notices that are not delivered',
+      form((given) => (location.hash = address('calls', given)),
+        field('State', h('select', { name: 'state' }, states)),
+        field('Service', h('input', { name: 'service', value: filter.service ?? '' })),
+        h('button', {}, 'Show')),
+      results),
+    refresh,
+  };
+}
+
+export function callTable(calls, refresh, withWorkflow = false) {
+  const rows = calls.map((call) => [
+    ...(withWorkflow ? [link('workflow', { id: call.workflow }, call.workflow)] : []),
+    [`${call.service}/${call.operation}`, div('note', code(call.key))],
+    span('note whole', call.kind),
+    badge(call.state),
+    call.failedAttempts,
+    call.lastError && code(call.lastError),
+    call.nextTry && span('whole', new Date(call.nextTry).toLocaleTimeString()),
+    actions(call, refresh),
+  ]);
+  const headings = ['Call and key', 'Kind', 'State', 'Failed attempts#', 'Last error', 'Next try', ''];
+  return table(withWorkflow ? ['Workflow', ...headings] : headings, rows);
+}
+
+function actions({ workflow, key, kind, state, service }, refresh) {
+  const send = (method) => ask(method, `/v1/admin/calls/${encodeURIComponent(workflow)}?${new URLSearchParams({ key })}`)
+    .then(refresh).catch((failure) => alert(failure.message));
+  const discard = () => confirm(`Discard this call? ${service} will never get it.`) && send('DELETE');
+  const isOwed = ['after-commit', 'cancellation'].includes(kind) && ['waiting', 'sending', 'failed'].includes(state);
+  return isOwed && div('actions',
+    state === 'failed' && h('button', { className: 'plain', onclick: () => send('POST') }, 'Resend'),
+    h('button', { className: 'danger', onclick: discard }, 'Discard'));
+}
