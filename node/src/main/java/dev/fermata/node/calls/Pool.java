@@ -132,7 +132,8 @@ final class Pool implements Dialler.Listener, Line.Keeper {
   private void failOne(String why) {
     var posting = (waiting.isEmpty() ? repeats : waiting).poll();
     if (posting != null) {
-      posting.fail("could not connect: " + why);
+      // Netty begins with the name and the number of the system call, which help nobody.
+      posting.fail("could not connect: " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
     }
     dispatchSoon();
   }

@@ -77,9 +77,8 @@ public final class Models {
     private static void judgeAnswer(Case ended, String key, String ref) {
       var calls = about(ended, "once", key);
       boolean mishandled =
-          calls.stream()
-              .map(Event.Call::handling)
-              .anyMatch(how -> how == Event.Handling.FAILED || how == Event.Handling.DROPPED);
+          ended.mayHaveFailed("once", key, 1)
+              || calls.stream().anyMatch(call -> call.handling() == Event.Handling.DROPPED);
       boolean confirmed = calls.stream().anyMatch(call -> ended.confirmedAt(call).isPresent());
       if (!ref.isEmpty()) {
         var _ = ended.used("once", ref);
