@@ -126,6 +126,7 @@ We took the class beneath `Http2FrameCodec`, which has the same guards. It makes
   client that gives up a few hundred long waits.
 - **A request that stalls** for 20 s, in its head or its body, is ended, with a 408 if its head has come. Each byte of a body earns it a millisecond.
 - **Unread responses** were bounded for each connection, but not for all together. They now share one limit on a lane, and the connections that hold most are closed.
-- Netty answers a new stream whose id is below the last with a reset, where RFC 9113 asks for the end of the connection.
+- Netty answers a new stream whose id is below the last with a reset, where RFC 9113 asks for the end of the connection. To headers
+  after the end of a request it gives another error code than the RFC's.
 
 Vert.x left the node at the same time. It had only lent its event loops, its choice of epoll and its resolver, all through internal classes.
