@@ -58,6 +58,23 @@ groups:
           summary: More attempts meet a conflict than workflows end.
           description: "'fermata status' shows the hottest channels."
 
+      - alert: FermataWorkflowsPaused
+        expr: sum(fermata_shard_paused) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} workflows are paused, and wait for a person."
+          description: "'fermata list --paused' shows them. Migrate, resume or cancel each."
+
+      - alert: FermataMalformedTuples
+        expr: >-
+          sum by (channel) (increase(fermata_tuples_malformed_total[15m])) > 0
+          or sum by (channel) (fermata_tuples_malformed_total unless fermata_tuples_malformed_total offset 15m) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Workflows pass over malformed tuples on {{ $labels.channel }}."
+          description: The nodes' logs show the tuples. Take them out, and fix whatever puts them.
+
       - alert: FermataFewDescriptorsLeft
         expr: process_files_open_files{job="fermata"} / process_files_max_files > 0.8
         for: 5m

@@ -19,14 +19,18 @@ import dev.fermata.cli.proving.DemoCommand;
 import dev.fermata.cli.proving.LoadCommand;
 import dev.fermata.cli.proving.SimulateCommand;
 import dev.fermata.cli.proving.StubsCommand;
+import dev.fermata.cli.workflows.AnswerCommand;
 import dev.fermata.cli.workflows.CallsCommand;
 import dev.fermata.cli.workflows.CancelCommand;
 import dev.fermata.cli.workflows.DeployCommand;
 import dev.fermata.cli.workflows.ListCommand;
+import dev.fermata.cli.workflows.MigrateCommand;
 import dev.fermata.cli.workflows.NewCommand;
+import dev.fermata.cli.workflows.PauseCommand;
 import dev.fermata.cli.workflows.PutCommand;
 import dev.fermata.cli.workflows.ReadCommand;
 import dev.fermata.cli.workflows.ReplayCommand;
+import dev.fermata.cli.workflows.ResumeCommand;
 import dev.fermata.cli.workflows.ShowCommand;
 import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;
@@ -59,6 +63,10 @@ import picocli.CommandLine.ScopeType;
       StartCommand.class,
       ListCommand.class,
       ShowCommand.class,
+      MigrateCommand.class,
+      PauseCommand.class,
+      ResumeCommand.class,
+      AnswerCommand.class,
       CancelCommand.class,
       CallsCommand.class,
       CallsCommand.Resend.class,

@@ -65,6 +65,37 @@ public final class Admin {
     return requests.send("GET", path, "application/json", new byte[0], TO_WORK);
   }
 
+  /**
+   * Moves up to {@link Migration#MAX_BATCH} workflows to the latest deploy of their type.
+   *
+   * @param dryRun only says what would happen
+   * @param allowRepeats also moves one whose open calls the new code would make again under new
+   *     keys
+   */
+  public List<Migration> migrate(List<String> ids, boolean dryRun, boolean allowRepeats) {
+    record Results(List<Migration> results) {}
+    var order = Map.of("ids", ids, "dryRun", dryRun, "allowRepeats", allowRepeats);
+    return requests.ask("POST", "/v1/admin/migrations", order, TO_WORK, Results.class).results();
+  }
+
+  /** Keeps a workflow from running, unless it has ended or is committing. Its status says. */
+  public Status pause(String id) {
+    return requests.ask("PUT", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
+  }
+
+  /** Lets a paused workflow run again. */
+  public Status resume(String id) {
+    return requests.ask("DELETE", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
+  }
+
+  /** Answers a workflow's open call in place of its service. False if it had an answer already. */
+  public boolean answer(String id, String idempotencyKey, int status, Object answer) {
+    var path =
+        "/v1/admin/answers/%s?key=%s&status=%s"
+            .formatted(encode(id), encode(idempotencyKey), status);
+    return !requests.ask("POST", path, answer, TO_WORK, JsonNode.class).path("repeat").asBoolean();
+  }
+
   /** Founds a cluster of blank nodes, given by their peer addresses, and returns its id. */
   public String found(List<String> peers, int shards, int replicas) {
     return found(Map.of("peers", peers, "shards", shards, "replicas", replicas));

@@ -9,6 +9,7 @@ import dev.fermata.client.Snapshot.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,11 @@ public final class Client implements AutoCloseable {
             + parameter("state", filter.state())
             + parameter("type", filter.type())
             + parameter("prefix", filter.prefix())
+            + parameter("paused", filter.paused() ? "true" : null)
+            + parameter("reason", filter.reason())
+            + parameter("program", filter.program())
+            + parameter("since", Objects.toString(filter.since(), null))
+            + parameter("until", Objects.toString(filter.until(), null))
             + parameter("after", after);
     return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
   }

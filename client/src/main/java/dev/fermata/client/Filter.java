@@ -1,11 +1,46 @@
 package dev.fermata.client;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which workflows to list. A null leaves none out.
  *
  * @param state {@code running}, {@code committed} or {@code aborted}
- * @param prefix how their ids begin
+ * @param prefix how their ids begin. With one, they are listed by id and not newest first
+ * @param paused whether to list only those that are paused
+ * @param reason why they were aborted or are paused
+ * @param program how the hash of a running workflow's program begins
+ * @param since they were started at this time or later
+ * @param until they were started before this time
  */
-public record Filter(@Nullable String state, @Nullable String type, @Nullable String prefix) {}
+public record Filter(
+    @Nullable String state,
+    @Nullable String type,
+    @Nullable String prefix,
+    boolean paused,
+    @Nullable String reason,
+    @Nullable String program,
+    @Nullable Instant since,
+    @Nullable Instant until) {
+
+  public Filter(@Nullable String state, @Nullable String type, @Nullable String prefix) {
+    this(state, type, prefix, false, null, null, null, null);
+  }
+
+  public Filter onlyPaused() {
+    return new Filter(state, type, prefix, true, reason, program, since, until);
+  }
+
+  public Filter withReason(@Nullable String reason) {
+    return new Filter(state, type, prefix, paused, reason, program, since, until);
+  }
+
+  public Filter withProgram(@Nullable String program) {
+    return new Filter(state, type, prefix, paused, reason, program, since, until);
+  }
+
+  public Filter startedBetween(@Nullable Instant since, @Nullable Instant until) {
+    return new Filter(state, type, prefix, paused, reason, program, since, until);
+  }
+}

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param state {@code running}, {@code committed} or {@code aborted}; the last two never change
  * @param position its place in the serial order; positions sort as text
  * @param detail more about an abort, for people
+ * @param paused null unless it is paused
  */
 public record Status(
     String id,
@@ -21,7 +22,11 @@ public record Status(
     long events,
     int rewinds,
     int resumes,
-    int mostReplayed) {
+    int mostReplayed,
+    @Nullable Paused paused) {
+
+  /** Why a running workflow is set aside until a person acts. */
+  public record Paused(String reason, String detail) {}
 
   public boolean running() {
     return state.equals("running");

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import dev.fermata.core.inspect.Dossier;
 import dev.fermata.core.inspect.Replay;
+import dev.fermata.core.migration.MigrationResult;
+import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Status;
@@ -11,6 +13,7 @@ import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Misfit;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -98,6 +101,17 @@ public final class Run {
       throw new AssertionError(id + " was not paused: it " + Replay.fate(status.getEnding()));
     }
     return status.getPaused();
+  }
+
+  /** Moves it to the latest deploy, as {@code fermata migrate} would. Fails if that is refused. */
+  public void migrate() {
+    var options = new Migrator.Options(false, false);
+    List<MigrationResult> results =
+        cluster.done(then -> cluster.lane().migrator().migrate(List.of(id), options, then));
+    var result = results.getFirst();
+    if (result.kind() != MigrationResult.Kind.MIGRATED) {
+      throw new AssertionError(id + " is not migrated: " + result.kind() + ". " + result.detail());
+    }
   }
 
   /** As an operator's {@code fermata resume} would. */

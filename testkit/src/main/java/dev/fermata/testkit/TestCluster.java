@@ -40,7 +40,8 @@ public final class TestCluster {
   private static final int SHARDS = 4;
   private static final long SEED = 1;
 
-  private final ByteString jar;
+  private final Function<Program, Program> mode;
+  private ByteString jar;
   private final Services services = new Services();
   private final SoloCluster cluster = new SoloCluster(SEED, SHARDS, _ -> services);
   private final SkippedTime time = new SkippedTime(cluster.scheduler());
@@ -48,9 +49,15 @@ public final class TestCluster {
   private int ids;
 
   private TestCluster(List<Class<?>> classes, Function<Program, Program> mode) {
-    jar = Program.pack(classes);
+    this.mode = mode;
+    jar = load(classes);
+  }
+
+  private ByteString load(List<Class<?>> classes) {
+    var jar = Program.pack(classes);
     try {
       cluster.node().programs().keep(mode.apply(Program.load(jar)));
+      return jar;
     } catch (Program.Refused refused) {
       throw new AssertionError(
           "The program is refused. It is all that its classes use, so keep the test out of them.\n"
@@ -70,6 +77,13 @@ public final class TestCluster {
    */
   public static TestCluster resumingAtEveryWait(Class<?>... workflows) {
     return new TestCluster(List.of(workflows), Program::resumingAtEveryWait);
+  }
+
+  /** Deploys another version. Running workflows stay on theirs until they {@link Run#migrate}. */
+  public void redeploy(Class<?>... workflows) {
+    jar = load(List.of(workflows));
+    deployedServices = -1;
+    deploy();
   }
 
   /** Stands in for an operation of an outside service. A call of one without a stub fails. */

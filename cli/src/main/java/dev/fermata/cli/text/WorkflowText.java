@@ -26,13 +26,14 @@ public final class WorkflowText {
   }
 
   public static String list(List<JsonNode> statuses) {
-    var table = new Table("ID", "TYPE", "STATE", "STARTED", "WORKER", "EVENTS");
+    var table = new Table("ID", "TYPE", "STATE", "STARTED", "PROGRAM", "WORKER", "EVENTS");
     for (var status : statuses) {
       table.add(
           status.path("id"),
           status.path("type"),
           state(status),
           status.path("started"),
+          shortHash(status.path("program")),
           status.path("worker"),
           status.path("events"));
     }
@@ -59,6 +60,22 @@ public final class WorkflowText {
             name,
             text.length() > MOST_JSON_CHARS ? text.substring(0, MOST_JSON_CHARS) + "..." : text);
       }
+    }
+    if (workflow.has("paused")) {
+      facts.add("paused", workflow.at("/paused/detail"));
+      facts.add("", "It waits for 'fermata migrate', 'fermata resume' or 'fermata cancel'.");
+    }
+    if (workflow.has("malformed")) {
+      var last = workflow.path("malformed");
+      facts.add(
+          "malformed",
+          "passed over %s tuple(s), last %s on %s/%s: %s"
+              .formatted(
+                  last.path("count"),
+                  last.path("tuple").asText(),
+                  last.path("channel").asText(),
+                  last.path("key").asText(),
+                  last.path("problem").asText()));
     }
     var portrait = workflow.path("portrait");
     if (!portrait.isObject()) {
@@ -92,11 +109,12 @@ public final class WorkflowText {
             ? ", after-commit calls: %s pending, %s failed"
                 .formatted(status.at("/afterCommit/pending"), status.at("/afterCommit/failed"))
             : "")
+        + (status.has("paused") ? ", paused (" + Table.text(status.at("/paused/reason")) + ")" : "")
         + (status.path("committing").asBoolean() ? ", committing" : "");
   }
 
   private static String branches(JsonNode portrait, boolean running) {
-    var table = new Table("BRANCH", "OF", "LIFE", "STATE", "AT", "WAITS FOR");
+    var table = new Table("BRANCH", "OF", "LIFE", "STATE", "AT", "WAITS FOR", "UNTIL");
     for (var branch : portrait.path("branches")) {
       var need = branch.path("waitingFor");
       var state = need.isObject() && !running ? "stopped" : branch.path("state");
@@ -106,7 +124,8 @@ public final class WorkflowText {
           bar(branch, portrait),
           state,
           need.path("at"),
-          need(need));
+          need(need),
+          need.path("deadline").asText(""));
     }
     int hidden = portrait.path("forked").asInt() - portrait.path("branches").size();
     return table + (hidden > 0 ? "and " + hidden + " more\n" : "");
@@ -137,7 +156,7 @@ public final class WorkflowText {
   }
 
   private static String journal(JsonNode portrait, JsonNode incidents) {
-    var table = new Table("EVENT", "BRANCH", "AT", "WHAT");
+    var table = new Table("EVENT", "TIME", "BRANCH", "AT", "WHAT");
     var byEvent = Comparator.<JsonNode>comparingLong(row -> row.path("event").asLong());
     for (var row :
         Stream.concat(incidents.valueStream(), portrait.path("journal").valueStream())
@@ -146,9 +165,14 @@ public final class WorkflowText {
       if (row.has("need")) {
         var outcome = row.path("outcome").asText();
         var what = need(row.path("need")) + (outcome.isEmpty() ? "" : " -> " + outcome);
-        table.add(row.path("event"), row.path("branch"), row.path("need").path("at"), what);
+        table.add(
+            row.path("event"),
+            row.path("time"),
+            row.path("branch"),
+            row.path("need").path("at"),
+            what);
       } else {
-        table.add("", "", "", incident(row));
+        table.add("", "", "", "", incident(row));
       }
     }
     return portrait.path("journal").isEmpty() && incidents.isEmpty() ? "" : table.toString();
@@ -156,6 +180,9 @@ public final class WorkflowText {
 
   private static String incident(JsonNode incident) {
     var parts = new ArrayList<String>();
+    if (incident.has("migratedTo")) {
+      parts.add("migrated to program " + shortHash(incident.path("migratedTo")));
+    }
     if (incident.path("resumes").asInt() > 0) {
       parts.add("resumed on " + incident.path("worker").asText());
     }
@@ -165,6 +192,10 @@ public final class WorkflowText {
               .formatted(incident.path("rewinds"), incident.path("undone")));
     }
     return "** " + String.join("; ", parts);
+  }
+
+  private static String shortHash(JsonNode hash) {
+    return "%.12s".formatted(hash.asText());
   }
 
   private static String need(JsonNode need) {

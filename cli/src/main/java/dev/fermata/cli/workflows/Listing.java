@@ -2,7 +2,6 @@ package dev.fermata.cli.workflows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.options.Output;
-import dev.fermata.cli.text.Table;
 import dev.fermata.client.Client;
 import dev.fermata.client.Filter;
 import java.util.List;
@@ -34,7 +33,7 @@ final class Listing {
     after = page.path("next").textValue();
     page.path("silent").forEach(shard -> silent.add(shard.asInt()));
     if (++pages % PAGES_BETWEEN_REPORTS == 0 && after != null) {
-      Output.tell("Has looked as far as %s...", Table.text(after));
+      Output.tell("Has looked at %,d pages of the list...", pages);
     }
     return page.path("workflows").valueStream().toList();
   }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.fermata.cli.Fermata;
 import dev.fermata.client.Client;
 import dev.fermata.client.Transaction;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.proving.driver.Patience;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -104,6 +105,26 @@ class ConsoleIT {
     browser.type("state", "running").type("prefix", "for-you").click("Show").click("for-you-04");
 
     browser.click("Cancel").confirm().shows("aborted", "cancelled", "stopped", "Discarded effects");
+  }
+
+  @Test
+  void aPausedWorkflowIsFoundAndMigrated() throws IOException {
+    try (var client = Client.of(List.of(console))) {
+      // Nobody is at that address, so its call fails, and the program does not handle that.
+      var services = Map.of("desk", "http://127.0.0.1:1");
+      client.admin().deploy(Program.pack(List.of(Careless.class)).toByteArray(), services);
+      client.transact("junk", new Transaction().put("notes", "n", Map.of("lines", "many"), 1));
+      client.start("careless-1", "file", Map.of("lines", 1));
+      Patience.require("the pause", () -> client.status("careless-1").paused() != null);
+
+      browser.open(console + "/#/workflows").type("state", "paused").click("Show");
+      browser.shows("careless-1", "failed").photograph("paused-list").click("careless-1");
+      browser.shows("Careless.java:", "1 malformed tuple", "Resume").photograph("paused");
+
+      client.admin().deploy(Program.pack(List.of(Careful.class)).toByteArray(), services);
+      browser.click("Migrate").confirm().shows("committed", "Migrated to program");
+      browser.photograph("migrated");
+    }
   }
 
   @Test

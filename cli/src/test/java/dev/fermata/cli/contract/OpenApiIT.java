@@ -75,6 +75,9 @@ class OpenApiIT {
     ask(200, "GET /v1/inspections/{id}", "described");
     ask(200, "PUT /v1/admin/pauses/{id}", "described");
     ask(200, "DELETE /v1/admin/pauses/{id}", "described");
+    ask(200, "POST /v1/admin/migrations", "", "{'ids': ['described', 'nobody'], 'dryRun': true}");
+    ask(404, "POST /v1/admin/answers/{id}", "described?key=none", "{}");
+    ask(200, "GET /v1/workflows", "?state=running&since=2020-01-01T00:00:00Z");
     ask(200, "POST /v1/replies/{token}", token, "{'ref': 'boss', 'approved': true}");
     ask(200, "GET /v1/workflows/{id}", "described?wait=30s");
     ask(404, "GET /v1/workflows/{id}", "undescribed");

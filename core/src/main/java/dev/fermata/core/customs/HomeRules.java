@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.HistoryCursor;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
@@ -25,6 +26,7 @@ final class HomeRules {
     switch (request.getKindCase()) {
       case APPEND -> check(request.getAppend(), shards);
       case INPUT -> checkAnswers(request.getInput().getAnswersList());
+      case MIGRATE -> check(request.getMigrate());
       case AWAIT -> checkWait(request.getAwait().getWaitMillis());
       case LOAD -> {
         require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
@@ -65,6 +67,15 @@ final class HomeRules {
         "two parts are for one shard");
   }
 
+  private static void check(Migrate migrate) {
+    var verdict = migrate.getVerdict();
+    require(!migrate.getProgram().isEmpty(), "it migrates to no program");
+    require(verdict.getUntil() >= 0, "it keeps less than nothing of a journal");
+    require(
+        !verdict.hasCheckpoint() || verdict.getCheckpoint().getAt() == verdict.getUntil(),
+        "a checkpoint is not at the end of its journal");
+  }
+
   private static void check(Progress progress) {
     var segment = progress.getSegment();
     require(segment.getFrom() >= 0, "a segment begins before its journal");
@@ -73,6 +84,7 @@ final class HomeRules {
         !progress.hasCheckpoint()
             || progress.getCheckpoint().getAt() == segment.getFrom() + segment.getCount(),
         "a checkpoint is not at the end of its segment");
+    require(progress.getMalformed().getCount() >= 0, "it passed over less than nothing");
     checkIntents(progress.getIntentsList());
   }
 

@@ -20,6 +20,7 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
@@ -45,6 +46,8 @@ public final class Home {
     default void waitChanged(Workflow workflow, @Nullable Blocked before) {}
 
     default void paused(Workflow workflow) {}
+
+    default void migrated(Workflow workflow) {}
 
     default void resumed(Workflow workflow) {}
 
@@ -80,6 +83,8 @@ public final class Home {
       case CANCEL -> change(command.getCancel(), this::cancel);
       case PAUSE -> edit(command.getPause().getWorkflow(), w -> w.pause(command.getPause()));
       case RESUME -> edit(command.getResume(), Workflow::resume);
+      case MIGRATE ->
+          change(command.getMigrate().getWorkflow(), w -> migrate(w, command.getMigrate()));
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
       case RESOLVE_CALLS ->
@@ -256,6 +261,14 @@ public final class Home {
     return workflow.resolve(resolve, time)
         ? statusOf(workflow)
         : refusal(Refusal.NO_UNDELIVERED_CALL);
+  }
+
+  private HomeResponse migrate(Workflow workflow, Migrate migrate) {
+    boolean migrated = workflow.migrate(migrate);
+    if (migrated) {
+      listener.migrated(workflow);
+    }
+    return HomeResponse.newBuilder().setMigrated(migrated).build();
   }
 
   private HomeResponse expire(Workflow workflow) {

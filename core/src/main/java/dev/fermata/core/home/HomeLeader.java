@@ -121,6 +121,7 @@ public final class HomeLeader implements Home.Listener {
           office.propose(command.setResolveCalls(request.getResolveCalls()).build(), reply);
       case PAUSE -> office.propose(command.setPause(request.getPause()).build(), reply);
       case RESUME -> office.propose(command.setResume(request.getResume()).build(), reply);
+      case MIGRATE -> office.propose(command.setMigrate(request.getMigrate()).build(), reply);
       case AWAIT -> audience.await(request.getAwait(), reply);
       case LOAD ->
           reply.accept(
@@ -151,6 +152,10 @@ public final class HomeLeader implements Home.Listener {
   public int flowOf(String id) {
     var workflow = home.workflows.find(id);
     return Flows.of(id, workflow == null ? Flows.NONE : workflow.flow());
+  }
+
+  public long paused() {
+    return home.workflows.startIndex().paused();
   }
 
   public long running() {
@@ -203,6 +208,11 @@ public final class HomeLeader implements Home.Listener {
   }
 
   @Override
+  public void migrated(Workflow workflow) {
+    vitals.migrated(workflow);
+  }
+
+  @Override
   public void resumed(Workflow workflow) {
     vitals.resumed(workflow);
   }
@@ -227,6 +237,9 @@ public final class HomeLeader implements Home.Listener {
         HomeCommand.newBuilder().setAppend(append).build(),
         response -> {
           applied.run();
+          if (append.getProgress().hasMalformed() && response.getAppended().getAccepted()) {
+            vitals.passedOver(append.getWorkflow(), append.getProgress().getMalformed());
+          }
           dispatcher.applied(append);
           if (append.hasAttempt()) {
             coordinator.appended(append.getAttempt());
@@ -244,7 +257,8 @@ public final class HomeLeader implements Home.Listener {
     }
     var calls =
         workflow.calls().reports(UndeliveredCalls.MAX_ROWS).stream().map(dispatcher::explain);
-    return extracted.toBuilder().addAllCalls(calls.toList()).build();
+    var deadlines = workflow.calls().deadlines(loop.wallMillis() - office.now());
+    return extracted.toBuilder().addAllCalls(calls.toList()).addAllDeadlines(deadlines).build();
   }
 
   private ListedCalls list(ListCalls asked) {

@@ -6,6 +6,7 @@ import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Malformed;
 import dev.fermata.core.schema.Pulse;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ final class Vitals implements Duty {
     long commits;
     long aborts;
     long conflicts;
+    boolean loggedMalformed;
 
     Window(long since) {
       this.since = since;
@@ -51,7 +53,15 @@ final class Vitals implements Duty {
   }
 
   void started(Workflow workflow) {
-    monitor.started(workflow.start().getType());
+    var start = workflow.start();
+    monitor.started(start.getType());
+    if (!start.getOutdated().isEmpty()) {
+      LOG.warn(
+          "{}: starts on its parent's program, since the latest deploy refuses it: {}",
+          workflow.id(),
+          start.getOutdated());
+      monitor.startedOutdated(start.getType());
+    }
   }
 
   void attempted(Append append) {
@@ -70,6 +80,26 @@ final class Vitals implements Duty {
     var firstLine = paused.getDetail().lines().findFirst().orElse("");
     LOG.warn("{}: paused as '{}': {}", workflow.id(), paused.getReason(), firstLine);
     monitor.paused(workflow.start().getType(), paused.getReason());
+  }
+
+  void migrated(Workflow workflow) {
+    LOG.debug("{}: migrated", workflow.id());
+    monitor.migration(true);
+  }
+
+  /** Logs once in a window, since every consumer of a channel meets the same tuples. */
+  void passedOver(String workflow, Malformed malformed) {
+    monitor.malformed(malformed.getChannel(), malformed.getCount());
+    if (!current.loggedMalformed) {
+      current.loggedMalformed = true;
+      LOG.warn(
+          "{}: passed over {} on {}/{}: {}",
+          workflow,
+          malformed.getTuple(),
+          malformed.getChannel(),
+          malformed.getKey(),
+          malformed.getProblem());
+    }
   }
 
   void resumed(Workflow workflow) {

@@ -1,13 +1,19 @@
 package dev.fermata.core.inspect;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.workflow.Portrait;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.Reenactment;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +26,7 @@ public record Dossier(
     boolean committing,
     List<Incident> incidents,
     List<CallReport> calls,
+    List<Deadline> deadlines,
     @Nullable History history,
     Program program) {
 
@@ -27,6 +34,28 @@ public record Dossier(
 
   /** Runs the program, so this is no work for a lane. Null once the history is purged. */
   public @Nullable Portrait portray() {
-    return history == null ? null : Reenactment.of(program, history, MOST_ENTRIES).portrait();
+    return history == null
+        ? null
+        : Reenactment.of(program, history, MOST_ENTRIES).portrait(deadlines);
+  }
+
+  /** The key of the call, open or answered, whose {@code Idempotency-Key} begins like this. */
+  public @Nullable ByteString findCall(String idempotencyKey) {
+    if (history == null || idempotencyKey.length() < Portrait.CALL_NAME_CHARS) {
+      return null;
+    }
+    return Stream.concat(
+            history.getOpenCallsList().stream(),
+            history.getAnswersList().stream().map(Answer::getCall))
+        .filter(call -> IdempotencyKeys.of(call).startsWith(idempotencyKey))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Why the program could not read this answer to an open call. It runs the program too. */
+  public Optional<String> problemWithAnswer(ByteString call, ByteString body) {
+    return history == null
+        ? Optional.empty()
+        : Reenactment.of(program, history, 0).problemWithAnswer(call, body);
   }
 }

@@ -12,7 +12,7 @@ import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
 
 /** Fetches one workflow's history piece by piece, while the workflow may be running on. */
-final class Extraction<T> {
+public final class Extraction<T> {
   private static final long PATIENCE_MILLIS = 20_000;
   private static final long MOST_BYTES = 128 << 20;
 
@@ -25,7 +25,7 @@ final class Extraction<T> {
   private Runnable stopWaiting = () -> {};
   private boolean over;
 
-  Extraction(Router router, Loop loop, Extract first, Consumer<Outcome<T>> then) {
+  public Extraction(Router router, Loop loop, Extract first, Consumer<Outcome<T>> then) {
     this.router = router;
     this.first = first;
     this.then = then;
@@ -35,7 +35,7 @@ final class Extraction<T> {
     this.deadline = loop.after(PATIENCE_MILLIS, () -> end(new Outcome.Unknown<>(late)));
   }
 
-  void fetch(Consumer<Extracted> fetched) {
+  public void fetch(Consumer<Extracted> fetched) {
     ask(first, fetched);
   }
 
@@ -44,7 +44,7 @@ final class Extraction<T> {
     stopWaiting = cancel;
   }
 
-  void end(Outcome<T> outcome) {
+  public void end(Outcome<T> outcome) {
     if (!over) {
       over = true;
       deadline.cancel();

@@ -1,5 +1,6 @@
 package dev.fermata.core.inspect;
 
+import dev.fermata.core.journal.Catalogue;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.Library;
 import dev.fermata.core.route.Outcome;
@@ -36,8 +37,13 @@ public final class Inspector {
   }
 
   public void list(Browse browse, Consumer<Outcome<Page>> then) {
+    if (!Catalogue.hasValidCursor(browse)) {
+      var why = "'after' must be the 'next' of a page in the same order.";
+      then.accept(new Outcome.Refused<>(Why.INVALID, why));
+      return;
+    }
     var question = InspectRequest.newBuilder().setBrowse(browse);
-    canvass(question, LIST_PATIENCE_MILLIS, result -> Page.of(result, browse.getLimit()), then);
+    canvass(question, LIST_PATIENCE_MILLIS, result -> Page.of(result, browse), then);
   }
 
   /** After-commit calls and cancellation notices that are not delivered. */
@@ -71,6 +77,7 @@ public final class Inspector {
                         found.getCommitting(),
                         found.getIncidentsList(),
                         found.getCallsList(),
+                        found.getDeadlinesList(),
                         history,
                         program))));
   }

@@ -2,15 +2,18 @@ package dev.fermata.core.inspect;
 
 import static dev.fermata.core.journal.Catalogue.ID_ORDER;
 
+import dev.fermata.core.journal.Catalogue;
+import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Status;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Workflows in the order of their ids. It is no snapshot, but paging to the end meets once each
+ * Workflows, newest first or by id. It is no snapshot, but paging to the end meets once each
  * workflow that matched all along.
  *
  * @param next where to go on, which may be needed even after an empty page; null after the last
@@ -19,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
 
   /** Only as far as every shard has looked can nothing be missing in between. */
-  static Page of(Canvass.Result result, int limit) {
+  static Page of(Canvass.Result result, Browse browse) {
+    int limit = browse.getLimit();
+    Function<Status, String> place = status -> Catalogue.placeOf(status, browse);
     var pages = result.answers().values().stream().map(InspectResponse::getBrowsed).toList();
     var horizon =
         pages.stream()
@@ -31,12 +36,12 @@ public record Page(List<Status> workflows, @Nullable String next, List<Integer> 
         pages.stream()
             .flatMap(page -> page.getWorkflowsList().stream())
             .filter(
-                status -> horizon == null || ID_ORDER.compare(status.getWorkflow(), horizon) <= 0)
-            .sorted(Comparator.comparing(Status::getWorkflow, ID_ORDER))
+                status -> horizon == null || ID_ORDER.compare(place.apply(status), horizon) <= 0)
+            .sorted(Comparator.comparing(place, ID_ORDER))
             .toList();
     return workflows.size() <= limit
         ? new Page(workflows, horizon, result.silent())
         : new Page(
-            workflows.subList(0, limit), workflows.get(limit - 1).getWorkflow(), result.silent());
+            workflows.subList(0, limit), place.apply(workflows.get(limit - 1)), result.silent());
   }
 }

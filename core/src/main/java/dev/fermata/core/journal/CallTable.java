@@ -6,9 +6,11 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MadeCall;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -209,6 +211,36 @@ public final class CallTable {
         .filter(Delivery::hasIntent)
         .limit(most)
         .map(Delivery::report)
+        .toList();
+  }
+
+  /** The calls and timers that would be repeated by a program that asked under other keys. */
+  List<MadeCall> made() {
+    var made = new ArrayList<MadeCall>();
+    for (var entry : Stream.concat(open.stream(), answered.stream()).toList()) {
+      if (entry.kind != Intent.Kind.MEMO
+          && (entry.answer == null || entry.answer.getKind() != Answer.Kind.CANCELLED)) {
+        var call = MadeCall.newBuilder().setCall(entry.call).setOpen(entry.answer == null);
+        if (entry.delivery != null && entry.delivery.hasIntent()) {
+          var report = entry.delivery.report();
+          call.setName(report.getService() + "/" + report.getOperation());
+        }
+        made.add(call.setTimer(entry.kind == Intent.Kind.TIMER).build());
+      }
+    }
+    return made;
+  }
+
+  /** The deadlines of its open calls, given what must be added to shard time to get wall time. */
+  public List<Deadline> deadlines(long wallOffset) {
+    return open.stream()
+        .filter(entry -> entry.deadline != 0)
+        .map(
+            entry ->
+                Deadline.newBuilder()
+                    .setCall(entry.call)
+                    .setWallMillis(entry.deadline + wallOffset)
+                    .build())
         .toList();
   }
 

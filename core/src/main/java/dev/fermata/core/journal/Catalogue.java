@@ -2,6 +2,8 @@ package dev.fermata.core.journal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fermata.core.journal.StartIndex.Entry;
+import dev.fermata.core.journal.StartIndex.Section;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Browse;
@@ -11,110 +13,214 @@ import dev.fermata.core.schema.WorkflowRecord;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a home's workflows. There is no index, so that listing costs a workflow nothing: a
- * page looks at a bounded number of records, and says how far it came. It writes nothing.
+ * One page of a home's workflows: newest first from the {@link StartIndex}, or by id from their
+ * records. A page looks at a bounded number of them, and says how far it came. It writes nothing.
+ *
+ * <p>A workflow's <em>place</em> in a list is a text that never changes, and that sorts as the list
+ * does. So the pages of all shards can be merged, and a place serves as a cursor.
  */
 public final class Catalogue {
-  /** The order of ids in the store, which is not that of Java's strings. */
+  /** The order of ids in the store, which is not that of Java's strings. Places sort alike. */
   public static final Comparator<String> ID_ORDER =
       Comparator.comparing(id -> id.getBytes(UTF_8), Arrays::compareUnsigned);
 
   private static final int MOST_RECORDS = 250;
   private static final int MOST_BYTES = 1 << 20;
+  private static final int MAX_ENTRIES_IN_A_SECTION = 1_000;
+  private static final int TIME_DIGITS = 16;
+  private static final Pattern TIME = Pattern.compile("[0-7][0-9a-f]{15}");
 
   private final Store store;
+  private final StartIndex index;
   private final Browse browse;
-  private final SortedMap<String, Status> seen = new TreeMap<>(ID_ORDER);
+  private final int limit;
+
+  /** Those that match, by their places. */
+  private final SortedMap<String, Entry> found = new TreeMap<>(ID_ORDER);
+
+  private final Map<String, Status> statuses = new HashMap<>();
+  private int looks;
   private int matches;
   private long bytes;
 
-  /** The last id that was read, if the page filled up before the ids ran out. */
+  /** The place up to which nothing was left out, if the page filled up before the list ended. */
   private String reached = "";
 
-  private Catalogue(Store store, Browse browse) {
+  private Catalogue(Store store, StartIndex index, Browse browse) {
     this.store = store;
+    this.index = index;
     this.browse = browse;
+    limit = Math.clamp(browse.getLimit(), 1, MOST_RECORDS);
   }
 
-  static Browsed page(Store store, Collection<Workflow> unsaved, Browse browse) {
-    var catalogue = new Catalogue(store, browse);
-    catalogue.scan();
+  public static String placeOf(Status status, Browse browse) {
+    return place(StartIndex.timeOf(status), status.getWorkflow(), browse);
+  }
+
+  /** Whether its {@code after} can be the end of an earlier page in the same order. */
+  public static boolean hasValidCursor(Browse browse) {
+    return !browse.getNewestFirst()
+        || browse.getAfter().isEmpty()
+        || TIME.matcher(browse.getAfter()).lookingAt();
+  }
+
+  static Browsed page(Store store, StartIndex index, Collection<Workflow> unsaved, Browse browse) {
+    if (!hasValidCursor(browse)) {
+      return Browsed.getDefaultInstance();
+    }
+    var catalogue = new Catalogue(store, index, browse);
+    if (browse.getNewestFirst()) {
+      Arrays.stream(Section.values()).filter(catalogue::wants).forEach(catalogue::scanIndex);
+    } else {
+      catalogue.scanRecords();
+    }
     for (var workflow : unsaved) {
-      if (catalogue.covers(workflow.id())) {
-        catalogue.seen.put(workflow.id(), workflow.status());
+      var entry = workflow.indexEntry();
+      catalogue.found.remove(catalogue.placeOf(entry));
+      if (catalogue.consider(entry)) {
+        catalogue.statuses.put(workflow.id(), workflow.status());
       }
     }
     return catalogue.browsed();
   }
 
+  private void scanIndex(Section section) {
+    var after = browse.getAfter();
+    long from = browse.hasUntilWallMillis() ? browse.getUntilWallMillis() - 1 : Long.MAX_VALUE;
+    long cursor =
+        Long.MAX_VALUE - (after.isEmpty() ? 0 : Long.parseLong(after, 0, TIME_DIGITS, 16));
+    var fromId = !after.isEmpty() && cursor <= from ? after.substring(TIME_DIGITS) + '\0' : "";
+    long since = Math.max(0, browse.getSinceWallMillis());
+    looks = matches = 0;
+    if (Math.min(from, cursor) >= since) {
+      index.scan(
+          section,
+          Math.min(from, cursor),
+          fromId,
+          since,
+          entry -> look(entry, MAX_ENTRIES_IN_A_SECTION));
+    }
+  }
+
   /** Only unfinished workflows have an agenda, so those are found without passing the others. */
-  private void scan() {
-    var table = browse.getState() == Browse.State.RUNNING ? Table.AGENDAS : Table.RECORDS;
+  private void scanRecords() {
+    boolean unfinished = !wants(Section.COMMITTED) && !wants(Section.ABORTED);
+    var table = unfinished ? Table.AGENDAS : Table.RECORDS;
     boolean resumed = ID_ORDER.compare(browse.getAfter(), browse.getPrefix()) >= 0;
-    var from = table.key(resumed ? browse.getAfter() + '\0' : browse.getPrefix());
     store.scan(
-        from,
+        table.key(resumed ? browse.getAfter() + '\0' : browse.getPrefix()),
         table.end(),
         (key, value) -> {
           var id = Table.workflowOf(key);
-          return id.startsWith(browse.getPrefix())
-              && read(id, table == Table.RECORDS ? value : store.get(Table.RECORDS.key(id)));
+          if (!id.startsWith(browse.getPrefix())) {
+            return false;
+          }
+          var status = read(id, unfinished ? store.get(Table.RECORDS.key(id)) : value);
+          return look(index.find(status), MOST_RECORDS);
         });
   }
 
-  private boolean read(String id, byte @Nullable [] stored) {
-    var record = Stored.parse(WorkflowRecord.parser(), stored);
-    seen.put(id, record.getStatus());
-    matches += matches(record.getStatus()) ? 1 : 0;
-    bytes += stored == null ? 0 : stored.length;
-    if (matches >= browse.getLimit() || seen.size() >= MOST_RECORDS || bytes >= MOST_BYTES) {
-      reached = id;
+  /** Says whether the scan is to go on. */
+  private boolean look(Entry entry, int maxLooks) {
+    matches += consider(entry) ? 1 : 0;
+    boolean full = matches >= limit || ++looks >= maxLooks || bytes >= MOST_BYTES;
+    if (full && isReached(placeOf(entry))) {
+      reached = placeOf(entry);
     }
-    return reached.isEmpty();
+    return !full;
   }
 
-  private boolean covers(String id) {
-    return id.startsWith(browse.getPrefix())
-        && (reached.isEmpty() || ID_ORDER.compare(id, reached) <= 0)
-        && ID_ORDER.compare(id, browse.getAfter()) > 0;
+  private boolean consider(Entry entry) {
+    boolean fits = matches(entry) && ID_ORDER.compare(placeOf(entry), browse.getAfter()) > 0;
+    if (fits) {
+      found.put(placeOf(entry), entry);
+    }
+    return fits;
   }
 
   private Browsed browsed() {
     var page = Browsed.newBuilder().setReached(reached);
-    int limit = Math.clamp(browse.getLimit(), 1, MOST_RECORDS);
-    for (var status : seen.values()) {
-      if (matches(status)) {
-        page.addWorkflows(withoutResult(status));
-        if (page.getWorkflowsCount() == limit) {
-          return page.setReached(status.getWorkflow()).build();
-        }
+    for (var each : found.entrySet()) {
+      if (!isReached(each.getKey())) {
+        break;
+      }
+      var id = each.getValue().workflow();
+      var status = statuses.get(id);
+      page.addWorkflows(
+          brief(status != null ? status : read(id, store.get(Table.RECORDS.key(id))))
+              .setProgram(each.getValue().value().getProgram()));
+      if (page.getWorkflowsCount() == limit) {
+        return page.setReached(each.getKey()).build();
       }
     }
     return page.build();
   }
 
-  private boolean matches(Status status) {
-    return (browse.getType().isEmpty() || browse.getType().equals(status.getType()))
-        && (browse.getState() == Browse.State.ANY || browse.getState() == stateOf(status));
+  private Status read(String id, byte @Nullable [] stored) {
+    var status = Stored.parse(WorkflowRecord.parser(), stored).getStatus();
+    statuses.put(id, status);
+    bytes += stored == null ? 0 : stored.length;
+    return status;
   }
 
-  private static Browse.State stateOf(Status status) {
-    if (!status.hasEnding()) {
-      return Browse.State.RUNNING;
+  private boolean isReached(String place) {
+    return reached.isEmpty() || ID_ORDER.compare(place, reached) <= 0;
+  }
+
+  private boolean wants(Section section) {
+    boolean running = section == Section.RUNNING || section == Section.PAUSED;
+    boolean hasReason = section == Section.PAUSED || section == Section.ABORTED;
+    boolean inState =
+        switch (browse.getState()) {
+          case RUNNING -> running;
+          case COMMITTED -> section == Section.COMMITTED;
+          case ABORTED -> section == Section.ABORTED;
+          case ANY, UNRECOGNIZED -> true;
+        };
+    return inState
+        && (!browse.getPaused() || section == Section.PAUSED)
+        && (browse.getReason().isEmpty() || hasReason)
+        && (browse.getProgram().isEmpty() || running);
+  }
+
+  private boolean matches(Entry entry) {
+    var value = entry.value();
+    return wants(entry.section())
+        && entry.workflow().startsWith(browse.getPrefix())
+        && entry.startedMillis() >= browse.getSinceWallMillis()
+        && (!browse.hasUntilWallMillis() || entry.startedMillis() < browse.getUntilWallMillis())
+        && (browse.getType().isEmpty() || browse.getType().equals(value.getType()))
+        && (browse.getReason().isEmpty() || browse.getReason().equals(value.getReason()))
+        && (browse.getProgram().isEmpty()
+            || HexFormat.of()
+                .formatHex(value.getProgram().toByteArray())
+                .startsWith(browse.getProgram()));
+  }
+
+  private String placeOf(Entry entry) {
+    return place(entry.startedMillis(), entry.workflow(), browse);
+  }
+
+  private static String place(long startedMillis, String id, Browse browse) {
+    return browse.getNewestFirst()
+        ? HexFormat.of().toHexDigits(Long.MAX_VALUE - startedMillis) + id
+        : id;
+  }
+
+  private static Status.Builder brief(Status status) {
+    var brief = status.toBuilder();
+    if (status.hasEnding()) {
+      brief.getEndingBuilder().clearResult().clearDetail();
     }
-    return status.getEnding().getCommitted() ? Browse.State.COMMITTED : Browse.State.ABORTED;
-  }
-
-  private static Status withoutResult(Status status) {
-    return status.hasEnding()
-        ? status.toBuilder()
-            .setEnding(status.getEnding().toBuilder().clearResult().clearDetail())
-            .build()
-        : status;
+    return brief;
   }
 }

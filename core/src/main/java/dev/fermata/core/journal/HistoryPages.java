@@ -42,6 +42,12 @@ public final class HistoryPages {
             .setStatus(workflow.status())
             .setCommitting(workflow.attempt() != null)
             .addAllIncidents(workflow.incidents());
+    if (asked.getForMigration() && workflow.hasEnded()) {
+      return extracted.build();
+    }
+    if (asked.getForMigration() && !asked.hasCursor()) {
+      extracted.setMigrationFacts(workflow.migrationFacts());
+    }
     if (!workflow.isPurged()) {
       var next = extract(workflow, asked, extracted.getHistoryBuilder());
       if (next != null) {

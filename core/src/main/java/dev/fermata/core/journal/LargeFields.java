@@ -41,7 +41,11 @@ final class LargeFields {
     RESULT(
         record -> resultBytes(record.getStatus().getEnding()),
         record -> result(record.getStatus().getEnding()),
-        record -> record.getStatusBuilder().getEndingBuilder().clearResult().clearDetail());
+        record -> record.getStatusBuilder().getEndingBuilder().clearResult().clearDetail()),
+    REWOUND(
+        RewoundJournals::bytes,
+        record -> blank().addAllRewound(record.getRewoundList()),
+        WorkflowRecord.Builder::clearRewound);
 
     private static final Field[] ALL = values();
 

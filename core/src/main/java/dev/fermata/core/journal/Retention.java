@@ -49,7 +49,7 @@ public final class Retention {
     long outcomeBytes = workflow.outcomeBytes();
     long journalBytes = workflows.archive(workflow, retained.getOpen());
     if (workflow.isArchived()) {
-      open.addArchived(workflow.id());
+      open.addArchived(workflow.id()).addLocators(StartIndex.locatorOf(workflow.status()));
     } else {
       open.addWorkflows(workflow.id());
     }
@@ -152,7 +152,9 @@ public final class Retention {
 
   private void purgeOutcomes(long number) {
     var batch = read(number);
-    batch.getArchivedList().forEach(workflows::deleteArchived);
+    for (int i = 0; i < batch.getArchivedCount(); i++) {
+      workflows.deleteArchived(batch.getArchived(i), batch.getLocators(i));
+    }
     forEachUnarchived(batch, workflows::delete);
     store.delete(Table.BATCHES.key(number));
     retained.setOutcomes(number + 1);

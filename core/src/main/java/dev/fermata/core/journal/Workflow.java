@@ -14,12 +14,16 @@ import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Migrate;
+import dev.fermata.core.schema.MigrationFacts;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -56,6 +60,9 @@ public final class Workflow {
 
   /** Its history is in a segment, or was. It never changes again. */
   boolean archived;
+
+  /** What the store holds as its entry in the {@link StartIndex}. */
+  StartIndex.@Nullable Entry storedIndexEntry;
 
   /** The number of the save after which it was last used. */
   long usedAt;
@@ -237,8 +244,14 @@ public final class Workflow {
       noteIncident(append);
     }
     if (progress.hasSegment()) {
+      if (!append.hasEnding() || append.hasAttempt()) {
+        RewoundJournals.beforeCut(progress.getSegment().getFrom(), journal, record);
+      }
       journal.append(progress);
       record.setJournalBytes(record.getJournalBytes() + progress.getSegment().getEvents().size());
+    }
+    if (progress.getIntentsCount() > 0) {
+      record.setLastCallAt(journal.length());
     }
     calls.markSeen(append.getSeenList());
     calls.intend(append, time);
@@ -265,7 +278,11 @@ public final class Workflow {
 
   /** The new revision fences the worker that has it, whose progress is lost. */
   public void pause(PauseWorkflow pause) {
-    if (isOpen() && (!pause.hasRevision() || pause.getRevision() == revision())) {
+    boolean outdated =
+        (pause.hasRevision() && pause.getRevision() != revision())
+            || (!pause.getUnlessProgram().isEmpty()
+                && pause.getUnlessProgram().equals(start().getProgram()));
+    if (isOpen() && !outdated) {
       record.setRevision(revision() + 1);
       setAside(pause.getPaused());
     }
@@ -276,6 +293,50 @@ public final class Workflow {
       status.clearPaused();
       record.setRevision(revision() + 1).clearAnsweredWallMillis();
     }
+  }
+
+  /** Says whether it counted. The new revision fences a worker that still has the old program. */
+  public boolean migrate(Migrate migrate) {
+    var verdict = migrate.getVerdict();
+    if (hasEnded()
+        || record.hasAttempt()
+        || migrate.getRevision() != revision()
+        || verdict.getUntil() > journal.length()) {
+      return false;
+    }
+    noteIncident(
+        Incident.newBuilder()
+            .setAt(verdict.getUntil())
+            .setUndone(journal.length() - verdict.getUntil())
+            .setMigratedTo(migrate.getProgram()));
+    RewoundJournals.beforeCut(verdict.getUntil(), journal, record);
+    journal.dropCheckpoints();
+    var progress =
+        Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(verdict.getUntil()));
+    journal.append(
+        (verdict.hasCheckpoint() ? progress.setCheckpoint(verdict.getCheckpoint()) : progress)
+            .build());
+    record.setStart(start().toBuilder().setProgram(migrate.getProgram()));
+    record.setParked(record.getParked() && !record.hasBlocked() && verdict.getIdle());
+    record.setRevision(revision() + 1).clearBlocked().clearConflict();
+    if (isPaused()) {
+      status.clearPaused();
+      record.clearAnsweredWallMillis();
+    }
+    status.clearWarning();
+    return true;
+  }
+
+  StartIndex.Entry indexEntry() {
+    return StartIndex.Entry.of(status, start().getProgram());
+  }
+
+  MigrationFacts migrationFacts() {
+    return MigrationFacts.newBuilder()
+        .setRevision(revision())
+        .addAllCalls(calls.made())
+        .addAllRewound(record.getRewoundList())
+        .build();
   }
 
   private void setAside(Paused paused) {
@@ -296,6 +357,7 @@ public final class Workflow {
     status.setEnding(ending.hasSequel() ? ending.toBuilder().clearSequel().build() : ending);
     record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
     status.clearPaused();
+    record.clearLastCallAt().clearRewound();
     journal.dropCheckpoints();
     calls.cancelAll(time);
     if (ending.getCommitted()) {
@@ -422,6 +484,11 @@ public final class Workflow {
     status.setRewinds(status.getRewinds() + append.getRewinds());
     status.setResumes(status.getResumes() + append.getResumes());
     status.setMostReplayed(Math.max(status.getMostReplayed(), append.getMostReplayed()));
+    if (append.getProgress().hasMalformed()) {
+      var more = append.getProgress().getMalformed();
+      status.setMalformed(
+          more.toBuilder().setCount(status.getMalformed().getCount() + more.getCount()));
+    }
     if (!append.getProgress().getWarning().isEmpty()) {
       status.setWarning(append.getProgress().getWarning());
     }
@@ -430,15 +497,19 @@ public final class Workflow {
   private void noteIncident(Append append) {
     var progress = append.getProgress();
     long at = progress.hasSegment() ? progress.getSegment().getFrom() : journal.length();
-    if (record.getIncidentsCount() == MOST_INCIDENTS) {
-      record.removeIncidents(0);
-    }
-    record.addIncidents(
+    noteIncident(
         Incident.newBuilder()
             .setAt(at)
             .setResumes(append.getResumes())
             .setRewinds(append.getRewinds())
             .setUndone(journal.length() - at)
             .setWorker(append.getWorker().getNode()));
+  }
+
+  private void noteIncident(Incident.Builder incident) {
+    if (record.getIncidentsCount() == MOST_INCIDENTS) {
+      record.removeIncidents(0);
+    }
+    record.addIncidents(incident);
   }
 }

@@ -32,6 +32,7 @@ public final class Workflows {
   private final Store store;
   private final Sleepers sleepers;
   private final HistorySegments histories;
+  private final StartIndex startIndex;
   private final CallQueue callQueue;
   private final Map<String, Workflow> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Workflow> changed = new LinkedHashSet<>();
@@ -45,6 +46,7 @@ public final class Workflows {
     this.store = store;
     this.histories = new HistorySegments(store);
     this.sleepers = new Sleepers(store);
+    this.startIndex = new StartIndex(store);
     this.callQueue = new CallQueue(store);
   }
 
@@ -60,6 +62,7 @@ public final class Workflows {
         return null;
       }
       workflow = load(Stored.parse(WorkflowRecord.parser(), stored));
+      workflow.storedIndexEntry = workflow.indexEntry();
       evictOneIfFull();
       inMemory.put(id, workflow);
     }
@@ -141,6 +144,10 @@ public final class Workflows {
     }
   }
 
+  public StartIndex startIndex() {
+    return startIndex;
+  }
+
   public Sleepers sleepers() {
     return sleepers;
   }
@@ -164,6 +171,7 @@ public final class Workflows {
       store.put(key, new Workflow(store, callQueue, record).write().toByteArray());
     }
     var id = record.getStatus().getWorkflow();
+    startIndex.restore(StartIndex.Entry.of(record.getStatus(), record.getStart().getProgram()));
     if (record.hasAgenda()) {
       sleepers.moveDue(id, null, record.getAgenda());
     }
@@ -176,7 +184,7 @@ public final class Workflows {
   }
 
   public Browsed browse(Browse browse) {
-    return Catalogue.page(store, changed, browse);
+    return Catalogue.page(store, startIndex, changed, browse);
   }
 
   public void save() {
@@ -211,10 +219,12 @@ public final class Workflows {
   void delete(Workflow workflow) {
     forget(workflow);
     workflow.delete();
+    startIndex.update(workflow.storedIndexEntry, null);
     store.delete(Table.RECORDS.key(workflow.id()));
   }
 
-  void deleteArchived(String id) {
+  void deleteArchived(String id, long locator) {
+    startIndex.deleteEnded(id, locator);
     inMemory.remove(id);
     store.delete(Table.RECORDS.key(id));
   }
@@ -258,6 +268,9 @@ public final class Workflows {
     }
     sleepers.moveDue(workflow.id(), workflow.storedAgenda, agenda);
     workflow.storedAgenda = agenda;
+    var entry = workflow.indexEntry();
+    startIndex.update(workflow.storedIndexEntry, entry);
+    workflow.storedIndexEntry = entry;
     workflow.writtenAt = saves;
     return workflow.write();
   }

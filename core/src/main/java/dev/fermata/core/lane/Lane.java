@@ -8,6 +8,7 @@ import dev.fermata.core.control.Steward;
 import dev.fermata.core.customs.Customs;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
@@ -53,6 +54,7 @@ public final class Lane implements Network.Receiver {
   private final Errands errands;
   private final Admin admin;
   private final Inspector inspector;
+  private final Migrator migrator;
 
   /** Lane 0 alone has it. */
   private final @Nullable Membership membership;
@@ -105,6 +107,8 @@ public final class Lane implements Network.Receiver {
     this.errands = new Errands(commons, index, router, loop, supervisor);
     this.admin = new Admin(errands, positions, library);
     this.inspector = new Inspector(router, loop, library);
+    this.migrator =
+        new Migrator(router, loop, library, supervisor, commons.settings().shard().monitor());
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
 
     router.deliverOthersTo(packet -> dispatch(commons.self().getNode(), packet));
@@ -170,6 +174,10 @@ public final class Lane implements Network.Receiver {
 
   public Desk desk() {
     return desk;
+  }
+
+  public Migrator migrator() {
+    return migrator;
   }
 
   public Inspector inspector() {

@@ -11,6 +11,15 @@ public interface Monitor {
   /** The reason is one of the system's own few. */
   default void paused(String type, String reason) {}
 
+  /** A commit has started a workflow on its own program, since the latest deploy refuses it. */
+  default void startedOutdated(String type) {}
+
+  /** A workflow was moved to another program, or else that program does not follow its history. */
+  default void migration(boolean moved) {}
+
+  /** A workflow has passed over so many tuples that do not fit its record. */
+  default void malformed(String channel, long tuples) {}
+
   default void ended(String type, boolean committed) {}
 
   /** A commit was acknowledged this long after its last answer had reached the first node. */

@@ -90,7 +90,8 @@ final class RemoteExecution implements ExecutionHandle {
       case REVOKED -> throw new Lost();
       case DAMAGED ->
           throw new Execution.DamagedCheckpoint(new IllegalStateException(response.getDamaged()));
-      case BUG, LOADED, OUTCOME_NOT_SET -> throw new IllegalStateException(response.getBug());
+      case BUG, LOADED, MIGRATION, OUTCOME_NOT_SET ->
+          throw new IllegalStateException(response.getBug());
     };
   }
 

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.journal.SavedChannels.Grounded;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class SandboxServer {
       jar = request.getJar();
       program = null;
     }
-    if (request.hasHistory() || request.getLoadOnly()) {
+    if (request.hasHistory() || request.hasMigration() || request.getLoadOnly()) {
       execution = null;
     }
     try {
@@ -101,6 +102,11 @@ public final class SandboxServer {
   }
 
   private SandboxResponse.Builder run(SandboxRequest request) {
+    if (request.hasMigration()) {
+      var loaded = Objects.requireNonNull(program, "a deployed program was refused");
+      return SandboxResponse.newBuilder()
+          .setMigration(MigrationCheck.of(loaded, request.getMigration()));
+    }
     if (request.hasHistory()) {
       var loaded = Objects.requireNonNull(program, "a deployed program was refused");
       execution = Execution.resume(loaded, request.getHistory());

@@ -2,13 +2,18 @@ package dev.fermata.core.sandbox;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.MigrationQuestion;
+import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +29,9 @@ public final class Supervisor {
 
   /** From one wait to the next. It is well below the silence after which a leader is replaced. */
   private static final long MAX_STEP_MILLIS = 80;
+
+  /** As many as a load may replay. */
+  private static final int MAX_EVENTS_REPLAYED_ON_LANE = 1_000;
 
   private static final int MAX_STRIKES = 4;
   private static final long STRIKE_MILLIS = 1_000;
@@ -82,6 +90,73 @@ public final class Supervisor {
       addStrike(type);
       return Optional.empty();
     }
+  }
+
+  /**
+   * See {@link MigrationCheck}. A short history is replayed on the lane, and a long or a costly one
+   * in a sandbox. There is no verdict if the sandbox was lost.
+   */
+  public void checkMigration(
+      Program program, MigrationQuestion question, Consumer<Optional<MigrationVerdict>> then) {
+    var sandbox = isolation.sandbox();
+    var verdict =
+        sandbox == null
+            ? MigrationCheck.of(program, question)
+            : checkMigrationOnLane(program, question);
+    if (verdict != null || sandbox == null) {
+      then.accept(Optional.ofNullable(verdict));
+      return;
+    }
+    var session = sandbox.open(false);
+    session.ask(
+        SandboxRequest.newBuilder().setJar(program.jar()).setMigration(question).build(),
+        response -> {
+          session.close();
+          then.accept(verdictIn(response));
+        });
+  }
+
+  private @Nullable MigrationVerdict checkMigrationOnLane(
+      Program program, MigrationQuestion question) {
+    var start = question.getHistory().getStart();
+    if (question.getHistory().getUntil() > MAX_EVENTS_REPLAYED_ON_LANE
+        || suspects.contains(start.getWorkflow())) {
+      return null;
+    }
+    // The new program's strikes are its own: they must not slow the workflows that are not moved.
+    var subject = "migration of " + start.getType();
+    try {
+      return isolation
+          .guard()
+          .call(
+              new Usage(start.getWorkflow()),
+              new Guard.Limits(cpuLimit(subject), isolation.maxBytes()),
+              () -> MigrationCheck.of(program, question));
+    } catch (Overrun _) {
+      addStrike(subject);
+      return null;
+    } catch (RuntimeException bug) {
+      LOG.error("{}: the interpreter failed in the check of a migration", start.getWorkflow(), bug);
+      return refusal("A bug in Fermata stopped the replay: " + bug);
+    }
+  }
+
+  private static Optional<MigrationVerdict> verdictIn(SandboxResponse response) {
+    var overrun = response.getOverrun();
+    return switch (response.getOutcomeCase()) {
+      case MIGRATION -> Optional.of(response.getMigration());
+      case OVERRUN ->
+          Optional.of(
+              refusal(
+                  "%s: the replay used more than %s."
+                      .formatted(overrun.getLocation(), overrun.getLimit())));
+      case BUG -> Optional.of(refusal("A bug in Fermata stopped the replay: " + response.getBug()));
+      default -> Optional.empty();
+    };
+  }
+
+  private static MigrationVerdict refusal(String why) {
+    return MigrationVerdict.newBuilder().setDifference(why).build();
   }
 
   /** Loads a JAR in a sandbox, and tells why it is unsafe to load in a node, if it is. */

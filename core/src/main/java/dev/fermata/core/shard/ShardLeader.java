@@ -102,6 +102,7 @@ final class ShardLeader implements Server {
         .setCommitting(home.committing())
         .setActive(home.active())
         .setRunning(home.running())
+        .setPaused(home.paused())
         .addAllServices(home.services())
         .setJournalBytes(shard.home.retention().journalBytes())
         .setOutcomeBytes(shard.home.retention().outcomeBytes())

@@ -156,7 +156,7 @@ final class Run {
         checkAndAppend(execution, false, Append.newBuilder());
       }
       case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
-      case Pause.Returned returned -> commit(execution, returned);
+      case Pause.Returned returned -> chooseChildrensPrograms(execution, returned);
       case Pause.Aborted(var ending) -> abort(execution, ending);
     }
   }
@@ -189,6 +189,17 @@ final class Run {
       permit.release();
       worker.parkLater(this);
     }
+  }
+
+  private void chooseChildrensPrograms(ExecutionHandle execution, Pause.Returned returned) {
+    if (returned.ending().getSequel().getWorkflowsCount() == 0) {
+      commit(execution, returned);
+      return;
+    }
+    var latest = new LatestDeploy(worker, returned.ending());
+    Consumer<Boolean> loaded =
+        then(_ -> commit(execution, new Pause.Returned(latest.apply(), returned.deltas())));
+    latest.load(() -> loaded.accept(true));
   }
 
   private void commit(ExecutionHandle execution, Pause.Returned returned) {

@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.continuations.codec.DamagedCheckpointException;
 import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.runtime.Frames;
@@ -17,8 +18,11 @@ import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.matching.Lookout;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +62,8 @@ public final class Execution {
   private boolean preempted;
   private boolean started;
   private @Nullable Pause end;
+  private boolean failed;
+  private Consumer<ByteString> keyListener = _ -> {};
 
   private Execution(
       Program program, Start start, Checkpoint checkpoint, JournalTail journal, KnownCalls calls) {
@@ -108,12 +114,10 @@ public final class Execution {
     try {
       return slice(wallMillis, shouldYield);
     } catch (Halt halt) {
-      end = Stop.of(halt).pause(pausesOnFailure());
+      end = stop(Stop.of(halt));
     } catch (IllegalArgumentException | ArithmeticException e) {
       // The program's values met a limit between two of its steps, where it has no way to catch it.
-      end =
-          new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed.")
-              .pause(pausesOnFailure());
+      end = stop(new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed."));
     }
     return end;
   }
@@ -155,6 +159,7 @@ public final class Execution {
   public Progress drain() {
     var progress = Progress.newBuilder();
     journal.drainInto(progress);
+    interpreter.malformed().drainInto(progress);
     if (end == null) {
       progress.addAllIntents(calls.drainIntents()).addAllCancels(calls.drainCancels());
       if (effort() >= checkpointDue && journal.expected() == null) {
@@ -204,8 +209,38 @@ public final class Execution {
         program, interpreter.start(), checkpoint, journal.before(event), calls.detachedCopy());
   }
 
-  private boolean pausesOnFailure() {
-    return program.pausesOnFailure(interpreter.start().getType());
+  /** Tells the listener every key that the program derives from now on. */
+  void reportKeysTo(Consumer<ByteString> listener) {
+    keyListener = listener;
+    interpreter.keyListener = listener;
+  }
+
+  JournalTail journal() {
+    return journal;
+  }
+
+  /** Whether it has ended in a way that its program did not ask for. */
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** What its branches wait for, apart from each other and from these calls. */
+  List<Portrait.Need> waits(Set<ByteString> except) {
+    var needs = new ArrayList<Portrait.Need>();
+    for (var branch : interpreter.tree().branches()) {
+      var wait = branch.waitingFor;
+      var call = wait == null ? null : wait.awaitedCall();
+      if (wait != null
+          && (call == null ? wait instanceof Wait.Matching : !except.contains(call.getCall()))) {
+        needs.add(Captions.need(branch, wait));
+      }
+    }
+    return needs;
+  }
+
+  private Pause stop(Stop stop) {
+    failed = stop.isFailure();
+    return stop.pause(failed && program.pausesOnFailure(interpreter.start().getType()));
   }
 
   private Pause slice(long wallMillis, BooleanSupplier shouldYield) {
@@ -219,6 +254,7 @@ public final class Execution {
       sliceMoves = 0;
     }
     preempted = false;
+    journal.setTime(wallMillis);
     var moves = new Moves(interpreter, calls, journal);
     for (int first = sliceMoves; ; sliceMoves++) {
       var root = interpreter.returnedRoot();
@@ -314,6 +350,7 @@ public final class Execution {
 
   private Interpreter restore(Start start) {
     var restored = new Interpreter(program, start, calls);
+    restored.keyListener = keyListener;
     if (checkpoint.getAt() > 0) {
       try {
         Checkpoints.restore(restored, checkpoint.getState());

@@ -15,6 +15,7 @@ import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class Interpreter {
   private final OwnChannels channels;
   private final Queues queues;
   private final Tree tree;
+  private final MalformedTuples malformed;
   private ChannelTypes channelTypes = new ChannelTypes();
   private long privateChannels;
   private long toil;
@@ -54,10 +56,13 @@ final class Interpreter {
   /** How much of the journal is what looks have found. */
   long observedBytes;
 
+  Consumer<ByteString> keyListener = _ -> {};
+
   Interpreter(Program program, Start start, KnownCalls calls) {
     this.program = program;
     this.start = start;
     channels = new OwnChannels(start.getWorkflow());
+    malformed = new MalformedTuples(Encoding.of(start));
     queues = new Queues(calls);
     tree = new Tree(channels, queues);
   }
@@ -76,6 +81,10 @@ final class Interpreter {
 
   Encoding encoding() {
     return Encoding.of(start);
+  }
+
+  MalformedTuples malformed() {
+    return malformed;
   }
 
   ChannelTypes channelTypes() {
@@ -200,7 +209,9 @@ final class Interpreter {
   }
 
   ByteString nextKey(String purpose, ByteString request) {
-    return Keys.next(start.getSecret(), running(), purpose, request);
+    var key = Keys.next(start.getSecret(), running(), purpose, request);
+    keyListener.accept(key);
+    return key;
   }
 
   long nextPrivateChannel() {

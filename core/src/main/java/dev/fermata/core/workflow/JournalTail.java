@@ -44,6 +44,10 @@ final class JournalTail {
   private long length;
   private @Nullable BiConsumer<Branch, Event> onlooker;
   private long effort;
+  private long wallMillis;
+
+  /** The last time that was written into an event. */
+  private long stampedMillis;
 
   /**
    * @param events all from the checkpoint on, which are to be replayed
@@ -114,17 +118,33 @@ final class JournalTail {
     return toReplay.peek();
   }
 
+  boolean hasOnlyJoinsToReplay() {
+    return !toReplay.isEmpty()
+        && toReplay.stream().allMatch(event -> event.getVerb() == Event.Verb.JOIN);
+  }
+
+  /** Sets the time that new events are recorded with. */
+  void setTime(long wallMillis) {
+    this.wallMillis = wallMillis;
+  }
+
   /** Shows each event to an onlooker before it is recorded, while its branch still waits. */
   void beforeEach(BiConsumer<Branch, Event> onlooker) {
     this.onlooker = onlooker;
   }
 
   void record(Branch branch, Event.Builder builder) {
+    var expected = toReplay.peek();
+    if (expected != null) {
+      builder.setRecordedWallMillis(expected.getRecordedWallMillis());
+    } else if (wallMillis != stampedMillis) {
+      builder.setRecordedWallMillis(wallMillis);
+      stampedMillis = wallMillis;
+    }
     var event = builder.setBranch(branch.number()).build();
     if (onlooker != null) {
       onlooker.accept(branch, event);
     }
-    var expected = toReplay.peek();
     if (expected == null) {
       Budget.EVENTS.check(length + 1, branch::location);
       addFresh(event);
@@ -183,6 +203,7 @@ final class JournalTail {
   /** All that has been drained is now behind a checkpoint. */
   void checkpointed() {
     checkpointAt = length;
+    stampedMillis = 0; // Whoever starts reading here must find a time.
     stored = ByteString.EMPTY;
   }
 

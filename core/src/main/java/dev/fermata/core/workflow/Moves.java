@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.workflow.matching.Fit;
 import dev.fermata.core.workflow.matching.Lookout.PageWanted;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.time.Instant;
@@ -80,7 +81,7 @@ final class Moves {
   private boolean tryInner(Branch branch, Wait wait, long wallMillis) throws PageWanted {
     switch (wait) {
       case Wait.Matching matching when !matching.involvesSpace() -> {
-        var finding = channels.match(matching.wants());
+        var finding = channels.match(matching.wants(), Fit.ANY);
         if (blocks(matching, finding)) {
           return false;
         }
@@ -122,7 +123,7 @@ final class Moves {
     if (answered != null && (looker == null || interpreter.looksInARow >= MOST_LOOKS_IN_A_ROW)) {
       feed(answered);
     } else if (looker != null && looker.waitingFor instanceof Wait.Matching matching) {
-      var finding = channels.match(matching.wants());
+      var finding = channels.match(matching.wants(), fitFor(matching));
       if (blocks(matching, finding)) {
         looker.blockedOn = channels.blockedOn(finding, matching.wants());
       } else {
@@ -130,6 +131,14 @@ final class Moves {
       }
     }
     return looker != null || answered != null;
+  }
+
+  /** A transaction asks in no program's terms, so any tuple will do for it. */
+  private Fit fitFor(Wait.Matching matching) {
+    return matching.asked().isEmpty()
+        ? Fit.ANY
+        : (want, tuple) ->
+            interpreter.malformed().fits(matching.asked().get(want).pattern().channel(), tuple);
   }
 
   private boolean replay() {

@@ -23,6 +23,9 @@ public record Portrait(
     List<Effect> staged,
     List<String> claims) {
 
+  /** How much of a key names a call. */
+  public static final int CALL_NAME_CHARS = 10;
+
   /**
    * The life of a branch, measured in events.
    *
@@ -42,11 +45,27 @@ public record Portrait(
    *
    * @param request what it sent, if it is a call
    * @param at the file and line of the program
+   * @param deadline when it stops waiting, if it still waits and has a time limit
+   * @param call the start of an open call's {@code Idempotency-Key}, by which an operator names it
    */
-  public record Need(String verb, String subject, @Nullable String request, String at) {}
+  public record Need(
+      String verb,
+      String subject,
+      @Nullable String request,
+      String at,
+      @Nullable String deadline,
+      @Nullable String call) {
+    Need(String verb, String subject, @Nullable String request, String at) {
+      this(verb, subject, request, at, null, null);
+    }
+  }
 
-  /** The end of one wait of one branch. */
-  public record Entry(long event, int branch, Need need, String outcome) {}
+  /**
+   * The end of one wait of one branch.
+   *
+   * @param time by its worker's clock; null in a journal from before events had times
+   */
+  public record Entry(long event, int branch, Need need, String outcome, @Nullable String time) {}
 
   /** Copies of a tuple that a commit would put or, below zero, take. */
   public record Effect(String channel, String key, String tuple, long change) {

@@ -1,16 +1,25 @@
 package dev.fermata.core.workflow;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.codec.DamagedCheckpointException;
 import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.workflow.matching.Lookout;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +56,7 @@ public final class Reenactment {
   private final List<Life> living = new ArrayList<>();
   private final Deque<Life> ended = new ArrayDeque<>();
   private int noticed;
+  private long wallMillis;
   private @Nullable Ending ending;
 
   private Reenactment(Program program, History history, int mostEntries) {
@@ -84,13 +94,34 @@ public final class Reenactment {
     return interpreter.channels().deltas();
   }
 
+  /** Why the branch that waits for this call could not read this answer, if it could not. */
+  public Optional<String> problemWithAnswer(ByteString call, ByteString body) {
+    for (var branch : interpreter.tree().branches()) {
+      if (branch.waitingFor instanceof Wait.Calling calling
+          && calling.intent().getCall().equals(call)) {
+        var answer = Answer.newBuilder().setCall(call).setBody(body).build();
+        if (Replies.to(calling, answer, branch.location(), interpreter.encoding())
+            instanceof Reply.Failure failure) {
+          return Optional.of(String.valueOf(failure.exception().getMessage()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   public Portrait portrait() {
+    return portrait(List.of());
+  }
+
+  public Portrait portrait(List<Deadline> deadlines) {
+    var byCall = new HashMap<ByteString, Instant>();
+    deadlines.forEach(it -> byCall.put(it.getCall(), Instant.ofEpochMilli(it.getWallMillis())));
     return new Portrait(
         history.getCheckpoint().getAt(),
         position(),
         interpreter.tree().forked(),
         Stream.concat(living.stream(), ended.stream())
-            .map(this::strand)
+            .map(life -> strand(life, byCall))
             .sorted(Comparator.comparingInt(Portrait.Strand::number))
             .toList(),
         List.copyOf(entries),
@@ -116,6 +147,8 @@ public final class Reenactment {
       }
     } catch (JournalEnds | Lookout.PageWanted _) {
       // What happens next is not history yet.
+    } catch (DamagedCheckpointException e) {
+      ending = new Stop(Stop.HALTED, String.valueOf(e.getMessage())).pause().ending();
     } catch (Halt halt) {
       ending = Stop.of(halt).pause().ending();
     } catch (IllegalArgumentException | ArithmeticException e) {
@@ -136,11 +169,16 @@ public final class Reenactment {
     if (journal.expected() == null) {
       throw new JournalEnds();
     }
+    if (event.getRecordedWallMillis() != 0) {
+      wallMillis = event.getRecordedWallMillis();
+    }
     var wait = branch.waitingFor;
     if (wait != null && history.getUntil() - position() <= mostEntries) {
       var outcome = Captions.outcome(event, wait, calls);
+      var time = wallMillis == 0 ? null : Instant.ofEpochMilli(wallMillis).toString();
       entries.add(
-          new Portrait.Entry(position(), branch.number(), Captions.need(branch, wait), outcome));
+          new Portrait.Entry(
+              position(), branch.number(), Captions.need(branch, wait), outcome, time));
     }
   }
 
@@ -165,7 +203,7 @@ public final class Reenactment {
     }
   }
 
-  private Portrait.Strand strand(Life life) {
+  private Portrait.Strand strand(Life life, Map<ByteString, Instant> deadlines) {
     var branch = life.branch;
     var state =
         switch (branch.outcome) {
@@ -180,6 +218,25 @@ public final class Reenactment {
         life.from,
         life.until,
         state,
-        branch.waitingFor == null ? null : Captions.need(branch, branch.waitingFor));
+        branch.waitingFor == null ? null : need(branch, branch.waitingFor, deadlines));
+  }
+
+  private Portrait.Need need(Branch branch, Wait wait, Map<ByteString, Instant> deadlines) {
+    var call = wait.awaitedCall();
+    var deadline = call == null ? null : deadlines.get(call.getCall());
+    var need = Captions.need(branch, wait);
+    boolean open =
+        wait instanceof Wait.Calling
+            && call != null
+            && history.getOpenCallsList().contains(call.getCall());
+    return new Portrait.Need(
+        need.verb(),
+        need.subject(),
+        need.request(),
+        need.at(),
+        deadline == null ? null : deadline.toString(),
+        open && call != null
+            ? IdempotencyKeys.of(call.getCall()).substring(0, Portrait.CALL_NAME_CHARS)
+            : null);
   }
 }

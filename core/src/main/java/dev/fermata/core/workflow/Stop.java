@@ -45,14 +45,18 @@ final class Stop extends Halt {
     return halt instanceof Stop stop ? stop : new Stop(HALTED, String.valueOf(halt.getMessage()));
   }
 
+  boolean isFailure() {
+    return !intended;
+  }
+
   Pause.Aborted pause() {
     return pause(false);
   }
 
-  Pause.Aborted pause(boolean pauseOnFailure) {
+  Pause.Aborted pause(boolean setAside) {
     return new Pause.Aborted(
         Ending.newBuilder()
-            .setPause(pauseOnFailure && !intended)
+            .setPause(setAside)
             .setReason(clip(reason, MOST_REASON_CHARS))
             .setDetail(clip(detail, MOST_DETAIL_CHARS))
             .build());

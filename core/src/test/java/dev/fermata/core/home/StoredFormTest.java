@@ -103,8 +103,28 @@ class StoredFormTest {
       case 8, 9 -> failAttempts(random, workflow);
       case 10 -> claimAll(workflow);
       case 5 -> HomeCommand.newBuilder().setExpire(ID);
-      default -> HomeCommand.newBuilder().setAppend(anyAppend(random, workflow));
+      default ->
+          random.nextInt(8) == 0 || workflow.isPaused()
+              ? anyRepair(random, workflow)
+              : HomeCommand.newBuilder().setAppend(anyAppend(random, workflow));
     };
+  }
+
+  private static HomeCommand.Builder anyRepair(Random random, Workflow workflow) {
+    var command = HomeCommand.newBuilder();
+    switch (random.nextInt(3)) {
+      case 0 -> command.getPauseBuilder().setWorkflow(ID).getPausedBuilder().setReason("test");
+      case 1 -> command.setResume(ID);
+      default ->
+          command
+              .getMigrateBuilder()
+              .setWorkflow(ID)
+              .setRevision(workflow.revision())
+              .setProgram(key(random.nextInt(3)))
+              .getVerdictBuilder()
+              .setUntil(Math.max(0, workflow.status().getEvents() - random.nextInt(2)));
+    }
+    return command;
   }
 
   /** Reports on the calls that one of the last few requests gave out. */

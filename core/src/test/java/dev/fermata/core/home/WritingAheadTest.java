@@ -52,8 +52,8 @@ class WritingAheadTest {
       start("w" + second, second * 1_000L);
     }
     assertThat(putsBy(home::save))
-        .as("the last one's record, agenda and due time, and the count of workflows")
-        .isEqualTo(4);
+        .as("the last one's record, agenda, due time and list entry, and the count of workflows")
+        .isEqualTo(5);
   }
 
   @Test

@@ -30,7 +30,6 @@ class RunawayTest {
           tupleThatRepeatsItself  | failed    | too large for JSON
           tooManyCopies           | failed    | 2^53
           misspeltField           | failed    | Item has no field "m". It has [n].
-          tupleOfAnotherShape     | failed    | tuple.n must be a string
           failureThatNobodyJoins  | failed    | service/fail was answered with status 503
           joinOfACancelledBranch  | failed    | joins a branch that was cancelled
           deadlock                | deadlock  | branch 1 waits at

@@ -122,11 +122,6 @@ final class Runaways {
   }
 
   @Workflow
-  static void tupleOfAnotherShape(Flow flow, None none) {
-    flow.take(Channels.named("a", Picky.class).at("k"));
-  }
-
-  @Workflow
   static Object resultThatIsNotJson(Flow flow, None none) {
     return new StringBuilder();
   }

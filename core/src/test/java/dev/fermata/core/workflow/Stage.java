@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.Ending;
@@ -11,6 +12,8 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.Events;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.core.workflow.binding.Encoding;
 import java.util.ArrayList;
@@ -165,8 +168,17 @@ final class Stage {
     return length;
   }
 
+  /** Without the times of its events, which no replay depends on. */
   ByteString journal() {
-    return ByteString.copyFrom(segments.stream().map(Segment::getEvents).toList());
+    try {
+      var events =
+          Events.parseFrom(ByteString.copyFrom(segments.stream().map(Segment::getEvents).toList()))
+              .toBuilder();
+      events.getEventsBuilderList().forEach(Event.Builder::clearRecordedWallMillis);
+      return events.build().toByteString();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private void store(Progress progress) {

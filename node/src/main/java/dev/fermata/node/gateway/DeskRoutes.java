@@ -1,6 +1,5 @@
 package dev.fermata.node.gateway;
 
-import static dev.fermata.node.security.Role.ADMIN;
 import static dev.fermata.node.security.Role.ANYONE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
@@ -43,8 +42,6 @@ final class DeskRoutes {
         new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
         new Route(READ, GET, "/v1/workflows/{id}", this::status),
         new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
-        new Route(ADMIN, PUT, "/v1/admin/pauses/{id}", this::pause),
-        new Route(ADMIN, DELETE, "/v1/admin/pauses/{id}", this::resume),
         new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
         new Route(READ, POST, "/v1/reads", this::read),
         new Route(READ, GET, "/v1/placement", this::placement));
@@ -66,20 +63,12 @@ final class DeskRoutes {
     desk.cancel(exchange.subject(), withStatus(exchange, 200));
   }
 
-  private void pause(Exchange exchange) {
-    desk.pause(exchange.subject(), withStatus(exchange, 200));
-  }
-
-  private void resume(Exchange exchange) {
-    desk.resume(exchange.subject(), withStatus(exchange, 200));
-  }
-
   private void transact(Exchange exchange) {
     desk.transact(
         exchange.subject(), Json.parse(exchange.body()).withScale(), withStatus(exchange, 200));
   }
 
-  private static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
+  static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
     return exchange.whenDone(status -> exchange.answer(code, Documents.status(status)));
   }
 
@@ -94,11 +83,11 @@ final class DeskRoutes {
       // The first answer stands, so a garbled one must be turned away while it can be put right.
       var _ = Json.parse(exchange.body());
     }
-    desk.reply(
-        exchange.subject(),
-        status,
-        exchange.body(),
-        exchange.whenDone(receipt -> exchange.answer(200, acknowledgement(receipt))));
+    desk.reply(exchange.subject(), status, exchange.body(), withReceipt(exchange));
+  }
+
+  static Consumer<Outcome<Receipt>> withReceipt(Exchange exchange) {
+    return exchange.whenDone(receipt -> exchange.answer(200, acknowledgement(receipt)));
   }
 
   private static ByteString acknowledgement(Receipt receipt) {

@@ -69,6 +69,16 @@ final class Documents {
     writeIfAny(json, "type", status.getType());
     writeIfAny(json, "detail", ending.getDetail());
     writeIfAny(json, "warning", status.getWarning());
+    if (status.hasMalformed()) {
+      var malformed = status.getMalformed();
+      json.writeObjectFieldStart("malformed");
+      json.writeNumberField("count", malformed.getCount());
+      json.writeStringField("channel", malformed.getChannel());
+      json.writeStringField("key", malformed.getKey());
+      json.writeStringField("tuple", malformed.getTuple());
+      json.writeStringField("problem", malformed.getProblem());
+      json.writeEndObject();
+    }
     if (status.hasPaused()) {
       json.writeObjectFieldStart("paused");
       json.writeStringField("reason", status.getPaused().getReason());
@@ -140,6 +150,7 @@ final class Documents {
             writeGroup(json, shard);
             json.writeNumberField("committing", shard.census().getCommitting());
             json.writeNumberField("running", shard.census().getRunning());
+            json.writeNumberField("paused", shard.census().getPaused());
             json.writeNumberField("holds", shard.census().getHolds());
             json.writeEndObject();
           }

@@ -58,6 +58,13 @@ final class Form {
     return has(name) ? text(name) : null;
   }
 
+  boolean flag(String name) {
+    if (value(name) instanceof Json.Literal literal) {
+      return literal == Json.Literal.TRUE;
+    }
+    throw new IllegalArgumentException("'" + name + "' must be true or false.");
+  }
+
   List<Json> items(String name) {
     if (value(name) instanceof Json.Items(var items)) {
       return items;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.fermata.core.desk.Desk;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.lane.Admin;
+import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.http.Request;
 import dev.fermata.http.Server;
@@ -36,6 +37,7 @@ public final class Gateway implements Request.Handler {
       Desk desk,
       Admin admin,
       Inspector inspector,
+      Migrator migrator,
       Meters meters,
       Supplier<Guard> guards) {
     this.loop = loop;
@@ -46,6 +48,7 @@ public final class Gateway implements Request.Handler {
     var backRoom = new BackRoom(loop);
     routes.addAll(new InspectRoutes(inspector, backRoom, guards).routes());
     routes.addAll(new CallRoutes(desk, inspector).routes());
+    routes.addAll(new RepairRoutes(desk, inspector, migrator, backRoom, guards).routes());
     routes.addAll(new ConsoleRoutes(backRoom).routes());
     routes.add(meters.route(loop));
   }

@@ -10,7 +10,10 @@ import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.schema.Browse;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,7 +49,16 @@ final class InspectRoutes {
             .setType(requireNonNullElse(exchange.parameter("type"), ""))
             .setPrefix(requireNonNullElse(exchange.parameter("prefix"), ""))
             .setAfter(requireNonNullElse(exchange.parameter("after"), ""))
+            .setReason(requireNonNullElse(exchange.parameter("reason"), ""))
+            .setProgram(requireNonNullElse(exchange.parameter("program"), ""))
+            .setPaused(isOneOf(exchange, "paused", "true", "false", false))
             .setLimit(limit(exchange.parameter("limit")));
+    browse.setNewestFirst(isOneOf(exchange, "order", "newest", "id", browse.getPrefix().isEmpty()));
+    wallMillis(exchange, "since").ifPresent(browse::setSinceWallMillis);
+    wallMillis(exchange, "until").ifPresent(browse::setUntilWallMillis);
+    if (!browse.getProgram().matches("[0-9a-f]{0,64}")) {
+      throw new IllegalArgumentException("'program' must be the start of a hash, in hex.");
+    }
     inspector.list(browse.build(), answering(exchange, Reports::page));
   }
 
@@ -72,6 +84,28 @@ final class InspectRoutes {
         found ->
             backRoom.prepare(
                 exchange, () -> report.apply(found), json -> exchange.answer(200, json)));
+  }
+
+  /** Whether a parameter has the first of its two values. */
+  private static boolean isOneOf(
+      Exchange exchange, String name, String yes, String no, boolean otherwise) {
+    var text = requireNonNullElse(exchange.parameter(name), "");
+    if (!List.of("", yes, no).contains(text)) {
+      throw new IllegalArgumentException("'%s' must be %s or %s.".formatted(name, yes, no));
+    }
+    return text.isEmpty() ? otherwise : text.equals(yes);
+  }
+
+  private static OptionalLong wallMillis(Exchange exchange, String name) {
+    var text = requireNonNullElse(exchange.parameter(name), "");
+    try {
+      return text.isEmpty()
+          ? OptionalLong.empty()
+          : OptionalLong.of(Math.max(0, Instant.parse(text).toEpochMilli()));
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "'" + name + "' must be a time such as 2027-01-05T12:00:00Z.", e);
+    }
   }
 
   private static Browse.State state(@Nullable String text) {

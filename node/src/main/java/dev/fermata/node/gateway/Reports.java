@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Reports {
   private static final ObjectMapper RECORDS = new ObjectMapper();
 
-  private static final Guard.Limits REPLAY_LIMITS =
+  static final Guard.Limits REPLAY_LIMITS =
       new Guard.Limits(2_000, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8));
 
   private Reports() {}
@@ -39,6 +39,7 @@ final class Reports {
             json.writeStartObject();
             Documents.writeStatus(json, status);
             writeStarted(json, status.getStartedWallMillis());
+            Documents.writeIfAny(json, "program", Jars.name(status.getProgram()));
             json.writeEndObject();
           }
           json.writeEndArray();
@@ -107,6 +108,7 @@ final class Reports {
     json.writeNumberField("rewinds", incident.getRewinds());
     json.writeNumberField("undone", incident.getUndone());
     json.writeStringField("worker", incident.getWorker());
+    Documents.writeIfAny(json, "migratedTo", Jars.name(incident.getMigratedTo()));
     json.writeEndObject();
   }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -32,6 +33,8 @@ import java.util.stream.LongStream;
  */
 final class Metrics implements Monitor {
   private static final long READINESS_MILLIS = 2_000;
+  private static final int MAX_CHANNEL_TAGS = 100;
+  private static final String OTHER_CHANNELS = "(other)";
   private static final Duration[] BUCKETS =
       LongStream.of(1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 100, 200, 500, 1_000, 2_000, 5_000, 20_000)
           .mapToObj(Duration::ofMillis)
@@ -49,11 +52,13 @@ final class Metrics implements Monitor {
   private final Map<Integer, List<Gauge>> shards = new ConcurrentHashMap<>();
   private final Map<List<String>, Counter> refusals = new ConcurrentHashMap<>();
   private final ServiceMetrics services;
+  private final Set<String> malformedChannels = ConcurrentHashMap.newKeySet();
   private volatile boolean ready;
 
   Metrics(MeterRegistry registry) {
     this.registry = registry;
     services = new ServiceMetrics(registry, censuses.values());
+    malformed(OTHER_CHANNELS, 0);
     answerToAck =
         Timer.builder("fermata.answer.to.ack")
             .description("From the arrival of a workflow's last answer at any node to its commit")
@@ -121,6 +126,36 @@ final class Metrics implements Monitor {
         .tags("type", type, "reason", reason)
         .register(registry)
         .increment();
+  }
+
+  @Override
+  public void startedOutdated(String type) {
+    Counter.builder("fermata.workflows.started.outdated")
+        .description("Starts after a commit whose input the latest deploy refuses")
+        .tag("type", type)
+        .register(registry)
+        .increment();
+  }
+
+  @Override
+  public void migration(boolean moved) {
+    Counter.builder("fermata.migrations")
+        .description("Workflows that were moved to the latest deploy, or refused")
+        .tag("outcome", moved ? "migrated" : "refused")
+        .register(registry)
+        .increment();
+  }
+
+  @Override
+  public void malformed(String channel, long tuples) {
+    boolean named =
+        malformedChannels.contains(channel)
+            || (malformedChannels.size() < MAX_CHANNEL_TAGS && malformedChannels.add(channel));
+    Counter.builder("fermata.tuples.malformed")
+        .description("Times that a workflow passed over a tuple which does not fit its record")
+        .tag("channel", named ? channel : OTHER_CHANNELS)
+        .register(registry)
+        .increment((double) tuples);
   }
 
   @Override
@@ -208,6 +243,7 @@ final class Metrics implements Monitor {
   private List<Gauge> gauges(int shard) {
     return List.of(
         gauge(shard, "running", "Workflows that have not ended", Census::getRunning),
+        gauge(shard, "paused", "Workflows that wait for a person", Census::getPaused),
         gauge(shard, "active", "Workflows that are with a worker", Census::getActive),
         gauge(
             shard,

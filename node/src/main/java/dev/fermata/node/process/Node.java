@@ -155,6 +155,7 @@ final class Node {
               lane.desk(),
               lane.admin(),
               lane.inspector(),
+              lane.migrator(),
               meters,
               containment.watchdog()::guard);
       servers.add(gateway.server(shareOfSockets()));

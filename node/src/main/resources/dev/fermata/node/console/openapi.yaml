@@ -197,12 +197,24 @@ paths:
   /v1/workflows:
     get:
       operationId: listWorkflows
-      summary: List workflows in the order of their ids
+      summary: List workflows
       description: A page may be short or even empty and still have a `next`. It is no snapshot.
       parameters:
         - { name: state, in: query, schema: { $ref: '#/components/schemas/State' } }
         - { name: type, in: query, schema: { type: string } }
         - { name: prefix, in: query, description: How the ids begin., schema: { type: string } }
+        - { name: paused, in: query, description: Only those that are paused., schema: { type: boolean } }
+        - { name: reason, in: query, description: Of the abort or the pause., schema: { type: string } }
+        - name: program
+          in: query
+          description: Only running workflows whose program's hash begins like this.
+          schema: { type: string }
+        - { name: since, in: query, description: Started then or later., schema: { type: string, format: date-time } }
+        - { name: until, in: query, description: Started before then., schema: { type: string, format: date-time } }
+        - name: order
+          in: query
+          description: By default `newest`, or `id` if there is a prefix.
+          schema: { type: string, enum: [newest, id] }
         - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
       responses:
@@ -403,6 +415,73 @@ paths:
         '200': { $ref: '#/components/responses/Status' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/migrations:
+    post:
+      operationId: migrateWorkflows
+      summary: Move running or paused workflows to the latest deploy of their type
+      description: One whose journal the new code does not follow is left as it was. A repeat is harmless.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: { type: array, minItems: 1, maxItems: 250, items: { type: string } }
+                dryRun: { type: boolean, default: false }
+                allowRepeats:
+                  type: boolean
+                  default: false
+                  description: Also move one whose open or unused calls the new code would make under new keys.
+      responses:
+        '200':
+          description: A result for each different id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, outcome]
+                      properties:
+                        id: { type: string }
+                        outcome: { type: string, enum: [migrated, current, refused, ended, not-found, unknown] }
+                        detail: { type: string, description: 'Where the new code differs, for people.' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/answers/{id}:
+    post:
+      operationId: answerByHand
+      summary: Answer a workflow's open call in place of its service
+      description: An answer that the program could not read is refused with 400, and not recorded.
+      parameters:
+        - $ref: '#/components/parameters/Id'
+        - name: key
+          in: query
+          required: true
+          description: The call's `Idempotency-Key`, or its start as an inspection shows it.
+          schema: { type: string }
+        - { name: status, in: query, schema: { type: integer, minimum: 200, maximum: 599, default: 200 } }
+      requestBody:
+        content:
+          application/json: { schema: {} }
+      responses:
+        '200':
+          description: An answer is durable. Of several, the first stands.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [repeat]
+                properties:
+                  repeat: { type: boolean }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/backups:
     post:
       operationId: backupStep
@@ -575,6 +654,17 @@ components:
           properties:
             reason: { type: string }
             detail: { type: string }
+        malformed:
+          description: How often it has passed over a tuple that does not fit its record, and the last one.
+          type: object
+          required: [count, channel, key, tuple, problem]
+          properties:
+            count: { type: integer }
+            channel: { type: string }
+            key: { type: string }
+            tuple: { type: string }
+            problem: { type: string }
+        program: { type: string, description: 'The SHA-256 of its JAR: in inspections, and in lists while it runs.' }
         warning: { type: string, description: Why a checkpoint could not be taken. }
         afterCommit:
           description: Present while some of its after-commit calls are not delivered.
@@ -616,10 +706,9 @@ components:
           properties:
             committing: { type: boolean, description: An attempt to commit is open. }
             input: { type: [object, 'null'] }
-            program: { type: string, description: The SHA-256 of its JAR. }
             trace: { type: string }
             incidents:
-              description: The last 32 appends to the journal that followed a resume or a rewind.
+              description: The last 32 migrations, and appends to the journal that followed a resume or a rewind.
               type: array
               items:
                 type: object
@@ -629,6 +718,7 @@ components:
                   resumes: { type: integer }
                   rewinds: { type: integer }
                   undone: { type: integer }
+                  migratedTo: { type: string }
                   worker: { type: string }
             calls:
               $ref: '#/components/schemas/Calls'
@@ -668,6 +758,7 @@ components:
               branch: { type: integer }
               need: { $ref: '#/components/schemas/Need' }
               outcome: { type: string }
+              time: { type: [string, 'null'], format: date-time, description: By its worker's clock. }
         staged:
           type: array
           items:
@@ -687,6 +778,8 @@ components:
         verb: { type: string, enum: [call, match, sleep, now, join] }
         subject: { type: string }
         request: { type: [string, 'null'] }
+        deadline: { type: [string, 'null'], format: date-time, description: When the wait times out. }
+        call: { type: [string, 'null'], description: The start of an open call's `Idempotency-Key`. }
         at: { type: string, examples: ['Purchase.java:97'] }
 
     Activity:
@@ -745,6 +838,7 @@ components:
                     type: integer
                     description: The commits that it coordinates and that are not settled on every shard.
                   running: { type: integer }
+                  paused: { type: integer }
                   holds: { type: integer }
         sequencer: { $ref: '#/components/schemas/Group' }
         types: { $ref: '#/components/schemas/Texts' }

@@ -8,7 +8,7 @@ const REFRESH_MILLIS = 2000;
 const MOST_INDENTS = 6;
 
 export function workflowPage({ id = '' }) {
-  const element = view((workflow) => [summary(workflow, cancel), calls(workflow, refresh), details(workflow)]);
+  const element = view((workflow) => [summary(workflow, { cancel, resume, migrate }), calls(workflow, refresh), details(workflow)]);
 
   async function refresh() {
     const workflow = await get(`/v1/inspections/${encodeURIComponent(id)}`);
@@ -22,10 +22,26 @@ export function workflowPage({ id = '' }) {
     }
   }
 
+  function resume() {
+    ask('DELETE', `/v1/admin/pauses/${encodeURIComponent(id)}`).then(refresh).catch((failure) => alert(failure.message));
+  }
+
+  function migrate() {
+    if (!confirm(`Move ${id} to the latest deploy, if that follows its journal?`)) return;
+    ask('POST', '/v1/admin/migrations', { ids: [id] })
+      .then(({ results: [{ outcome, detail }] }) => {
+        if (outcome === 'current') alert('It runs the latest deploy already.');
+        else if (outcome !== 'migrated') alert(`Not migrated: ${detail ?? outcome}`);
+        return refresh();
+      })
+      .catch((failure) => alert(failure.message));
+  }
+
   return { element, refresh };
 }
 
-function summary(workflow, cancel) {
+function summary(workflow, { cancel, resume, migrate }) {
+  const { paused, malformed } = workflow;
   const facts = {
     Type: workflow.type,
     Started: new Date(workflow.started).toLocaleString(),
@@ -40,12 +56,20 @@ function summary(workflow, cancel) {
   return h('section', {},
     div('title',
       h('h1', {}, workflow.id),
-      badge(workflow.state, workflow.committing ? 'committing' : workflow.state),
-      span('note', workflow.reason),
-      workflow.state === 'running' && h('button', { className: 'danger', onclick: cancel }, 'Cancel')),
+      paused ? badge('paused') : badge(workflow.state, workflow.committing ? 'committing' : workflow.state),
+      span('note', paused?.reason ?? workflow.reason),
+      workflow.state === 'running' && div('controls',
+        h('button', { className: 'plain', onclick: migrate }, 'Migrate'),
+        paused && h('button', { className: 'plain', onclick: resume }, 'Resume'),
+        h('button', { className: 'danger', onclick: cancel }, 'Cancel'))),
     h('dl', {}, Object.entries(facts).filter(([, value]) => value != null)
       .map(([name, value]) => h('div', {}, h('dt', {}, name), h('dd', {}, value)))),
-    [workflow.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)));
+    [workflow.detail, paused?.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)),
+    malformed && h('p', { className: 'warning' },
+      `It has passed over ${count(malformed.count)} malformed ${malformed.count === 1 ? 'tuple' : 'tuples'}. The last was `,
+      code(malformed.tuple), ' on ',
+      link('tuples', { channel: malformed.channel, key: malformed.key }, `${malformed.channel}/${malformed.key}`),
+      `: ${malformed.problem}.`));
 }
 
 function calls(workflow, refresh) {
@@ -85,12 +109,13 @@ function timeline({ branches, forked, from, until, journal: entries }, isRunning
           h('i', { title: `${event}: ${verb} ${subject}`, style: { left: percent(event + 1) } }))),
       badge(state),
       need && span(waits ? 'need' : 'note', waits || !isRunning ? '' : 'after ', describe(need)),
+      isRunning && need?.deadline && time(need.deadline),
       need && span(waits ? 'line' : 'note', code(need.at)),
     ];
   });
   const hidden = forked - branches.length;
   return card('Branches',
-    table(['Branch', `Events ${from} to ${until}`, 'State', isRunning ? 'Waits for' : 'Last wait', 'At'], rows),
+    table(['Branch', `Events ${from} to ${until}`, 'State', isRunning ? 'Waits for' : 'Last wait', isRunning ? 'Until' : '', 'At'], rows),
     hidden > 0 && note(`${count(hidden)} more are not shown.`));
 }
 
@@ -109,13 +134,23 @@ function describe({ verb, subject, request }) {
 
 function journal(entries, incidents) {
   const rows = [...incidents, ...entries].sort((a, b) => a.event - b.event).map((row) => (row.need
-    ? [row.event, row.branch || 'main', [describe(row.need), row.outcome && div('note', code(row.outcome))], span('note', code(row.need.at))]
-    : h('tr', { className: 'incident' }, h('td', { colSpan: 4 }, incident(row)))));
-  return card('Journal', rows.length > 0 ? table(['Event#', 'Branch', 'What', 'At'], rows) : note('No wait has ended yet.'));
+    ? [row.event, row.time && time(row.time, true), row.branch || 'main', [describe(row.need), row.outcome && div('note', code(row.outcome))], span('note', code(row.need.at))]
+    : h('tr', { className: 'incident' }, h('td', { colSpan: 5 }, incident(row)))));
+  return card('Journal', rows.length > 0 ? table(['Event#', 'Time', 'Branch', 'What', 'At'], rows) : note('No wait has ended yet.'));
 }
 
-function incident({ resumes, rewinds, undone, worker }) {
+/** In the reader's own zone, and without the date if that is today. */
+function time(iso, withMillis) {
+  const date = new Date(iso);
+  const day = date.toDateString() === new Date().toDateString() ? {} : { month: 'short', day: 'numeric' };
+  const clock = { hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
+  const text = date.toLocaleString([], { ...day, ...clock, fractionalSecondDigits: withMillis ? 3 : undefined });
+  return h('time', { className: 'note', dateTime: iso, title: iso }, text);
+}
+
+function incident({ resumes, rewinds, undone, worker, migratedTo }) {
   return [
+    migratedTo && `Migrated to program ${migratedTo.slice(0, 12)}.`,
     resumes > 0 && `Resumed on ${worker}. `,
     rewinds > 0 && `Rewound ${rewinds === 1 ? 'once' : `${rewinds} times`} for a conflict, which undid ${undone} recorded events.`,
   ];

@@ -1,9 +1,10 @@
-// Workflows by state, type and the beginning of their ids.
+// Workflows, newest first, by state, type, reason, age and the beginning of their ids.
 
 import { get } from './api.js';
-import { address, badge, card, div, field, fill, form, h, link, note, silence, span, table } from './dom.js';
+import { address, badge, card, code, div, field, fill, form, h, link, note, silence, span, table } from './dom.js';
 
-const STATES = ['running', 'committed', 'aborted'];
+const STATES = ['running', 'paused', 'committed', 'aborted'];
+const AGE_MINUTES = { '5 minutes': 5, '1 hour': 60, '1 day': 24 * 60, '1 week': 7 * 24 * 60 };
 const ROWS = 50;
 
 /** A page may be empty and still have a next one. After so many, the reader decides. */
@@ -13,20 +14,21 @@ export function workflowsPage(filter) {
   const types = h('select', { name: 'type' });
   const results = div('view');
   const rows = [];
+  const query = toQuery(filter);
   let after = '';
 
   async function more() {
     const goal = rows.length + ROWS;
     let page;
     for (let pages = 0; pages < MOST_PAGES_A_CLICK && after !== null && rows.length < goal; pages++) {
-      page = await get(`/v1/workflows?${new URLSearchParams({ ...filter, after, limit: goal - rows.length })}`);
+      page = await get(`/v1/workflows?${new URLSearchParams({ ...query, after, limit: goal - rows.length })}`);
       rows.push(...page.workflows.map(row));
       after = page.next;
     }
     fill(results,
       page && silence(page.silent),
       rows.length > 0
-        ? table(['Id', 'Type', 'State', 'Started', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows)
+        ? table(['Id', 'Type', 'State', 'Started', 'Program', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows)
         : note(after === null ? 'There are none.' : 'None so far.'),
       after !== null && h('button', { className: 'plain', onclick: onMore }, 'Look further'));
   }
@@ -41,6 +43,8 @@ export function workflowsPage(filter) {
       form((given) => (location.hash = address('workflows', given)),
         field('State', h('select', { name: 'state' }, options(STATES, filter.state))),
         field('Type', types),
+        field('Reason', h('input', { name: 'reason', value: filter.reason ?? '' })),
+        field('Started within', h('select', { name: 'within' }, options(Object.keys(AGE_MINUTES), filter.within))),
         field('Id begins with', h('input', { name: 'prefix', value: filter.prefix ?? '' })),
         h('button', {}, 'Show')),
       results),
@@ -48,6 +52,15 @@ export function workflowsPage(filter) {
       fill(types, options([...(await get('/v1/cluster')).types, 'transaction'], filter.type));
       await more();
     },
+  };
+}
+
+function toQuery({ state, within, ...rest }) {
+  const minutes = AGE_MINUTES[within];
+  return {
+    ...rest,
+    ...(state === 'paused' ? { paused: true } : state && { state }),
+    ...(minutes && { since: new Date(Date.now() - minutes * 60_000).toISOString() }),
   };
 }
 
@@ -59,8 +72,9 @@ function row(status) {
   return [
     link('workflow', { id: status.id }, status.id),
     status.type,
-    [badge(status.state), span('note', status.reason)],
+    [badge(status.paused ? 'paused' : status.state), span('note', status.paused?.reason ?? status.reason)],
     new Date(status.started).toLocaleString(),
+    status.program && code(status.program.slice(0, 12)),
     status.worker,
     status.events,
     status.resumes,

@@ -194,7 +194,14 @@ final class HttpTarget implements Target {
     var door = new Door.Loopback("127.0.0.1");
     var gateway =
         new Gateway(
-            loop(), door, lane.desk(), lane.admin(), lane.inspector(), METERS, () -> Guard.NONE);
+            loop(),
+            door,
+            lane.desk(),
+            lane.admin(),
+            lane.inspector(),
+            lane.migrator(),
+            METERS,
+            () -> Guard.NONE);
     try {
       var anyPort = new InetSocketAddress("127.0.0.1", 0);
       address = Port.open(threads.acceptor(), anyPort, List.of(gateway.server(99)));

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,45 @@ class InspectorTest {
     var jar = Program.pack(List.of(Shop.class));
     cluster.<Admin.Deployed>done(
         then -> cluster.lane().admin().deploy(jar, Map.of("till", "http://till"), then));
+  }
+
+  @Test
+  void workflowsAreListedNewestFirstAndByPauseReasonAndTime() {
+    var ids = new ArrayList<String>();
+    long middle = 0;
+    for (int i = 0; i < 300; i++) {
+      var id = "w" + i * 7 % 300;
+      ids.addFirst(id);
+      start(id, "sell", 0);
+      Status status = cluster.done(then -> cluster.lane().desk().status(id, 0, then));
+      middle = i == 150 ? status.getStartedWallMillis() : middle;
+      cluster.scheduler().runFor(i == 200 ? LONG_ENOUGH_TO_PARK : 1);
+    }
+    for (int i = 0; i < 300; i += 10) {
+      var paused = ids.get(i);
+      var cancelled = ids.get(i + 1);
+      cluster.<Status>done(then -> cluster.lane().desk().pause(paused, then));
+      cluster.<Status>done(then -> cluster.lane().desk().cancel(cancelled, then));
+    }
+    var newest = Browse.newBuilder().setNewestFirst(true).setLimit(7).build();
+
+    // The last changes are not saved in the first round.
+    for (int round = 0; round < 2; round++) {
+      assertThat(list(newest.toBuilder())).isEqualTo(ids);
+      assertThat(list(newest.toBuilder().setState(Browse.State.RUNNING))).hasSize(270);
+      assertThat(list(newest.toBuilder().setPaused(true)))
+          .isEqualTo(IntStream.range(0, 30).mapToObj(i -> ids.get(10 * i)).toList())
+          .isEqualTo(list(newest.toBuilder().setReason("operator")))
+          .hasSameElementsAs(list(Browse.newBuilder().setPaused(true).setLimit(7)));
+      assertThat(list(newest.toBuilder().setReason("cancelled"))).hasSize(30);
+      assertThat(list(newest.toBuilder().setSinceWallMillis(middle)))
+          .isEqualTo(ids.subList(0, 150));
+      assertThat(list(newest.toBuilder().setUntilWallMillis(middle)))
+          .isEqualTo(ids.subList(150, 300));
+      assertThat(list(newest.toBuilder().setProgram("no such hash"))).isEmpty();
+      cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+      cluster.failOver();
+    }
   }
 
   @Test

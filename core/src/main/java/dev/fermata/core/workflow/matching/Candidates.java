@@ -7,6 +7,7 @@ import java.util.Map;
 /** Tuples that could serve a want, in order of preference, and how many copies each has. */
 final class Candidates {
   private final Map<ByteString, Long> counts = new LinkedHashMap<>(2);
+  private Map<ByteString, Long> malformed = Map.of();
   private long total;
 
   /** A later count for the same tuple is better informed, and replaces the earlier one. */
@@ -19,6 +20,22 @@ final class Candidates {
 
   Map<ByteString, Long> counts() {
     return counts;
+  }
+
+  /** Notes a tuple that matches the pattern but does not fit the record, and so is no candidate. */
+  void passOver(ByteString tuple, long count) {
+    if (malformed.isEmpty()) {
+      malformed = new LinkedHashMap<>();
+    }
+    malformed.put(tuple, count);
+  }
+
+  Map<ByteString, Long> malformed() {
+    return malformed;
+  }
+
+  long malformedTotal() {
+    return malformed.values().stream().reduce(0L, Math::addExact);
   }
 
   long total() {

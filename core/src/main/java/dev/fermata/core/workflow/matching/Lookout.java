@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Lookout {
   /** Well above what a workflow may claim, so only a match that could not be kept gets here. */
   private static final int MOST_BYTES = 24 << 20;
+
+  private static final int SAMPLE_COPIES = 100;
 
   /** A match cannot be decided without the page that {@link #wanted} now asks for. */
   public static final class PageWanted extends Exception {
@@ -63,6 +66,7 @@ public final class Lookout {
   private final Staging staging;
   private Map<Pattern, Cursor> cursors = new HashMap<>();
   private Map<Pattern, Long> totals = new HashMap<>();
+  private final Map<Pattern, Found> samples = new HashMap<>(0);
   private @Nullable Request request;
   private long bytes;
 
@@ -88,7 +92,42 @@ public final class Lookout {
       cursors = new HashMap<>();
       totals = new HashMap<>();
     }
+    samples.clear();
     bytes = 0;
+  }
+
+  /**
+   * The malformed tuples among the oldest that match. A count looks no further, so that its cost
+   * does not grow with the channel.
+   */
+  Candidates sample(Want want, Predicate<ByteString> fits) throws PageWanted {
+    var found = new Candidates();
+    var pattern = want.pattern();
+    if (Patterns.isExact(pattern)) {
+      return found;
+    }
+    var page = samples.get(pattern);
+    if (page == null) {
+      throw ask(
+          Find.newBuilder().setPattern(pattern).setCopies(SAMPLE_COPIES).build(),
+          oldest -> samples.put(pattern, oldest));
+    }
+    if (page.getNext().isEmpty()) {
+      totals.putIfAbsent(pattern, page.getRowsList().stream().mapToLong(Row::getCount).sum());
+    }
+    var kept = page.toBuilder().clearRows();
+    for (var row : page.getRowsList()) {
+      long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
+      if (!fits.test(row.getTuple())) {
+        kept.addRows(row);
+        if (left > 0) {
+          found.passOver(row.getTuple(), left);
+        }
+      }
+    }
+    samples.put(pattern, kept.build());
+    bytes -= page.getSerializedSize() - kept.build().getSerializedSize();
+    return found;
   }
 
   /** How many copies match, staged effects included. */
@@ -104,7 +143,7 @@ public final class Lookout {
   }
 
   /** At least {@code enough} copies, staged ones first; or else all that there are. */
-  Candidates gather(Want want, long enough) throws PageWanted {
+  Candidates gather(Want want, long enough, Predicate<ByteString> fits) throws PageWanted {
     var pattern = want.pattern();
     var found = staging.net.gatherAdded(pattern, enough);
     if (found.total() >= enough) {
@@ -112,7 +151,7 @@ public final class Lookout {
     }
     var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
     if (cursor.ended || found.total() + cursor.copies >= enough) {
-      scan(cursor, want, enough, found);
+      scan(cursor, want, enough, fits, found);
     }
     if (found.total() >= enough || (cursor.ended && !cursor.steered)) {
       return found;
@@ -125,7 +164,8 @@ public final class Lookout {
     throw ask(nextPage(cursor, want, enough - found.total()), cursor::add);
   }
 
-  private void scan(Cursor cursor, Want want, long enough, Candidates found) {
+  private void scan(
+      Cursor cursor, Want want, long enough, Predicate<ByteString> fits, Candidates found) {
     if (cursor.asOfReturns != staging.returns()) {
       cursor.asOfReturns = staging.returns();
       cursor.firstLeft = 0;
@@ -133,7 +173,11 @@ public final class Lookout {
     for (int i = cursor.firstLeft; i < cursor.rows.size() && found.total() < enough; i++) {
       var row = cursor.rows.get(i);
       long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
-      found.add(row.getTuple(), left);
+      if (left > 0 && !found.counts().containsKey(row.getTuple()) && !fits.test(row.getTuple())) {
+        found.passOver(row.getTuple(), left);
+      } else {
+        found.add(row.getTuple(), left);
+      }
       if (left <= 0 && i == cursor.firstLeft) {
         cursor.firstLeft++;
       }

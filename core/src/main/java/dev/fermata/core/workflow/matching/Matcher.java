@@ -14,14 +14,19 @@ import java.util.Set;
 /**
  * Decides one match, and changes nothing. Besides the copies that it picks, it gives the reason why
  * each alternative that it passed over could not be had.
+ *
+ * <p>A shard cannot tell a malformed tuple, and counts it. So a claim that at most n tuples fit is
+ * made of two: at most n + m match, and each of the m malformed ones is still there.
  */
 final class Matcher {
   private final Deltas privateTuples;
   private final Lookout lookout;
   private final List<Want> wants;
+  private final Fit fit;
   private final Finding.Builder finding = Finding.newBuilder();
 
-  Matcher(Deltas privateTuples, Lookout lookout, List<Want> wants) {
+  Matcher(Deltas privateTuples, Lookout lookout, List<Want> wants, Fit fit) {
+    this.fit = fit;
     this.privateTuples = privateTuples;
     this.lookout = lookout;
     this.wants = wants;
@@ -31,22 +36,27 @@ final class Matcher {
     var first = wants.getFirst();
     switch (first.verb()) {
       case COUNT -> count(first);
-      case TAKE_ALL, READ_ALL -> pickAll(first);
+      case TAKE_ALL, READ_ALL -> pickAll();
       case TAKE, READ -> choose();
     }
     return finding.build();
   }
 
   private void count(Want want) throws PageWanted {
+    var sample =
+        want.shared() ? lookout.sample(want, tuple -> fit.test(0, tuple)) : new Candidates();
     long count = want.shared() ? lookout.count(want.pattern()) : privateTuples.of(want.pattern());
     var exactly = sighting(0, ByteString.EMPTY, count, count);
-    finding.setAlternative(1).setCount(count).addFloors(exactly).addCeilings(exactly);
+    pinMalformed(0, sample);
+    finding.setAlternative(1).setCount(Math.max(0, count - sample.malformedTotal()));
+    finding.addFloors(exactly).addCeilings(exactly);
   }
 
-  private void pickAll(Want want) throws PageWanted {
-    var all = gather(want, Long.MAX_VALUE);
+  private void pickAll() throws PageWanted {
+    var all = gather(0, Long.MAX_VALUE);
     all.counts().forEach((tuple, count) -> finding.addPicks(sighting(0, tuple, count, count)));
-    finding.setAlternative(1).addCeilings(sighting(0, ByteString.EMPTY, all.total(), all.total()));
+    finding.setAlternative(1);
+    atMost(0, all.total(), all);
   }
 
   private void choose() throws PageWanted {
@@ -81,7 +91,7 @@ final class Matcher {
 
   private boolean pick(int index) throws PageWanted {
     long missing = wants.get(index).copies();
-    var candidates = gather(wants.get(index), missing);
+    var candidates = gather(index, missing);
     if (candidates.total() < missing) {
       return tooFew(index, missing, candidates);
     }
@@ -100,7 +110,7 @@ final class Matcher {
     long together = copiesFor(rivals);
     var candidates = new LinkedHashMap<Integer, Candidates>();
     for (int index : rivals) {
-      var among = gather(wants.get(index), together);
+      var among = gather(index, together);
       if (among.total() < wants.get(index).copies()) {
         return tooFew(index, wants.get(index).copies(), among);
       }
@@ -128,8 +138,19 @@ final class Matcher {
   }
 
   private boolean tooFew(int index, long needed, Candidates all) {
-    finding.addCeilings(sighting(index, ByteString.EMPTY, needed - 1, all.total()));
+    atMost(index, needed - 1, all);
     return false;
+  }
+
+  private void atMost(int index, long most, Candidates all) {
+    long malformed = all.malformedTotal();
+    pinMalformed(index, all);
+    finding.addCeilings(
+        sighting(index, ByteString.EMPTY, most + malformed, all.total() + malformed));
+  }
+
+  private void pinMalformed(int index, Candidates all) {
+    all.malformed().forEach((tuple, n) -> finding.addFloors(sighting(index, tuple, n, n)));
   }
 
   /**
@@ -159,9 +180,10 @@ final class Matcher {
     return copies;
   }
 
-  private Candidates gather(Want want, long enough) throws PageWanted {
+  private Candidates gather(int index, long enough) throws PageWanted {
+    var want = wants.get(index);
     return want.shared()
-        ? lookout.gather(want, enough)
+        ? lookout.gather(want, enough, tuple -> fit.test(index, tuple))
         : privateTuples.gatherAdded(want.pattern(), enough);
   }
 

@@ -63,8 +63,8 @@ public final class OwnChannels {
   }
 
   /** What these wants would find now. It is no observation until it is applied. */
-  public Finding match(List<Want> wants) throws PageWanted {
-    return new Matcher(privateTuples, lookout, wants).match();
+  public Finding match(List<Want> wants, Fit fit) throws PageWanted {
+    return new Matcher(privateTuples, lookout, wants, fit).match();
   }
 
   /** Makes the claims that a finding rests on, and then takes what it picked. */

@@ -1,0 +1,95 @@
+package dev.fermata.cli.workflows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "answer",
+    description = {
+      "Answers a workflow's open call in place of its service. The first answer stands for ever, so"
+          + " one that the program could not read is refused.",
+      "It fails if the call has another answer already."
+    },
+    footer = {
+      "%nExamples:",
+      "  fermata answer po-17 '{\"ref\": \"by-phone\", \"approved\": true}' --call approver/approve",
+      "  fermata answer po-17 --status 503"
+    })
+public final class AnswerCommand implements Callable<Integer> {
+  @Parameters(
+      index = "0",
+      paramLabel = "ID",
+      showDefaultValue = Visibility.NEVER,
+      description = "The workflow.")
+  private String id = "";
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "ANSWER", description = "As JSON.")
+  private JsonNode answer = JsonNodeFactory.instance.objectNode();
+
+  @Option(
+      names = "--call",
+      description = "SERVICE/OPERATION or the Idempotency-Key, if several calls are open.")
+  private @Nullable String call;
+
+  @Option(names = "--status", description = "The HTTP status. One that is not 2xx is a failure.")
+  private int status = 200;
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() {
+    try (var client = cluster.connect()) {
+      var chosen = choose(openCalls(client.inspect(id)));
+      var key = chosen.path("call").asText();
+      boolean first = client.admin().answer(id, key, status, answer);
+      var name = Table.text(chosen.path("subject"));
+      output.print(
+          Map.of("call", name, "key", key, "repeat", !first),
+          _ -> first ? "Answered " + name + ".\n" : name + " had an answer already.\n");
+      return first ? 0 : 1;
+    }
+  }
+
+  private static List<JsonNode> openCalls(JsonNode inspection) {
+    boolean running = inspection.path("state").asText().equals("running");
+    return inspection
+        .path("portrait")
+        .path("branches")
+        .valueStream()
+        .map(branch -> branch.path("waitingFor"))
+        .filter(need -> running && need.hasNonNull("call"))
+        .toList();
+  }
+
+  private JsonNode choose(List<JsonNode> open) {
+    var matching = open.stream().filter(this::isNamed).toList();
+    if (matching.size() == 1) {
+      return matching.getFirst();
+    }
+    if (open.isEmpty()) {
+      throw new IllegalStateException(Table.text(id) + " has no open call.");
+    }
+    var table = new Table("CALL", "KEY", "REQUEST");
+    open.forEach(it -> table.add(it.path("subject"), it.path("call"), it.path("request")));
+    throw new IllegalStateException("Name exactly one of its open calls with --call:\n" + table);
+  }
+
+  private boolean isNamed(JsonNode need) {
+    return call == null
+        || call.equals(need.path("subject").asText())
+        || call.startsWith(need.path("call").asText());
+  }
+}

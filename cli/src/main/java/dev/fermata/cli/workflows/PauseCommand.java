@@ -1,0 +1,59 @@
+package dev.fermata.cli.workflows;
+
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.Table;
+import dev.fermata.client.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "pause",
+    description = {
+      "Keeps workflows from running until they are resumed or migrated, such as while a fix is made."
+          + " Their calls are still sent, answered and timed out.",
+      "It fails if one that was named has ended or is committing."
+    },
+    footer = {"%nExample:", "  fermata pause --all --type purchase --program 3f2a9c"})
+public final class PauseCommand implements Callable<Integer> {
+  private static final int AT_ONCE = 32;
+
+  record Report(long paused, List<String> tooLate) {}
+
+  @ArgGroup(multiplicity = "1")
+  private Selection selection = new Selection();
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  private long paused;
+  private final List<String> tooLate = new ArrayList<>();
+
+  @Override
+  public Integer call() {
+    try (var client = cluster.connect()) {
+      selection
+          .ids(client, false)
+          .gather(Gatherers.mapConcurrent(AT_ONCE, client.admin()::pause))
+          .forEachOrdered(this::count);
+      var text = new StringBuilder("Paused %,d.%n".formatted(paused));
+      tooLate.forEach(id -> text.append(Table.text(id)).append(" has ended or is committing.\n"));
+      output.print(new Report(paused, tooLate), _ -> text.toString());
+      selection.requireComplete();
+      return tooLate.isEmpty() || selection.isBulk() ? 0 : 1;
+    }
+  }
+
+  private void count(Status status) {
+    if (status.paused() == null) {
+      tooLate.add(status.id());
+    } else {
+      paused++;
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.fermata.cli.console;
+
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Does not expect its call to fail. */
+final class Careless {
+  record Note(int lines) {}
+
+  static final Channels<Note> NOTES = Channels.named("notes", Note.class);
+  static final Operation<Note, Note> SEND = Operation.of("desk", "send", Note.class);
+
+  private Careless() {}
+
+  @Workflow(pauseOnFailure = true)
+  static void file(Flow flow, Note note) {
+    flow.tryTake(NOTES.at("n"));
+    flow.call(SEND.within(Duration.ofSeconds(1)), note);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fermata.cli.contract;
+
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Divides by zero if a refund has no parts. */
+public final class BuggyRefund {
+  record Refund(String order, int parts) {}
+
+  record Verdict(boolean approved) {}
+
+  record Voucher(int cents) {}
+
+  static final Operation<Refund, Verdict> APPROVE =
+      Operation.of("approver", "approve", Verdict.class);
+
+  private BuggyRefund() {}
+
+  @Workflow(pauseOnFailure = true)
+  static int refund(Flow flow, Refund refund) {
+    var voucher = flow.tryTake(Channels.named("vouchers", Voucher.class).at(refund.order()));
+    flow.call(APPROVE.within(Duration.ofDays(3)), refund);
+    return voucher.map(Voucher::cents).orElse(100) / refund.parts();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.fermata.cli.contract;
+
+import static dev.fermata.cli.contract.Cli.fermata;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.workflow.Program;
+import dev.fermata.proving.driver.Patience;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator repairs workflows with the commands alone. */
+@ExtendWith(Rig.Shared.class)
+class RepairIT {
+  private static final String APPROVED = "{\"approved\": true}";
+
+  private final Rig rig;
+  @TempDir Path folder;
+
+  RepairIT(Rig rig) {
+    this.rig = rig;
+  }
+
+  @Test
+  void aBugIsFixedInWorkflowsThatAreParkedOrPaused() throws IOException {
+    deploy(BuggyRefund.class);
+    run("put", "vouchers", "refund-parked", "{\"cents\": \"ten\"}").succeeds();
+    start("refund-paused", 0);
+    start("refund-parked", 0);
+    start("refund-changed", 3);
+
+    assertThat(run("answer", "refund-paused", "{\"aproved\": true}").fails())
+        .contains("answer.approved is missing");
+    run("answer", "refund-paused", APPROVED).succeeds();
+    Patience.require(
+        "the pause", () -> rig.http.get("/v1/workflows/refund-paused").is(200).has("paused"));
+    assertThat(run("list", "--paused", "--type", "refund", "--since", "1h").succeeds())
+        .contains("refund-paused", "paused (failed)")
+        .doesNotContain("refund-parked");
+    assertThat(run("show", "refund-paused").succeeds()).contains("/ by zero", "BuggyRefund.java:");
+    assertThat(run("show", "refund-parked").succeeds())
+        .contains("Voucher.cents must be a number")
+        .containsPattern("call approver/approve +\\d{4}-\\d\\d-\\d\\dT");
+
+    deploy(FixedRefund.class);
+    assertThat(run("migrate", "--all", "--type", "refund", "--dry-run").fails())
+        .contains("Would migrate 2; 1 refused.", "refund-changed", "FixedRefund.java:");
+    assertThat(rig.http.get("/v1/workflows/refund-paused").is(200).has("paused")).isTrue();
+
+    run("migrate", "refund-paused", "refund-parked").succeeds();
+    assertThat(run("migrate", "refund-changed").fails()).contains("open call approver/approve");
+    assertThat(run("migrate", "refund-parked").succeeds()).contains("1 on the latest deploy");
+    assertThat(run("migrate", "refund-nobody").fails()).contains("not-found");
+
+    run("pause", "refund-parked").succeeds();
+    rig.http.post(rig.partners.approvalPath("refund-parked"), APPROVED).is(200);
+    assertThat(run("resume", "--all", "--type", "refund").succeeds()).contains("Resumed 1.");
+    for (var id : List.of("refund-paused", "refund-parked")) {
+      assertThat(rig.http.ending(id).path("result").asInt()).isEqualTo(100);
+      assertThat(rig.partners.calls(id)).hasSize(1);
+    }
+
+    run("migrate", "refund-changed", "--allow-repeats").succeeds();
+    Patience.require("the new call", () -> rig.partners.calls("refund-changed").size() == 2);
+    run("cancel", "refund-changed").succeeds();
+  }
+
+  private void start(String id, int parts) {
+    var body = "{'type': 'refund', 'input': {'order': '%s', 'parts': %d}}".formatted(id, parts);
+    rig.http.put("/v1/workflows/" + id, body).is(202);
+    rig.partners.approvalPath(id);
+  }
+
+  private void deploy(Class<?> program) throws IOException {
+    var jar = folder.resolve(program.getSimpleName() + ".jar");
+    Files.write(jar, Program.pack(List.of(program)).toByteArray());
+    run("deploy", jar, "--service", "approver=" + rig.partners.url("approver")).succeeds();
+  }
+
+  private Cli run(Object... arguments) {
+    return fermata(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster", rig.url())).toArray());
+  }
+}

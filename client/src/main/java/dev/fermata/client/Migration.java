@@ -1,0 +1,16 @@
+package dev.fermata.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one workflow that was to be migrated.
+ *
+ * @param outcome {@code migrated}; {@code current} if it ran the latest deploy already; {@code
+ *     refused} if the new code does not follow its journal; {@code ended}; {@code not-found}; or
+ *     {@code unknown}, in which case ask again
+ * @param detail where the new code differs, or why the outcome is unknown
+ */
+public record Migration(String id, String outcome, @Nullable String detail) {
+  /** The most workflows in one request. */
+  public static final int MAX_BATCH = 250;
+}

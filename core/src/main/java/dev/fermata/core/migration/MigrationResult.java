@@ -1,0 +1,21 @@
+package dev.fermata.core.migration;
+
+/**
+ * What became of one workflow.
+ *
+ * @param detail why it was refused, or why its outcome is unknown; otherwise empty
+ */
+public record MigrationResult(String id, Kind kind, String detail) {
+  public enum Kind {
+    /** It now runs the latest deploy. In a dry run, it could. */
+    MIGRATED,
+    /** It ran the latest deploy already. */
+    CURRENT,
+    /** The new code does not follow its history. It is as it was. */
+    REFUSED,
+    ENDED,
+    NOT_FOUND,
+    /** It may or may not have been migrated. Ask again. */
+    UNKNOWN
+  }
+}

@@ -1,0 +1,117 @@
+package dev.fermata.core.migration;
+
+import dev.fermata.core.control.Refresher;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.program.Library;
+import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.route.Router;
+import dev.fermata.core.sandbox.Supervisor;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** One lane's migrations. They come in batches, of which a few workflows are moved at a time. */
+public final class Migrator {
+  public static final int MAX_BATCH = 250;
+
+  private static final int MAX_BATCHES = 8;
+
+  /** Each holds a history in memory and has one request open. */
+  private static final int MAX_CONCURRENT_IN_BATCH = 8;
+
+  private static final long BATCH_TIMEOUT_MILLIS = 60_000;
+
+  /**
+   * @param dryRun only says what would happen
+   * @param allowRepeats also moves a workflow whose calls the new code would make under other keys
+   */
+  public record Options(boolean dryRun, boolean allowRepeats) {}
+
+  final Router router;
+  final Loop loop;
+  final Library library;
+  final Supervisor supervisor;
+  final Monitor monitor;
+  private final Refresher refresher;
+  private int batches;
+
+  public Migrator(
+      Router router, Loop loop, Library library, Supervisor supervisor, Monitor monitor) {
+    this.router = router;
+    this.loop = loop;
+    this.library = library;
+    this.supervisor = supervisor;
+    this.monitor = monitor;
+    refresher = new Refresher(router);
+  }
+
+  /** Answers with a result for each different id, in their order. */
+  public void migrate(
+      List<String> ids, Options options, Consumer<Outcome<List<MigrationResult>>> then) {
+    if (ids.isEmpty() || ids.size() > MAX_BATCH) {
+      then.accept(new Outcome.Refused<>(Why.INVALID, "Give from 1 to " + MAX_BATCH + " ids."));
+    } else if (router.view().getGroupsCount() == 0 || router.view().getRestoring()) {
+      then.accept(new Outcome.Unknown<>("This node is not serving a cluster yet."));
+    } else if (batches >= MAX_BATCHES) {
+      then.accept(new Outcome.Refused<>(Why.OVERLOADED, "Too many migrations are under way."));
+    } else {
+      batches++;
+      // "The latest deploy" includes any that had returned before this request began.
+      refresher.refresh(new Batch(ids, options, then)::begin);
+    }
+  }
+
+  private final class Batch {
+    private final Options options;
+    private final Consumer<Outcome<List<MigrationResult>>> then;
+    private final Queue<String> waiting;
+    private final Map<String, Migration> running = new LinkedHashMap<>();
+    private final Map<String, MigrationResult> results = new LinkedHashMap<>();
+    private final Loop.Timer timeout;
+    private boolean over;
+
+    Batch(List<String> ids, Options options, Consumer<Outcome<List<MigrationResult>>> then) {
+      this.options = options;
+      this.then = then;
+      waiting = new ArrayDeque<>(new LinkedHashSet<>(ids));
+      for (var id : waiting) {
+        results.put(id, new MigrationResult(id, MigrationResult.Kind.UNKNOWN, "Time ran out."));
+      }
+      timeout = loop.after(BATCH_TIMEOUT_MILLIS, this::end);
+    }
+
+    void begin() {
+      while (!over && !waiting.isEmpty() && running.size() < MAX_CONCURRENT_IN_BATCH) {
+        var id = waiting.remove();
+        var migration = new Migration(Migrator.this, id, options, this::finished);
+        running.put(id, migration);
+        loop.soon(migration::attempt);
+      }
+      if (running.isEmpty()) {
+        end();
+      }
+    }
+
+    private void finished(MigrationResult result) {
+      running.remove(result.id());
+      results.put(result.id(), result);
+      begin();
+    }
+
+    private void end() {
+      if (!over) {
+        over = true;
+        batches--;
+        timeout.cancel();
+        running.values().forEach(Migration::abandon);
+        then.accept(new Outcome.Done<>(List.copyOf(results.values())));
+      }
+    }
+  }
+}

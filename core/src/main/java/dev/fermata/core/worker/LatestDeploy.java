@@ -1,0 +1,70 @@
+package dev.fermata.core.worker;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Points the workflows that a commit will start at the latest deploy of their type, so that a chain
+ * of workflows gets a fix. One whose input that deploy refuses keeps its parent's program, which
+ * has accepted the input: a promised start is never dropped.
+ */
+final class LatestDeploy {
+  private final Worker worker;
+  private final Ending ending;
+  private final Map<String, ByteString> latest;
+  private final Map<ByteString, Program> loaded = new LinkedHashMap<>();
+
+  LatestDeploy(Worker worker, Ending ending) {
+    this.worker = worker;
+    this.ending = ending;
+    latest = worker.router.view().getTypesMap();
+  }
+
+  /** Calls back once the programs are at hand. */
+  void load(Runnable then) {
+    for (var child : ending.getSequel().getWorkflowsList()) {
+      var hash = newerProgram(child);
+      if (hash != null && !loaded.containsKey(hash)) {
+        worker.library.accept(
+            hash,
+            program -> {
+              loaded.put(hash, program);
+              load(then);
+            });
+        return;
+      }
+    }
+    then.run();
+  }
+
+  Ending apply() {
+    var moved = ending.toBuilder();
+    for (var child : moved.getSequelBuilder().getWorkflowsBuilderList()) {
+      var program = loaded.get(newerProgram(child.build()));
+      var problem =
+          program == null
+              ? Optional.<String>empty()
+              : worker.supervisor.problemWith(program, child);
+      if (problem.isPresent()) {
+        child.setOutdated("%.400s".formatted(problem.get()));
+      } else if (program != null) {
+        child.setProgram(program.hash()).setEncoding(Encoding.LATEST.number());
+      }
+    }
+    return moved.build();
+  }
+
+  private @Nullable ByteString newerProgram(Start child) {
+    var hash = latest.get(child.getType());
+    return child.getProgram().equals(hash) && child.getEncoding() == Encoding.LATEST.number()
+        ? null
+        : hash;
+  }
+}

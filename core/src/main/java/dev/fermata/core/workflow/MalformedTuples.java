@@ -1,0 +1,72 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.api.Channel;
+import dev.fermata.core.schema.Malformed;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.Misfit;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Finds the tuples that do not fit the record of their channel, so that matches pass over them, and
+ * reports each once for as long as the workflow stays in memory. None of this is journaled.
+ */
+final class MalformedTuples {
+  private static final int MAX_REMEMBERED_BYTES = 1 << 20;
+  private static final int ENTRY_BYTES = 64;
+
+  private record Known(Class<?> type, ByteString tuple) {}
+
+  private final Encoding encoding;
+  private Set<Known> known = Set.of();
+  private long knownBytes;
+  private Malformed unreported = Malformed.getDefaultInstance();
+
+  MalformedTuples(Encoding encoding) {
+    this.encoding = encoding;
+  }
+
+  /** Runs the record's constructor, which may reject the tuple too. */
+  boolean fits(Channel<?> channel, ByteString tuple) {
+    if (!known.isEmpty() && known.contains(new Known(channel.type(), tuple))) {
+      return false;
+    }
+    try {
+      var _ = Decoder.TUPLE.decode(tuple, channel.type(), encoding);
+      return true;
+    } catch (Misfit misfit) {
+      note(channel, tuple, misfit);
+      return false;
+    } catch (IllegalArgumentException _) {
+      return true; // The record is at fault, and the program is told so if it opens the tuple.
+    }
+  }
+
+  void drainInto(Progress.Builder progress) {
+    if (unreported.getCount() > 0) {
+      progress.setMalformed(unreported);
+      unreported = Malformed.getDefaultInstance();
+    }
+  }
+
+  private void note(Channel<?> channel, ByteString tuple, Misfit misfit) {
+    if (known.isEmpty() || knownBytes > MAX_REMEMBERED_BYTES) {
+      known = new HashSet<>();
+      knownBytes = 0;
+    }
+    known.add(new Known(channel.type(), tuple));
+    knownBytes += ENTRY_BYTES + tuple.size();
+    var why = ByteString.copyFromUtf8(misfit.describe(channel.type().getSimpleName()));
+    unreported =
+        Malformed.newBuilder()
+            .setCount(unreported.getCount() + 1)
+            .setChannel(channel.name())
+            .setKey(channel.key())
+            .setTuple(Captions.clip(tuple))
+            .setProblem(Captions.clip(why))
+            .build();
+  }
+}

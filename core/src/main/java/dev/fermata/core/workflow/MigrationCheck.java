@@ -1,0 +1,134 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.MadeCall;
+import dev.fermata.core.schema.MigrationQuestion;
+import dev.fermata.core.schema.MigrationVerdict;
+import dev.fermata.core.schema.Progress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Decides whether a workflow may go on with another program. It sends and stores nothing.
+ *
+ * <p>The program must replay the whole journal, and must not fail straight after it. It must also
+ * ask for every call that the workflow has made under that call's key, or the service would be
+ * asked twice (promise 4). The journal proves that only for calls whose answers it has used. So the
+ * keys that the program derives are collected, along the journal and along each journal that a
+ * rewind has cut. What the program stages is free to differ: that is what a fix is for.
+ */
+public final class MigrationCheck {
+  private final Program program;
+  private final MigrationQuestion question;
+  private final Set<ByteString> derivedKeys = new HashSet<>();
+
+  private MigrationCheck(Program program, MigrationQuestion question) {
+    this.program = program;
+    this.question = question;
+  }
+
+  /** Runs the program's code, for as long as the whole workflow has computed so far. */
+  public static MigrationVerdict of(Program program, MigrationQuestion question) {
+    return new MigrationCheck(program, question).check(question.getHistory());
+  }
+
+  private MigrationVerdict check(History history) {
+    var verdict = MigrationVerdict.newBuilder().setUntil(history.getUntil());
+    var execution = open(history);
+    var journal = execution.journal();
+    var pause = execution.run(question.getWallMillis(), () -> journal.expected() == null);
+    var progress = execution.drain();
+    // A checkpoint would forget the cancels that nobody has recorded.
+    if (progress.hasCheckpoint()
+        && progress.getCheckpoint().getAt() == history.getUntil()
+        && progress.getCancelsCount() == 0) {
+      verdict.setCheckpoint(progress.getCheckpoint());
+    }
+    if (pause instanceof Pause.Preempted || pause instanceof Pause.Yielded) {
+      // One slice more, as far as the recorded answers reach.
+      pause = execution.run(question.getWallMillis());
+    }
+    boolean quiet = isEmpty(progress) && isEmpty(execution.drain());
+    if (pause instanceof Pause.Aborted(var ending)) {
+      var why = ending.getDetail().split("\\s*Nothing was committed", 2)[0];
+      boolean diverged = ending.getReason().equals(Stop.DIVERGED);
+      if (diverged && question.getFailed() && journal.hasOnlyJoinsToReplay()) {
+        derivedKeys.clear();
+        return check(history.toBuilder().setUntil(journal.position()).build());
+      } else if (diverged) {
+        return differs(why);
+      } else if (execution.hasFailed()) {
+        return differs("The new code stops as '%s': %s".formatted(ending.getReason(), why));
+      } else if (journal.expected() != null) {
+        return differs(
+            "The new code aborts as '%s' after %d of the journal's %d events."
+                .formatted(ending.getReason(), journal.position(), history.getUntil()));
+      }
+    }
+    var missing = missingCalls();
+    if (!missing.isEmpty()) {
+      return differs(describe(missing, execution));
+    }
+    boolean waits = pause instanceof Pause.Waiting(var blockedOn) && blockedOn.isEmpty();
+    return verdict.setIdle(waits && quiet).build();
+  }
+
+  private List<MadeCall> missingCalls() {
+    var missing = notDerived();
+    for (var rewound : question.getFacts().getRewoundList().reversed()) {
+      if (!missing.isEmpty()) {
+        var history = question.getHistory().toBuilder().clearSegments();
+        history.addAllSegments(rewound.getSegmentsList()).setUntil(rewound.getUntil());
+        var _ = open(history.build()).run(question.getWallMillis());
+        missing = notDerived();
+      }
+    }
+    return missing;
+  }
+
+  private List<MadeCall> notDerived() {
+    return question.getFacts().getCallsList().stream()
+        .filter(call -> !derivedKeys.contains(call.getCall()))
+        .toList();
+  }
+
+  private Execution open(History history) {
+    var execution = Execution.resume(program, history);
+    execution.reportKeysTo(derivedKeys::add);
+    return execution;
+  }
+
+  private String describe(List<MadeCall> missing, Execution execution) {
+    var first = missing.getFirst();
+    var what = first.getTimer() ? "timer" : ("call " + first.getName()).strip();
+    var text =
+        new StringBuilder("The new code does not make the ")
+            .append(first.getOpen() ? "open " + what : what + " whose answer is recorded")
+            .append(missing.size() > 1 ? " (or " + (missing.size() - 1) + " more)" : "")
+            .append(" with the same request, so it could be repeated.");
+    var known =
+        question.getFacts().getCallsList().stream()
+            .map(MadeCall::getCall)
+            .collect(Collectors.toSet());
+    var waits = execution.waits(known);
+    if (!waits.isEmpty()) {
+      var need = waits.getFirst();
+      text.append(" It waits at %s for %s %s".formatted(need.at(), need.verb(), need.subject()))
+          .append(need.request() == null ? "." : " " + need.request() + ".");
+    }
+    return text.toString();
+  }
+
+  private static boolean isEmpty(Progress progress) {
+    return progress.getSegment().getCount() == 0
+        && progress.getIntentsCount() == 0
+        && progress.getCancelsCount() == 0;
+  }
+
+  private static MigrationVerdict differs(String how) {
+    return MigrationVerdict.newBuilder().setDifference(how).build();
+  }
+}

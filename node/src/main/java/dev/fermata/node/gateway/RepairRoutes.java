@@ -1,0 +1,113 @@
+package dev.fermata.node.gateway;
+
+import static dev.fermata.node.security.Role.ADMIN;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.calls.ReplyToken;
+import dev.fermata.core.desk.Desk;
+import dev.fermata.core.inspect.Dossier;
+import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.migration.MigrationResult;
+import dev.fermata.core.migration.Migrator;
+import dev.fermata.core.sandbox.Guard;
+import dev.fermata.core.sandbox.Overrun;
+import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.tuple.Json;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** What an operator does for a workflow in trouble: pause, resume, migrate, answer its call. */
+record RepairRoutes(
+    Desk desk, Inspector inspector, Migrator migrator, BackRoom backRoom, Supplier<Guard> guards) {
+
+  List<Route> routes() {
+    return List.of(
+        new Route(ADMIN, PUT, "/v1/admin/pauses/{id}", this::pause),
+        new Route(ADMIN, DELETE, "/v1/admin/pauses/{id}", this::resume),
+        new Route(ADMIN, POST, "/v1/admin/migrations", this::migrate),
+        new Route(ADMIN, POST, "/v1/admin/answers/{id}", this::answer));
+  }
+
+  private void pause(Exchange exchange) {
+    desk.pause(exchange.subject(), DeskRoutes.withStatus(exchange, 200));
+  }
+
+  private void resume(Exchange exchange) {
+    desk.resume(exchange.subject(), DeskRoutes.withStatus(exchange, 200));
+  }
+
+  private void migrate(Exchange exchange) {
+    var form = Form.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
+    migrator.migrate(
+        form.items("ids").stream().map(id -> Form.text("ids", id)).toList(),
+        new Migrator.Options(form.flag("dryRun"), form.flag("allowRepeats")),
+        exchange.whenDone(results -> exchange.answer(200, document(results))));
+  }
+
+  private static ByteString document(List<MigrationResult> results) {
+    return Documents.object(
+        json -> {
+          json.writeArrayFieldStart("results");
+          for (var result : results) {
+            json.writeStartObject();
+            json.writeStringField("id", result.id());
+            json.writeStringField(
+                "outcome", result.kind().name().toLowerCase(Locale.ROOT).replace('_', '-'));
+            Documents.writeIfAny(json, "detail", result.detail());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+
+  /** The call must be named, or a repeat of this request could answer the workflow's next one. */
+  private void answer(Exchange exchange) {
+    var key = exchange.parameter("key");
+    if (key == null) {
+      throw new IllegalArgumentException("Name the call with ?key=, its Idempotency-Key.");
+    }
+    int status = Parameters.replyStatus(exchange.parameter("status"));
+    var body = exchange.body();
+    if (status / 100 == 2 && !body.isEmpty()) {
+      var _ = Json.parse(body);
+    }
+    inspector.inspect(
+        exchange.subject(),
+        exchange.whenDone(
+            dossier ->
+                backRoom.prepare(
+                    exchange, () -> plan(exchange, dossier, key, status, body), Runnable::run)));
+  }
+
+  /** Runs the program, and returns what the lane is to do. */
+  private Runnable plan(
+      Exchange exchange, Dossier dossier, String key, int status, ByteString body) {
+    var call = dossier.findCall(key);
+    if (call == null) {
+      return () -> exchange.refuse(new Problem(404, "The workflow has no call with that key."));
+    }
+    var problem = status / 100 == 2 ? problemWith(dossier, call, body) : Optional.<String>empty();
+    if (problem.isPresent()) {
+      // The first answer stands, so a slip must be turned away while it can be put right.
+      var why = "The program could not read this answer, so it is not recorded. " + problem.get();
+      return () -> exchange.refuse(new Problem(400, why));
+    }
+    var token = new ReplyToken(dossier.status().getWorkflow(), call).text();
+    return () -> desk.reply(token, status, body, DeskRoutes.withReceipt(exchange));
+  }
+
+  private Optional<String> problemWith(Dossier dossier, ByteString call, ByteString body) {
+    try {
+      return guards
+          .get()
+          .call(new Usage(""), Reports.REPLAY_LIMITS, () -> dossier.problemWithAnswer(call, body));
+    } catch (Overrun _) {
+      return Optional.empty();
+    }
+  }
+}

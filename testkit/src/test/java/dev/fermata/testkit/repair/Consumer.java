@@ -1,0 +1,41 @@
+package dev.fermata.testkit.repair;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Reads a queue into which others may put anything. */
+final class Consumer {
+  record Job(int size) {
+    Job {
+      if (size < 0) {
+        throw new IllegalArgumentException("a size is never negative");
+      }
+    }
+  }
+
+  record None() {}
+
+  static final Channel<Job> JOBS = Channels.named("jobs", Job.class).at("q");
+
+  private Consumer() {}
+
+  @Workflow
+  static Job consume(Flow flow, None none) {
+    return flow.take(JOBS);
+  }
+
+  @Workflow
+  static String survey(Flow flow, None none) {
+    return flow.count(JOBS) + " " + flow.readAll(JOBS).size() + " " + flow.tryRead(JOBS, 2);
+  }
+
+  @Workflow
+  static boolean isIdle(Flow flow, None none) {
+    boolean idle = flow.tryRead(JOBS).isEmpty();
+    flow.sleep(Duration.ofHours(1));
+    return idle;
+  }
+}

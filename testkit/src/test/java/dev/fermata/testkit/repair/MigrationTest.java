@@ -1,0 +1,143 @@
+package dev.fermata.testkit.repair;
+
+import static dev.fermata.testkit.repair.Expenses.APPROVE;
+import static dev.fermata.testkit.repair.Expenses.AUDIT;
+import static dev.fermata.testkit.repair.Expenses.BUDGETS;
+import static dev.fermata.testkit.repair.Expenses.PAID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.repair.Expenses.Budget;
+import dev.fermata.testkit.repair.Expenses.Claim;
+import dev.fermata.testkit.repair.Expenses.Rounds;
+import dev.fermata.testkit.repair.Expenses.Verdict;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MigrationTest {
+  private final TestCluster cluster = TestCluster.of(Buggy.class);
+  private final Stub<Claim, Verdict> boss = cluster.stub(APPROVE, Claim.class);
+  private final Stub<Claim, Verdict> auditor = cluster.stub(AUDIT, Claim.class);
+
+  @Test
+  void aParkedWorkflowGetsTheFixWithoutWakingOrAskingAgain() {
+    var run = claim("ann", 0);
+    var approval = boss.next();
+    auditor.next().answer(new Verdict(1));
+    cluster.skip(Duration.ofSeconds(5));
+
+    cluster.redeploy(Fixed.class);
+    run.migrate();
+    cluster.skip(Duration.ofSeconds(5));
+    assertThat(run.status().getResumes()).isZero();
+
+    // Its worker still holds the old program's continuation.
+    approval.answer(new Verdict(10));
+    assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1_010));
+    assertAskedOnce();
+  }
+
+  @Test
+  void aPausedWorkflowGoesOnFromBeforeItsFailureWasPassedOn() {
+    var run = claim("ann", 0);
+    var audit = auditor.next();
+    boss.next().answer(new Verdict(10));
+    run.paused();
+
+    cluster.redeploy(Fixed.class);
+    run.migrate();
+    cluster.failOver();
+    audit.answer(new Verdict(1));
+
+    assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1_010));
+    assertThat(cluster.count(PAID.at("ann"))).isEqualTo(1);
+    assertAskedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          reads  | Cannot replay event 0
+          throws | a new bug
+          asks   | does not make the open call boss/approve with the same request
+          """)
+  void oneThatTheNewCodeDoesNotFollowIsLeftAlone(String name, String difference) {
+    var run = claim(name, 2);
+    var approval = boss.next();
+    var audit = auditor.next();
+
+    cluster.redeploy(Different.class);
+    assertThatThrownBy(run::migrate).hasMessageContainingAll(difference, "Different.java:");
+
+    approval.answer(new Verdict(10));
+    audit.answer(new Verdict(1));
+    assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(5));
+    assertAskedOnce();
+  }
+
+  @Test
+  void anAnswerThatARewindCutOffMustBeAskedForInTheSameWords() {
+    var run = claim("ann", 2);
+    auditor.next().answer(new Verdict(1));
+    var approval = boss.next();
+    cluster.take(BUDGETS.at("ann"), new Budget(2), 1);
+    approval.answer(new Verdict(10));
+    cluster.skip(Duration.ofSeconds(5));
+    assertThat(run.status().getEvents()).as("it is back at its take").isZero();
+
+    cluster.redeploy(Different.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("whose answer is recorded");
+    cluster.redeploy(Fixed.class);
+    run.migrate();
+    cluster.put(BUDGETS.at("ann"), new Budget(5));
+
+    assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1_002));
+    assertAskedOnce();
+  }
+
+  @Test
+  void aLongJournalGetsACheckpointOfTheNewProgram() {
+    var run = cluster.start("marathon", new Rounds(5_500));
+    var approval = boss.next();
+
+    cluster.redeploy(Fixed.class);
+    run.migrate();
+    approval.answer(new Verdict(1));
+
+    assertThat(run.result(String.class)).isEqualTo("new");
+    assertThat(run.status().getMostReplayed()).isZero();
+  }
+
+  @Test
+  void aCommitStartsTheLatestDeployUnlessThatRefusesTheInput() {
+    var fits = cluster.start("chain", new Claim("a", 1));
+    var misfits = cluster.start("chain", new Claim("b", -1));
+    cluster.redeploy(Fixed.class);
+
+    assertThat(successor(fits).result(String.class)).isEqualTo("new");
+    assertThat(successor(misfits).result(String.class)).startsWith("old");
+  }
+
+  private Run successor(Run run) {
+    var id = run.result(String.class).substring("old ".length());
+    cluster.skip(Duration.ofSeconds(1));
+    return cluster.find(id);
+  }
+
+  private void assertAskedOnce() {
+    assertThat(boss.requests()).hasSize(1);
+    assertThat(auditor.requests()).hasSize(1);
+  }
+
+  private Run claim(String name, int parts) {
+    cluster.put(BUDGETS.at(name), new Budget(parts));
+    return cluster.start("claim", new Claim(name, 10));
+  }
+}
