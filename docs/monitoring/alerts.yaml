@@ -26,6 +26,22 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           description: Its shards can lose one replica fewer until it is back or they are rebuilt.
 
+      - alert: FermataNodeSlow
+        expr: fermata_node_slow == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is set aside, as its {{ $labels.reason }} is far worse than its peers'."
+          description: "It leads nothing and is not ready until it is well again. 'fermata status' has the figures."
+
+      - alert: FermataLeadersFlapping
+        expr: sum(increase(fermata_leader_changes_total{cause=~"silence|timeout"}[10m])) > 3 * max(fermata_cluster_shards)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Leaders keep falling silent.
+          description: Each new leader logs whom it replaced, and why. Look for pauses on that node.
+
       - alert: FermataNodeNotReady
         expr: fermata_ready == 0
         for: 5m

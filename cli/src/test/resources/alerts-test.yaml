@@ -57,6 +57,26 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="FermataNodeDown"}', value: 1 }]
 
+  - name: a node is set aside
+    interval: 1m
+    input_series:
+      - { series: 'fermata_node_slow{reason="sync"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname, reason) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataNodeSlow", reason="sync"}', value: 1 }]
+
+  - name: leaders keep falling silent
+    interval: 1m
+    input_series:
+      - { series: 'fermata_cluster_shards', values: 1x20 }
+      - { series: 'fermata_shard_running{shard="0"}', values: 0x20 }
+      - { series: 'fermata_leader_changes_total{cause="silence"}', values: 0+2x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataLeadersFlapping"}', value: 1 }]
+
   - name: a node never catches up
     interval: 1m
     input_series:

@@ -76,6 +76,9 @@ final class Guard implements Engine.Listener {
   /** Its latest leader does not count it as a voter. */
   boolean toldNonVoter;
 
+  /** The last term whose leader told this replica to take over. */
+  int toldToTakeOverIn = -1;
+
   private @Nullable Leadership leadership;
   private Envelope handling = Envelope.getDefaultInstance();
 
@@ -149,6 +152,7 @@ final class Guard implements Engine.Listener {
       case PRE_VOTE_REQUEST, VOTE_REQUEST -> elections.onRequest(from, envelope);
       case PRE_VOTE, VOTE -> elections.onVote(from, envelope);
       case TAKE_OVER -> {
+        toldToTakeOverIn = term;
         elections.holdBack(0);
         engine.deliver(Translation.takeOver(from, term, envelope.getTakeOver()));
       }

@@ -96,6 +96,18 @@ final class Handle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public boolean wasHandedTheLead() {
+    Tenure<C, R> tenure = tenure();
+    return tenure != null && tenure.leadership.wasHandedOver();
+  }
+
+  @Override
+  public long replicationLag() {
+    Tenure<C, R> tenure = tenure();
+    return tenure == null ? 0 : tenure.leadership.replicationLag();
+  }
+
+  @Override
   public long quietMillis() {
     return replica == null ? 0 : replica.quietMillis();
   }

@@ -274,6 +274,19 @@ final class Leadership {
     return values[values.length - engine.majority()];
   }
 
+  boolean wasHandedOver() {
+    return guard.toldToTakeOverIn == term - 1;
+  }
+
+  long replicationLag() {
+    long commit = engine.commit();
+    return commit
+        - others(engine.members())
+            .mapToLong(name -> follower(name).heldIndex)
+            .filter(held -> held > 0)
+            .reduce(commit, Math::min);
+  }
+
   /** The followers that are up, and have the log as far as this index. */
   Stream<String> holdersOf(long index) {
     return followers.values().stream()

@@ -105,6 +105,11 @@ public final class Replicas implements Logs {
   }
 
   @Override
+  public long syncMillis() {
+    return host.writer.syncMillis();
+  }
+
+  @Override
   public void linkLost(String node) {
     // A link can break in the middle of a send, and so from inside the library.
     host.loop.soon(() -> forEachRunning(replica -> replica.suspect(node)));

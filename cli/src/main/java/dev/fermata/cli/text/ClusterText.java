@@ -19,6 +19,7 @@ public final class ClusterText {
   public static String of(JsonNode cluster, JsonNode activity) {
     return Stream.of(
             nodes(cluster),
+            slowNodes(cluster),
             groups(cluster),
             obstacles(cluster, _ -> true),
             byReason(cluster, "damage", _ -> true),
@@ -71,10 +72,25 @@ public final class ClusterText {
     return table.toString();
   }
 
+  private static String slowNodes(JsonNode cluster) {
+    return cluster
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.hasNonNull("slow") && node.path("up").asBoolean())
+        .map(
+            node ->
+                "%s is set aside: %s\n"
+                    .formatted(node.path("id").asText(), Table.text(node.path("slow"))))
+        .collect(joining());
+  }
+
   /** Without a majority, the control group cannot say that a node is down. Its silence does. */
   private static String state(JsonNode node, Collection<JsonNode> groups) {
     if (!node.path("up").asBoolean()) {
       return "DOWN";
+    }
+    if (node.hasNonNull("slow")) {
+      return "SLOW";
     }
     var id = node.path("id").asText();
     boolean missed = groups.stream().anyMatch(group -> group.path("waiting").has(id));

@@ -23,9 +23,11 @@ final class ControlLeader implements Server {
 
   private final Log<ControlCommand, View> log;
   private final Roll roll;
+  private final OutlierDetector outliers;
   private final Loop.Timer ticker;
   private View view;
   private List<Asked> edits = new ArrayList<>();
+  private long ticks;
   private boolean revising;
   private boolean planIsDue = true;
 
@@ -33,6 +35,7 @@ final class ControlLeader implements Server {
     this.log = log;
     this.view = view;
     this.roll = new Roll(view, rebuildAfterMillis);
+    this.outliers = new OutlierDetector(view);
     this.ticker = loop.every(Roll.TICK_MILLIS, this::tick);
   }
 
@@ -95,6 +98,9 @@ final class ControlLeader implements Server {
 
   private void tick() {
     planIsDue |= roll.tick();
+    if (++ticks % (OutlierDetector.ROUND_MILLIS / Roll.TICK_MILLIS) == 0) {
+      planIsDue |= outliers.judge(roll.measurements(), view);
+    }
     revise();
   }
 
@@ -105,6 +111,7 @@ final class ControlLeader implements Server {
     planIsDue = false;
     var draft = new Draft(view);
     roll.enterInto(draft);
+    draft.editNodes(outliers::judged);
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
     var planner = new Planner(draft, roll);

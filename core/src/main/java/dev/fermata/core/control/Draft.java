@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The next view, while it is being written. */
@@ -79,6 +80,10 @@ final class Draft {
           .setWorker(itsWord.getWorker() && !known.getDraining());
     }
     nodes.put(id, node.build());
+  }
+
+  void editNodes(UnaryOperator<NodeInfo> edit) {
+    nodes.replaceAll((_, node) -> edit.apply(node));
   }
 
   void giveUpOn(String id) {

@@ -1,6 +1,7 @@
 package dev.fermata.core.control;
 
 import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class Roll implements Planner.Reach {
     @Nullable NodeInfo node;
 
     @Nullable Runnable answer;
+    List<Measurement> measurements = List.of();
     long version;
     long silentTicks;
 
@@ -82,6 +84,7 @@ final class Roll implements Planner.Reach {
     entry.answerNow();
     entry.node = heartbeat.getNode();
     entry.version = heartbeat.getVersion();
+    entry.measurements = heartbeat.getMeasurementsList();
     entry.silentTicks = 0;
     entry.answer = answer;
   }
@@ -92,6 +95,18 @@ final class Roll implements Planner.Reach {
    */
   boolean expectsMoreNodes() {
     return ticksToAwaitArrivals > 0;
+  }
+
+  /** The last report of each node that is up, and has been heard in this term. */
+  Map<String, List<Measurement>> measurements() {
+    var reports = new LinkedHashMap<String, List<Measurement>>();
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.isUp() && entry.node != null) {
+            reports.put(id, entry.measurements);
+          }
+        });
+    return reports;
   }
 
   void answerAll() {

@@ -109,8 +109,10 @@ public final class Steward {
     if (now == null) {
       return;
     }
+    if (stopping || isSlowOrDraining()) {
+      giveUpLead(log, now, info, stopping);
+    }
     if (stopping) {
-      offerToAnyone(log, now);
       return;
     }
     steerMembers(log, now, info);
@@ -166,23 +168,48 @@ public final class Steward {
 
   /** Every commit waits for the control group, so that comes last. */
   private int wave(String preferred) {
-    var groups = router.view().getGroupsList();
-    long place =
-        groups.subList(group + 1, groups.size()).stream()
-            .filter(later -> later.getPreferredLeader().equals(preferred))
-            .count();
-    return Long.SIZE - 1 - Long.numberOfLeadingZeros(place + 1);
+    return Long.SIZE - 1 - Long.numberOfLeadingZeros(placeAmongLeadsOf(preferred) + 1);
   }
 
-  /** Takes the voters in turn, since only the log knows which of them have caught up. */
-  private void offerToAnyone(Log<?, ?> log, Term now) {
-    var heirs = log.report().voters().stream().filter(this::isWell).toList();
+  /** How many later groups prefer this node as their leader. */
+  private int placeAmongLeadsOf(String node) {
+    var groups = router.view().getGroupsList();
+    return (int)
+        groups.subList(group + 1, groups.size()).stream()
+            .filter(later -> later.getPreferredLeader().equals(node))
+            .count();
+  }
+
+  /**
+   * Offers the lead to the voters in turn, since only the log knows which of them have caught up.
+   * Each of this node's groups begins with another, which spreads its load.
+   */
+  private void giveUpLead(Log<?, ?> log, Term now, GroupInfo info, boolean stopping) {
+    var voters = log.report().voters();
+    // A voter that is being moved away would have to hand the lead back to be removed.
+    var heirs =
+        voters.stream().filter(info.getWantedList()::contains).filter(this::isWell).toList();
+    if (heirs.isEmpty() && stopping) {
+      heirs = voters.stream().filter(this::answers).toList();
+    }
     if (!heirs.isEmpty()) {
-      log.handOver(heirs.get((group + now.offers++) % heirs.size()));
+      int first = placeAmongLeadsOf(router.self().getNode());
+      log.handOver(heirs.get((first + now.offers++) % heirs.size()));
     }
   }
 
+  private boolean isSlowOrDraining() {
+    return Views.node(router.view(), router.self().getNode())
+        .filter(node -> node.hasSlow() || node.getDraining())
+        .isPresent();
+  }
+
   private boolean isWell(String other) {
+    return answers(other)
+        && Views.node(router.view(), other).filter(Views::isInService).isPresent();
+  }
+
+  private boolean answers(String other) {
     return !other.equals(router.self().getNode())
         && Views.isUp(router.view(), other)
         && !router.liveness().isSuspect(other);

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.View;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,25 @@ public final class Views {
 
   public static boolean isUp(View view, String id) {
     return node(view, id).filter(NodeInfo::getUp).isPresent();
+  }
+
+  /** Whether the node is up, and neither slow nor being drained. Only such a node should lead. */
+  public static boolean isInService(NodeInfo node) {
+    return node.getUp() && !node.hasSlow() && !node.getDraining();
+  }
+
+  /** The reason in words for an operator. */
+  public static String describe(Slowness slow) {
+    int value = slow.getValue();
+    int usual = slow.getUsual();
+    return switch (slow.getIndicator()) {
+      case LAG -> "its threads lag by %d ms, and its peers' by %d".formatted(value, usual);
+      case SYNC -> "its disk takes %d ms to sync, and its peers' %d".formatted(value, usual);
+      case ROUND_TRIP -> "its round trips take %d ms, and its peers' %d".formatted(value, usual);
+      case LOSS ->
+          "its connections lose %d packets in 1,000, and its peers' %d".formatted(value, usual);
+      case INDICATOR_UNSPECIFIED, UNRECOGNIZED -> "for a reason that this version does not know";
+    };
   }
 
   /** The groups of which a node has a replica, or is getting one. */

@@ -1,5 +1,6 @@
 package dev.fermata.core.home;
 
+import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
@@ -28,7 +29,7 @@ final class Apprentice {
     var preferred = view.getGroups(group).getPreferredLeader();
     var heir =
         view.getNodesList().stream()
-            .filter(other -> other.getUp() && other.getWorker())
+            .filter(other -> Views.isInService(other) && other.getWorker())
             .map(NodeInfo::getId)
             .filter(id -> id.equals(preferred) && !id.equals(self))
             .findFirst()

@@ -1,5 +1,6 @@
 package dev.fermata.core.home;
 
+import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
@@ -62,7 +63,7 @@ final class Crew {
             .collect(Collectors.toSet());
     var free =
         view.getNodesList().stream()
-            .filter(node -> node.getUp() && node.getWorker())
+            .filter(node -> Views.isInService(node) && node.getWorker())
             .map(NodeInfo::getId)
             .filter(id -> !busy.contains(id) && !id.equals(router.self().getNode()))
             .toList();

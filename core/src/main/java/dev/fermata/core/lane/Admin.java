@@ -15,6 +15,7 @@ import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Probe;
@@ -183,6 +184,9 @@ public final class Admin {
     if (errands.router.view().getRestoring()) {
       reasons.add(Backups.RESTORING);
     }
+    Views.node(errands.router.view(), errands.commons.self().getNode())
+        .filter(NodeInfo::hasSlow)
+        .ifPresent(node -> reasons.add("this node is slow: " + Views.describe(node.getSlow())));
     if (errands.commons.isStopping()) {
       reasons.add("this node is stopping");
     }
@@ -202,9 +206,7 @@ public final class Admin {
   }
 
   private static String describe(ReplicaReport report) {
-    int group = report.getGroup();
-    var name = group == Groups.CONTROL ? "control group" : "shard " + Groups.shardOfGroup(group);
-    return name + ": " + report.getWaitingFor();
+    return Groups.name(report.getGroup()) + ": " + report.getWaitingFor();
   }
 
   /** Passes on every lead that another node can take, so that stopping this one stalls nobody. */

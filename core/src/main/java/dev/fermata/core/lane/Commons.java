@@ -4,10 +4,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Records;
 import dev.fermata.core.program.ProgramCache;
+import dev.fermata.core.route.Router;
 import dev.fermata.core.sandbox.Suspects;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.View;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +44,9 @@ public final class Commons {
   private final Listener listener;
   private final ProgramCache programs;
   private final Suspects suspects = new Suspects();
+  private final Router.Shared routing;
   private volatile NodeRecord saved;
+  private volatile View unsaved = View.getDefaultInstance();
   private volatile boolean inTouch;
   private volatile boolean viewCurrent;
   private volatile boolean stopping;
@@ -58,6 +62,7 @@ public final class Commons {
     this.records = records;
     this.programs = new ProgramCache(settings.loader());
     this.listener = listener;
+    this.routing = new Router.Shared(settings.shard().monitor());
     this.saved = recall(records, self.getNode());
     if (saved.hasView()) {
       listener.viewChanged(saved.getView());
@@ -87,6 +92,29 @@ public final class Commons {
   /** The newest view that the node has saved; one with no groups until it has joined. */
   public View view() {
     return saved.getView();
+  }
+
+  /**
+   * The same, or a newer one that is still being saved. Routers may act on that, and a node whose
+   * disk is slow must not wait for it to learn that it is to give up its leads.
+   */
+  View newestView() {
+    var view = view();
+    var newer = unsaved;
+    return Views.isFounded(view) && newer.getVersion() > view.getVersion() ? newer : view;
+  }
+
+  /** Why this node is set aside; the default instance if it is not. */
+  public Slowness slowness() {
+    return Views.node(newestView(), self.getNode()).orElse(NodeInfo.getDefaultInstance()).getSlow();
+  }
+
+  void setUnsaved(View view) {
+    unsaved = view;
+  }
+
+  Router.Shared routing() {
+    return routing;
   }
 
   /** The groups that once had a replica here, and have none by the saved view. */

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * that loop.
  */
 public final class Lane implements Network.Receiver {
-  /** Followers have nothing to say to each other until their leader dies, and then it is urgent. */
-  private static final long KEEP_OPEN_MILLIS = 5_000;
 
   private static final long ANNOUNCE_EVERY_MILLIS = 100;
   private static final long ANNOUNCE_FOR_MILLIS = 30_000;
@@ -76,7 +74,9 @@ public final class Lane implements Network.Receiver {
     this.logs = logs;
     this.detours =
         new Detours(commons.self().getNode(), index, loop, network, commons::view, new Arrivals());
-    this.router = new Router(commons.self(), commons.settings().lanes(), index, loop, detours);
+    this.router =
+        new Router(
+            commons.self(), commons.settings().lanes(), index, loop, detours, commons.routing());
     this.library = new Library(router, loop, commons.programs());
     this.positions = new Positions(router, loop);
     this.counter = new CounterReplica(router);
@@ -112,10 +112,10 @@ public final class Lane implements Network.Receiver {
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
 
     router.deliverOthersTo(packet -> dispatch(commons.self().getNode(), packet));
+    router.liveness().attach(logs);
     logs.connect(wireOver(detours));
     followView();
     loop.every(Steward.TICK_MILLIS, this::tick);
-    loop.every(KEEP_OPEN_MILLIS, () -> residents.fellows().forEach(detours::keepOpen));
   }
 
   private static Logs.Wire wireOver(Network network) {
@@ -274,14 +274,15 @@ public final class Lane implements Network.Receiver {
   }
 
   private void followView() {
+    var newest = commons.newestView();
+    if (newest.getVersion() > router.view().getVersion()) {
+      router.see(newest);
+    }
     var view = commons.view();
     if (view.getVersion() == followedVersion) {
       return;
     }
     followedVersion = view.getVersion();
-    if (view.getVersion() > router.view().getVersion()) {
-      router.see(view);
-    }
     residents.follow(view);
     if (membership != null) {
       library.prefetch(view);

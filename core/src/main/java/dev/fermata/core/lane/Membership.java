@@ -117,9 +117,20 @@ final class Membership {
       return;
     }
     beating = true;
+    var zone = commons.settings().self().getZone();
+    var measurements =
+        commons
+            .routing()
+            .measurements()
+            .latest(
+                loop.millis(),
+                node ->
+                    Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
+    commons.routing().monitor().measured(measurements);
     var heartbeat =
         Heartbeat.newBuilder()
             .setNode(commons.settings().self())
+            .addAllMeasurements(measurements)
             .setVersion(commons.view().getVersion());
     Asks.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);
   }
@@ -179,6 +190,7 @@ final class Membership {
   private void offer(View view) {
     if (view.getVersion() > newest.getVersion() && isCompatible(newest.getCluster(), view)) {
       newest = view;
+      commons.setUnsaved(view);
       save();
     }
   }

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -163,13 +162,6 @@ final class Residents {
     } else if (leaderlessTicks.merge(group, 1, Integer::sum) == TICKS_UNTIL_EXPLAINING) {
       LOG.info("Group {} has had no leader here for 3 s: {}", group, log.report().waitingFor());
     }
-  }
-
-  /** The nodes with which this lane shares a group. */
-  Stream<String> fellows() {
-    return residents.keySet().stream()
-        .flatMap(group -> commons.view().getGroups(group).getReplicasList().stream())
-        .distinct();
   }
 
   /** Serves a step of a backup from an image that was taken here, whoever leads its shard now. */

@@ -72,6 +72,16 @@ public interface Log<C, R> {
    */
   long quietMillis();
 
+  /** On the leader: whether its predecessor told it to take over. */
+  default boolean wasHandedTheLead() {
+    return false;
+  }
+
+  /** On the leader: how many committed entries the furthest follower lacks. */
+  default long replicationLag() {
+    return 0;
+  }
+
   /** The node that this replica takes for the leader. Cheap, unlike {@link #report}. */
   @Nullable String leader();
 

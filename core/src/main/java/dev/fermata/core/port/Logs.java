@@ -49,4 +49,9 @@ public interface Logs {
   default void prepareToStop(Runnable done) {
     done.run();
   }
+
+  /** How long the log has lately taken to sync, or -1 if it has not been written. */
+  default long syncMillis() {
+    return -1;
+  }
 }

@@ -11,7 +11,10 @@ public interface Loop {
     void cancel();
   }
 
-  /** Monotonic time from an arbitrary origin. Cheap enough to ask for every message. */
+  /**
+   * Monotonic time, from an origin that all lanes of a process share. Cheap enough to ask for every
+   * message.
+   */
   long millis();
 
   /** A finer clock, for time slices. Only differences between its values mean anything. */

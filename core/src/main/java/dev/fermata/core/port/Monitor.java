@@ -1,6 +1,8 @@
 package dev.fermata.core.port;
 
 import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.Measurement;
+import java.util.List;
 
 /** Where leaders report, for metrics. Every lane calls it, and nothing depends on what it does. */
 public interface Monitor {
@@ -49,4 +51,10 @@ public interface Monitor {
   default void leading(int shard, Census census) {}
 
   default void deposed(int shard) {}
+
+  /** This node has become the leader of a group. */
+  default void elected(ElectionCause cause) {}
+
+  /** Said with each heartbeat to the control group. */
+  default void measured(List<Measurement> measurements) {}
 }

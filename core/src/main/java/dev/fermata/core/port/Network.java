@@ -15,6 +15,11 @@ public interface Network {
     void linkLost(String node);
   }
 
+  /** What one connection has written, and how many segments TCP had to send again. */
+  record Traffic(long writes, long retransmissions) {
+    public static final Traffic NONE = new Traffic(0, 0);
+  }
+
   /** A larger packet always goes the way of {@link #sendBulk}, so it delays no heartbeat. */
   int MAX_PROMPT_BYTES = 256 << 10;
 
@@ -29,5 +34,10 @@ public interface Network {
    */
   default boolean hasRoom(String node, boolean bulk) {
     return true;
+  }
+
+  /** The traffic of the ordinary connection to the node since this was last asked. */
+  default Traffic takeTraffic(String node) {
+    return Traffic.NONE;
   }
 }

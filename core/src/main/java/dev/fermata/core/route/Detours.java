@@ -61,7 +61,7 @@ public final class Detours implements Network, Network.Receiver {
     this.network = network;
     this.view = view;
     this.user = user;
-    loop.every(Liveness.TICK_MILLIS, this::tick);
+    loop.every(Router.TICK_MILLIS, this::tick);
   }
 
   @Override
@@ -80,11 +80,9 @@ public final class Detours implements Network, Network.Receiver {
     return network.hasRoom(way == null || way.relay == null ? node : way.relay, bulk);
   }
 
-  /** Tries the way to a node that may soon be needed, so that it is open or a detour is known. */
-  public void keepOpen(String node) {
-    if (!node.equals(self)) {
-      send(node, scout());
-    }
+  @Override
+  public Network.Traffic takeTraffic(String node) {
+    return network.takeTraffic(node);
   }
 
   private @Nullable String relayFor(String node, Packet packet) {

@@ -18,6 +18,11 @@ public final class Groups {
     return group - 1;
   }
 
+  /** What people call the group. */
+  public static String name(int group) {
+    return group == CONTROL ? "control group" : "shard " + shardOfGroup(group);
+  }
+
   public static int shardCount(View view) {
     return view.getGroupsCount() - 1;
   }

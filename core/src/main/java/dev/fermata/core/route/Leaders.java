@@ -1,6 +1,8 @@
 package dev.fermata.core.route;
 
+import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,19 +11,25 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A lane's best guess at who leads each group. */
 final class Leaders {
+  private static final Logger LOG = LoggerFactory.getLogger(Leaders.class);
+
   private final String self;
-  private final Liveness liveness;
+  private final FailureDetector detector;
+  private final Monitor monitor;
   private final Map<Integer, String> guesses = new HashMap<>();
   private final Map<Integer, Log<?, ?>> replicasHere = new HashMap<>();
   private final Map<Integer, String> lastFollowed = new HashMap<>();
   private View view = View.getDefaultInstance();
 
-  Leaders(String self, Liveness liveness) {
+  Leaders(String self, Router.Shared shared) {
     this.self = self;
-    this.liveness = liveness;
+    this.detector = shared.detector();
+    this.monitor = shared.monitor();
   }
 
   View view() {
@@ -48,16 +56,45 @@ final class Leaders {
           var leader = log.leader();
           if (leader != null && !leader.equals(self)) {
             lastFollowed.put(group, leader);
-            liveness.listenTo(leader);
           }
         });
   }
 
-  void electedHere(int group) {
+  /** Logs and counts an election that this node has won. Returns its predecessor, if known. */
+  @Nullable String electedHere(int group) {
     var predecessor = lastFollowed.remove(group);
-    if (predecessor != null) {
-      liveness.succeeded(predecessor);
+    var log = replicasHere.get(group);
+    if (log == null) {
+      return predecessor;
     }
+    var cause =
+        predecessor == null
+            ? ElectionCause.START
+            : log.wasHandedTheLead()
+                ? ElectionCause.HAND_OVER
+                : detector.causeOfReplacing(predecessor);
+    monitor.elected(cause);
+    LOG.info(
+        "{}: {} is leader in term {}, since {}",
+        Groups.name(group),
+        self,
+        log.report().term(),
+        explain(cause, String.valueOf(predecessor)));
+    return predecessor;
+  }
+
+  private String explain(ElectionCause cause, String predecessor) {
+    return switch (cause) {
+      case START -> "it knew of no other";
+      case HAND_OVER -> predecessor + " handed over";
+      case SILENCE -> predecessor + " was silent for " + detector.quietMillis(predecessor) + " ms";
+      case DISCONNECTION -> "the connection to " + predecessor + " broke";
+      case TIMEOUT -> "the replica on " + predecessor + " stopped leading";
+    };
+  }
+
+  boolean isKnown(String node) {
+    return view.getNodesList().stream().anyMatch(info -> info.getId().equals(node));
   }
 
   /** Whom this lane's own replica follows, if it has one. */
@@ -76,7 +113,7 @@ final class Leaders {
     if (guess == null && group < view.getGroupsCount()) {
       guess = view.getGroups(group).getPreferredLeader();
     }
-    return guess == null || guess.isEmpty() || liveness.wasSuspect(guess) ? null : guess;
+    return guess == null || guess.isEmpty() || detector.isSuspect(guess) ? null : guess;
   }
 
   void learn(int group, String leader) {

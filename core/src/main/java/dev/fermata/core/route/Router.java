@@ -3,7 +3,9 @@ package dev.fermata.core.route;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
+import dev.fermata.core.schema.Elected;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Owner;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,15 @@ import org.jspecify.annotations.Nullable;
  * link, and otherwise after a timeout. So every request must be safe to repeat.
  */
 public final class Router {
+  /** What the routers of one node's lanes share. */
+  public record Shared(FailureDetector detector, Measurements measurements, Monitor monitor) {
+    public Shared(Monitor monitor) {
+      this(new FailureDetector(), new Measurements(), monitor);
+    }
+  }
+
+  static final long TICK_MILLIS = 50;
+
   private static final long FIRST_TIMEOUT_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 3;
 
@@ -46,6 +58,7 @@ public final class Router {
   private final int lane;
   private final Loop loop;
   private final Network network;
+  private final FailureDetector detector;
   private final Liveness liveness;
   private final Leaders leaders;
   private final FlowControl flow;
@@ -61,18 +74,24 @@ public final class Router {
   private long nextId;
   private long ticks;
 
+  /** A router that shares nothing with other lanes. */
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network) {
+    this(self, lanes, lane, loop, network, new Shared(Monitor.NONE));
+  }
+
+  public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network, Shared shared) {
     this.self = self;
     this.lanes = lanes;
     this.lane = lane;
     this.loop = loop;
     this.network = network;
-    this.liveness = new Liveness(self, lane, loop, network);
-    this.leaders = new Leaders(self.getNode(), liveness);
+    this.detector = shared.detector();
+    this.liveness = new Liveness(self, lane, lanes.count(), loop, network, shared);
+    this.leaders = new Leaders(self.getNode(), shared);
     this.flow = new FlowControl(loop, network);
     // A response to an earlier start of this node must match no request of this one.
     this.nextId = loop.random().nextLong();
-    loop.every(Liveness.TICK_MILLIS, this::tick);
+    loop.every(TICK_MILLIS, this::tick);
   }
 
   public Owner self() {
@@ -100,6 +119,7 @@ public final class Router {
 
   public void see(View view) {
     leaders.see(view);
+    liveness.see(view);
   }
 
   public int shardOf(String keyOrId) {
@@ -123,8 +143,57 @@ public final class Router {
   /** This lane now leads the group. */
   public void host(int group, Server server) {
     hosted.put(group, new Hosted(server, this::send));
-    leaders.electedHere(group);
-    onLeading(self.getNode(), group);
+    var predecessor = leaders.electedHere(group);
+    if (predecessor == null) {
+      onLeading(self.getNode(), group);
+    } else {
+      announce(
+          Elected.newBuilder()
+              .setGroup(group)
+              .setLeader(self.getNode())
+              .setPredecessor(predecessor)
+              .build());
+    }
+  }
+
+  /** Tells every router, so that none has to find out by a timeout of its own. */
+  private void announce(Elected elected) {
+    var packet = Packet.newBuilder().setLane(lane).setElected(elected).build();
+    for (var node : view().getNodesList()) {
+      if (node.getUp() && !node.getId().equals(self.getNode())) {
+        send(node.getId(), packet);
+      }
+    }
+    spreadToAllLanes(elected);
+  }
+
+  private void spreadToAllLanes(Elected elected) {
+    if (!elected.getPredecessor().equals(self.getNode())) {
+      detector.replaced(elected.getPredecessor());
+    }
+    for (int other = 0; other < lanes.count(); other++) {
+      if (other != lane) {
+        send(self.getNode(), Packet.newBuilder().setLane(other).setElected(elected).build());
+      }
+    }
+    redirectAll(elected);
+  }
+
+  private void onElected(String node, Elected elected) {
+    if (node.equals(self.getNode())) {
+      redirectAll(elected);
+    } else if (node.equals(elected.getLeader()) && leaders.isKnown(elected.getPredecessor())) {
+      spreadToAllLanes(elected);
+    }
+  }
+
+  /** If the news is stale, its sender redirects these requests in turn. */
+  private void redirectAll(Elected elected) {
+    var predecessor = elected.getPredecessor();
+    if (!predecessor.equals(self.getNode())) {
+      strandAt(predecessor, ask -> ask.group == elected.getGroup());
+    }
+    onLeading(elected.getLeader(), elected.getGroup());
   }
 
   public void unhost(int group) {
@@ -208,6 +277,7 @@ public final class Router {
       case RESPONSE -> onResponse(node, packet);
       case REDIRECT -> onRedirect(node, packet);
       case SEEK -> onSeek(node, packet);
+      case ELECTED -> onElected(node, packet.getElected());
       case LEADING -> onLeading(node, packet.getLeading());
       case PING -> liveness.onPing(node, packet);
       case PONG -> liveness.onPong(node, packet.getPong());
@@ -219,8 +289,8 @@ public final class Router {
   }
 
   public void linkLost(String node) {
-    liveness.linkLost(node);
-    strandAllAt(node);
+    detector.linkLost(node);
+    strandAt(node, _ -> true);
   }
 
   /** What was sent to the node may have been lost, but it does answer. */
@@ -290,13 +360,13 @@ public final class Router {
     stranded.computeIfAbsent(ask.group, _ -> new LinkedHashSet<>()).add(ask);
   }
 
-  private void strandAllAt(String node) {
+  private void strandAt(String node, Predicate<Asking> which) {
     var out = outAt.get(node);
     if (out == null || out.all == 0) {
       return;
     }
     for (var ask : asking.values()) {
-      if (node.equals(ask.node)) {
+      if (node.equals(ask.node) && which.test(ask)) {
         ask.uncertain = true;
         recall(ask);
         strand(ask);
@@ -370,12 +440,11 @@ public final class Router {
   }
 
   private void tick() {
-    liveness.tick();
     leaders.tick();
     outAt.forEach(
         (node, out) -> {
           if (out.all > 0 && liveness.keepsSilent(node, out.prompt == 0)) {
-            strandAllAt(node);
+            strandAt(node, _ -> true);
           }
         });
     if (++ticks % TICKS_BETWEEN_TIMEOUT_SWEEPS == 0) {

@@ -107,6 +107,7 @@ final class ShardLeader implements Server {
         .setJournalBytes(shard.home.retention().journalBytes())
         .setOutcomeBytes(shard.home.retention().outcomeBytes())
         .setHolds(shard.space.holds())
+        .setReplicationLag(shard.log.replicationLag())
         .build();
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.control.Views;
 import dev.fermata.core.lane.Overview;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Row;
@@ -140,6 +141,7 @@ final class Documents {
             json.writeStringField("peer", node.getPeer());
             json.writeStringField("zone", orNull(node.getZone()));
             json.writeBooleanField("draining", node.getDraining());
+            json.writeStringField("slow", node.hasSlow() ? Views.describe(node.getSlow()) : null);
             json.writeEndObject();
           }
           json.writeEndArray();

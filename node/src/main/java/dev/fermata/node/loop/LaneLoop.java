@@ -28,6 +28,10 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private static final long TURN_NANOS = MILLISECONDS.toNanos(8);
 
   private static final int TASKS_BETWEEN_LOOKS_AT_THE_CLOCK = 8;
+
+  /** All lanes share one clock, so that they can compare their times. */
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
   private static final long LAG_PROBE_MILLIS = 25;
 
   private final SingleThreadEventLoop thread;
@@ -35,14 +39,13 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private final Executor helpers;
   private final Consumer<Throwable> onFailure;
   private final RandomGenerator chance = new Chance();
-  private final long originNanos = System.nanoTime();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> lateTasks = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
 
   private boolean turnIsDue;
   private boolean restIsDue;
-  private long wokeAtNanos = originNanos;
+  private long wokeAtNanos = System.nanoTime();
   private long lastLateness;
   private volatile long lagMillis;
 
@@ -192,12 +195,12 @@ public final class LaneLoop implements Loop, Turns, Executor {
 
   @Override
   public long millis() {
-    return (System.nanoTime() - originNanos) / 1_000_000;
+    return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
   }
 
   @Override
   public long micros() {
-    return (System.nanoTime() - originNanos) / 1_000;
+    return (System.nanoTime() - ORIGIN_NANOS) / 1_000;
   }
 
   @Override

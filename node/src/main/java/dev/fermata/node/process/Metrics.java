@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.lane.Commons;
+import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.Measurement;
+import dev.fermata.core.schema.Slowness.Indicator;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.storage.Storage;
 import dev.fermata.node.transport.Transport;
@@ -17,7 +20,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -53,12 +58,22 @@ final class Metrics implements Monitor {
   private final Map<List<String>, Counter> refusals = new ConcurrentHashMap<>();
   private final ServiceMetrics services;
   private final Set<String> malformedChannels = ConcurrentHashMap.newKeySet();
+  private final Map<ElectionCause, Counter> elections = new EnumMap<>(ElectionCause.class);
+  private volatile List<Measurement> measurements = List.of();
   private volatile boolean ready;
 
   Metrics(MeterRegistry registry) {
     this.registry = registry;
     services = new ServiceMetrics(registry, censuses.values());
     malformed(OTHER_CHANNELS, 0);
+    for (var cause : ElectionCause.values()) {
+      elections.put(
+          cause,
+          Counter.builder("fermata.leader.changes")
+              .description("Elections that this node has won")
+              .tag("cause", cause.name().toLowerCase(Locale.ROOT))
+              .register(registry));
+    }
     answerToAck =
         Timer.builder("fermata.answer.to.ack")
             .description("From the arrival of a workflow's last answer at any node to its commit")
@@ -78,6 +93,7 @@ final class Metrics implements Monitor {
   void watch(Commons commons, Admin admin, LaneLoop loop) {
     loop.execute(
         () -> loop.every(READINESS_MILLIS, () -> admin.whyNotReady(why -> ready = why.isEmpty())));
+    watchSlowness(commons);
     gauge("fermata.ready", "1 if /health/ready would say so", () -> ready ? 1 : 0);
     gauge(
         "fermata.cluster.shards",
@@ -112,6 +128,42 @@ final class Metrics implements Monitor {
   @Override
   public void applied() {
     commands.increment();
+  }
+
+  private void watchSlowness(Commons commons) {
+    measurement(Indicator.LAG, "lag.seconds", "How late this node's timers run");
+    measurement(Indicator.SYNC, "sync.seconds", "How long this node's log takes to sync");
+    measurement(Indicator.ROUND_TRIP, "round.trip.seconds", "To most of this node's peers");
+    measurement(Indicator.LOSS, "loss.ratio", "Retransmissions to or from most of its peers");
+    for (var reason :
+        List.of(Indicator.LAG, Indicator.SYNC, Indicator.ROUND_TRIP, Indicator.LOSS)) {
+      Gauge.builder("fermata.node.slow", () -> commons.slowness().getIndicator() == reason ? 1 : 0)
+          .description("1 while this node is set aside, as it is far slower than its peers")
+          .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
+  }
+
+  private void measurement(Indicator indicator, String name, String description) {
+    gauge(
+        "fermata.node." + name,
+        description,
+        () ->
+            measurements.stream()
+                .filter(it -> it.getIndicator() == indicator)
+                .mapToDouble(it -> it.getValue() / 1e3)
+                .findAny()
+                .orElse(0));
+  }
+
+  @Override
+  public void elected(ElectionCause cause) {
+    Objects.requireNonNull(elections.get(cause)).increment();
+  }
+
+  @Override
+  public void measured(List<Measurement> latest) {
+    measurements = latest;
   }
 
   @Override
@@ -252,6 +304,11 @@ final class Metrics implements Monitor {
             Census::getCommitting),
         gauge(shard, "journal.bytes", "Journals of finished workflows", Census::getJournalBytes),
         gauge(shard, "outcome.bytes", "Outcomes of finished workflows", Census::getOutcomeBytes),
+        gauge(
+            shard,
+            "replication.lag",
+            "Committed entries that the furthest follower lacks",
+            Census::getReplicationLag),
         gauge(shard, "holds", "Holds that wait for a decision", Census::getHolds));
   }
 

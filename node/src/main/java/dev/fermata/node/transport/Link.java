@@ -1,6 +1,7 @@
 package dev.fermata.node.transport;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Network;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
@@ -9,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -70,6 +72,8 @@ final class Link extends ByteToMessageDecoder {
   private int silentTicks;
   private int idleTicks;
   private int ageTicks;
+  private long writes;
+  private long retransmissions;
 
   Link(Hello ours, Directory directory, LaneLoop loop, Owner owner) {
     this.ours = ours;
@@ -123,6 +127,18 @@ final class Link extends ByteToMessageDecoder {
     Frame.write(buffer, Kind.PACKET, packet);
   }
 
+  /** Only Linux's native transport tells of retransmissions. */
+  Network.Traffic takeTraffic() {
+    long total = retransmissions;
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      total = socket.tcpInfo().totalRetrans();
+    }
+    var traffic = new Network.Traffic(writes, total - retransmissions);
+    writes = 0;
+    retransmissions = total;
+    return traffic;
+  }
+
   /** What the socket has not taken yet. The connection's high-water mark is 1, so all counts. */
   long unsentBytes() {
     long inChannel = channel == null || !channel.isActive() ? 0 : channel.bytesBeforeWritable();
@@ -161,6 +177,7 @@ final class Link extends ByteToMessageDecoder {
       var bytes = unsent;
       unsent = null;
       owesNod = false;
+      writes++;
       owner.wrote(bytes.readableBytes());
       channel.writeAndFlush(bytes, channel.voidPromise());
     }

@@ -89,6 +89,11 @@ final class Links implements Link.Owner {
     return link == null || link.unsentBytes() < CONGESTED_BYTES;
   }
 
+  Network.Traffic takeTraffic(String node) {
+    var link = ordinary.get(node);
+    return link == null ? Network.Traffic.NONE : link.takeTraffic();
+  }
+
   private void warnOfCongestion(Link link) {
     if (loop.millis() >= nextWarningAt) {
       nextWarningAt = loop.millis() + MILLIS_BETWEEN_WARNINGS;

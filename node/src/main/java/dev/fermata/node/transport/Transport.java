@@ -130,6 +130,11 @@ public final class Transport {
       return links.hasRoom(node, bulk);
     }
 
+    @Override
+    public Network.Traffic takeTraffic(String node) {
+      return links.takeTraffic(node);
+    }
+
     private void route(String node, Packet packet, boolean bulk) {
       if (node.equals(directory.self())) {
         couriers.get(lanes.of(packet)).carry(node, packet);

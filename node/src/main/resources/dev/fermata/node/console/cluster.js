@@ -80,7 +80,7 @@ function nodesCard({ nodes, shards, sequencer }) {
   const groups = [...shards, sequencer];
   return card('Nodes', table(['Node', 'State', 'Address', 'Leads#', 'Replicas#'], nodes.map((node) => [
     [node.id, node.zone && span('note', ` ${node.zone}`)],
-    [state(node, groups), node.draining && badge('draining')],
+    [state(node, groups), node.draining && badge('draining'), node.slow && span('note', ` ${node.slow}`)],
     span('note', node.http),
     groups.filter(({ leader }) => leader === node.id).length,
     groups.filter(({ replicas }) => replicas.includes(node.id)).length,
@@ -88,8 +88,9 @@ function nodesCard({ nodes, shards, sequencer }) {
 }
 
 /** Without a majority, the control group cannot say that a node is down. Its silence does. */
-function state({ id, up }, groups) {
+function state({ id, up, slow }, groups) {
   if (!up) return badge('down');
+  if (slow) return badge('waiting', 'slow');
   const isIn = (part) => groups.some((group) => Object.hasOwn(group[part], id));
   return isIn('waiting') && !isIn('lag') ? badge('down', 'silent') : badge('up');
 }

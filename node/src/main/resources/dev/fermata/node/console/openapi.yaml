@@ -818,7 +818,7 @@ components:
           type: array
           items:
             type: object
-            required: [id, http, up, peer, zone, draining]
+            required: [id, http, up, peer, zone, draining, slow]
             properties:
               id: { type: string }
               http: { type: string }
@@ -826,6 +826,9 @@ components:
               peer: { type: string }
               zone: { type: [string, 'null'] }
               draining: { type: boolean }
+              slow:
+                type: [string, 'null']
+                description: Why the node is set aside, if it is. It then leads nothing and is not ready.
         shards:
           type: array
           items:

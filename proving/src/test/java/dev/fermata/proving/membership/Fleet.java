@@ -15,6 +15,7 @@ import dev.fermata.memory.MemoryRecords;
 import dev.fermata.memory.Scheduler;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.memory.MemoryDisk;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,7 @@ final class Fleet {
   final Set<String> cutOff = new HashSet<>();
   final Set<Set<String>> holes = new HashSet<>();
   final Map<String, Long> packetsSent = new LinkedHashMap<>();
+  final Map<String, Long> extraDelayMillis = new HashMap<>();
   double loss;
   private final MemoryNetwork network;
 
@@ -76,7 +78,7 @@ final class Fleet {
     if (cut || random.nextDouble() < loss) {
       return new long[0];
     }
-    long delay = random.nextLong(200, 300);
+    long delay = random.nextLong(200, 300) + 1_000 * extraDelayMillis.getOrDefault(from, 0L);
     boolean repeatedLate = random.nextDouble() < loss;
     return repeatedLate ? new long[] {delay, random.nextLong(3_000_000)} : new long[] {delay};
   }

@@ -3,6 +3,7 @@ package dev.fermata.replication.host;
 import dev.fermata.core.port.Loop;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,9 +14,20 @@ public final class LogWriter {
     Runnable drainTo(List<Change> changes);
   }
 
+  /** How much the latest sync counts in the average, and for how long that is reported. */
+  private static final double WEIGHT = 0.25;
+
+  private static final long FRESH_MILLIS = 1_000;
+
   private final Loop loop;
   private final Disk disk;
   private final List<Source> waiting = new ArrayList<>();
+
+  /** When each write was handed over that is not yet durable. */
+  private final ArrayDeque<Long> unsyncedSince = new ArrayDeque<>();
+
+  private double averageMillis;
+  private long syncedAt = Long.MIN_VALUE / 2;
 
   LogWriter(Loop loop, Disk disk) {
     this.loop = loop;
@@ -42,6 +54,20 @@ public final class LogWriter {
       afterwards.add(source.drainTo(changes));
     }
     waiting.clear();
-    disk.syncLog(changes, () -> afterwards.forEach(Runnable::run));
+    unsyncedSince.add(loop.millis());
+    disk.syncLog(
+        changes,
+        () -> {
+          syncedAt = loop.millis();
+          averageMillis += WEIGHT * (syncedAt - unsyncedSince.remove() - averageMillis);
+          afterwards.forEach(Runnable::run);
+        });
+  }
+
+  /** The recent average, or the age of a sync that is taking longer. Without either it is -1. */
+  public long syncMillis() {
+    long now = loop.millis();
+    long average = now - syncedAt <= FRESH_MILLIS ? Math.round(averageMillis) : -1;
+    return unsyncedSince.isEmpty() ? average : Math.max(average, now - unsyncedSince.getFirst());
   }
 }

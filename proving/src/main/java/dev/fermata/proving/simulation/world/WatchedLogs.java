@@ -60,6 +60,11 @@ record WatchedLogs(String node, Logs real, Fleet fleet, Map<Integer, Resident<?,
   }
 
   @Override
+  public long syncMillis() {
+    return real.syncMillis();
+  }
+
+  @Override
   public void linkLost(String peer) {
     real.linkLost(peer);
   }

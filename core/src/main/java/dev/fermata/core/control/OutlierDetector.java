@@ -1,0 +1,177 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.schema.Measurement;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Slowness;
+import dev.fermata.core.schema.Slowness.Indicator;
+import dev.fermata.core.schema.View;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets aside a node that is far slower than its peers, and lets it back once it has been well for a
+ * while. It follows TiKV's slow-store eviction and Envoy's outlier detection.
+ *
+ * <p>Nodes are only compared with each other, so if all are slow, none is to blame. Those that are
+ * set aside or down stay a minority. Each relapse doubles the time for which a node must be well.
+ * Verdicts and relapses are in the view; a new control leader starts its other counts afresh.
+ */
+final class OutlierDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
+
+  /** As often as nodes report. */
+  static final long ROUND_MILLIS = Roll.HOLD_MILLIS;
+
+  /** An outlier has this many times the usual value, plus the indicator's tolerance. */
+  private static final int FACTOR = 3;
+
+  /** A bad round adds two points and a good one takes one away, so a single pause is forgiven. */
+  private static final int POINTS_FOR_A_BAD_ROUND = 2;
+
+  private static final int POINTS_TO_SET_ASIDE = 4 * POINTS_FOR_A_BAD_ROUND;
+  private static final long FIRST_COOL_DOWN_MILLIS = 5_000;
+  private static final int MAX_DOUBLINGS = 6;
+
+  /** For each such time in service, one relapse is forgotten. */
+  private static final long FORGET_MILLIS = 120_000;
+
+  private static final class Standing {
+    @Nullable Slowness verdict;
+    int points;
+    int relapses;
+
+    /** For how long it has been well, since the verdict last changed. */
+    long wellMillis;
+  }
+
+  private final Map<String, Standing> standings = new HashMap<>();
+
+  OutlierDetector(View view) {
+    for (var node : view.getNodesList()) {
+      standingOf(node.getId()).verdict = node.hasSlow() ? node.getSlow() : null;
+      standingOf(node.getId()).relapses = node.getRelapses();
+    }
+  }
+
+  /** Below this, a difference between nodes does too little harm to act on. */
+  private static int tolerance(Indicator indicator) {
+    return switch (indicator) {
+      case LAG, ROUND_TRIP -> 20;
+      case SYNC -> 30;
+      case LOSS -> 15;
+      case INDICATOR_UNSPECIFIED, UNRECOGNIZED -> Integer.MAX_VALUE;
+    };
+  }
+
+  /** The node, with the present verdict on it. */
+  NodeInfo judged(NodeInfo node) {
+    var standing = standingOf(node.getId());
+    var judged = node.toBuilder().setRelapses(standing.relapses);
+    return (standing.verdict == null ? judged.clearSlow() : judged.setSlow(standing.verdict))
+        .build();
+  }
+
+  /**
+   * Judges one round, and says whether a verdict has changed.
+   *
+   * @param reports of the nodes that are up
+   */
+  boolean judge(Map<String, List<Measurement>> reports, View view) {
+    standings
+        .keySet()
+        .retainAll(view.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toSet()));
+    var sorted = sortByIndicator(reports);
+    boolean changed = false;
+    for (var report : reports.entrySet()) {
+      var node = report.getKey();
+      var standing = standingOf(node);
+      var worst = worstOutlier(report.getValue(), sorted);
+      int points = standing.points + (worst == null ? -1 : POINTS_FOR_A_BAD_ROUND);
+      standing.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
+      boolean well = standing.points <= POINTS_FOR_A_BAD_ROUND;
+      standing.wellMillis = well ? standing.wellMillis + ROUND_MILLIS : 0;
+      if (standing.verdict != null) {
+        changed |= releaseIfWell(node, standing);
+      } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
+        LOG.warn("{} is set aside as slow: {}", node, Views.describe(worst));
+        standing.verdict = worst;
+        changed = true;
+      } else if (standing.wellMillis >= FORGET_MILLIS) {
+        standing.wellMillis = 0;
+        changed |= standing.relapses > 0;
+        standing.relapses = Math.max(0, standing.relapses - 1);
+      }
+    }
+    return changed;
+  }
+
+  private static boolean releaseIfWell(String node, Standing standing) {
+    if (standing.wellMillis < FIRST_COOL_DOWN_MILLIS << standing.relapses) {
+      return false;
+    }
+    LOG.info("{} is back in service, after being well for {} ms", node, standing.wellMillis);
+    standing.verdict = null;
+    standing.wellMillis = 0;
+    standing.relapses = Math.min(standing.relapses + 1, MAX_DOUBLINGS);
+    return true;
+  }
+
+  /** Nodes with replicas and those without are counted apart, as neither can replace the other. */
+  private boolean maySetAside(String id, View view) {
+    boolean storage = Views.node(view, id).filter(NodeInfo::getStorage).isPresent();
+    var nodes = view.getNodesList().stream().filter(node -> node.getStorage() == storage).toList();
+    long out = nodes.stream().filter(node -> !node.getUp() || judged(node).hasSlow()).count();
+    return 2 * (out + 1) < nodes.size();
+  }
+
+  private static Map<Indicator, List<Integer>> sortByIndicator(
+      Map<String, List<Measurement>> reports) {
+    var values = new EnumMap<Indicator, List<Integer>>(Indicator.class);
+    for (var report : reports.values()) {
+      report.forEach(
+          it ->
+              values.computeIfAbsent(it.getIndicator(), _ -> new ArrayList<>()).add(it.getValue()));
+    }
+    values.values().forEach(Collections::sort);
+    return values;
+  }
+
+  /** The measurement that is furthest over its limit, if any is. */
+  private static @Nullable Slowness worstOutlier(
+      List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
+    Slowness worst = null;
+    double worstExcess = 1;
+    for (var measurement : report) {
+      var indicator = measurement.getIndicator();
+      var all = sorted.getOrDefault(indicator, List.of());
+      if (all.size() < 3) {
+        continue;
+      }
+      // For a node above the middle, this is the median of the others.
+      int usual = all.get((all.size() - 1) / 2);
+      double excess = measurement.getValue() / ((double) FACTOR * usual + tolerance(indicator));
+      if (excess > worstExcess) {
+        worstExcess = excess;
+        worst =
+            Slowness.newBuilder()
+                .setIndicator(indicator)
+                .setValue(measurement.getValue())
+                .setUsual(usual)
+                .build();
+      }
+    }
+    return worst;
+  }
+
+  private Standing standingOf(String node) {
+    return standings.computeIfAbsent(node, _ -> new Standing());
+  }
+}
