@@ -40,10 +40,14 @@ public final class MemoryLoop implements Loop {
         overdue.add(this);
         return;
       }
+      tasksBegun++;
+      inTask = true;
       try {
         task.run();
       } catch (DamagedStoreException damage) {
         damage.stopMachine();
+      } finally {
+        inTask = false;
       }
     }
 
@@ -61,6 +65,8 @@ public final class MemoryLoop implements Loop {
   private long originMillis;
   private long lagMillis;
   private long offloadMillis = 1;
+  private long tasksBegun;
+  private boolean inTask;
   private boolean paused;
   private boolean stopped;
 
@@ -100,6 +106,18 @@ public final class MemoryLoop implements Loop {
   /** From now on every task takes this long, and the others wait. */
   public void slowDown(long microsPerTask) {
     processor = new Processor(scheduler, microsPerTask);
+  }
+
+  /** Makes the running task take longer, on a loop that has been slowed down. */
+  public void charge(int steps, int bytes) {
+    if (processor != null && inTask) {
+      processor.charge(steps, bytes);
+    }
+  }
+
+  /** The number of the task that is running, or 0 between tasks. */
+  public long currentTask() {
+    return inTask ? tasksBegun : 0;
   }
 
   /** How long work on another thread takes from now on. */
@@ -161,6 +179,6 @@ public final class MemoryLoop implements Loop {
 
   @Override
   public long lagMillis() {
-    return processor == null ? lagMillis : processor.lagMillis();
+    return Math.max(lagMillis, processor == null ? 0 : processor.lagMillis());
   }
 }

@@ -4,11 +4,17 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Makes each task of a loop take time, so that a test can overload it. Like a real lane it
- * alternates between all that has arrived, and one turn of the tasks that this gave rise to.
+ * Makes each task of a loop take time, and more for the steps and bytes that it is charged, so that
+ * a test can overload it. Like a real lane it alternates between all that has arrived, and one turn
+ * of the tasks that this gave rise to.
  */
 final class Processor {
   private static final long TURN_MICROS = 8_000;
+
+  /** A step of the store costs a tenth of a task, and so does a kilobyte. */
+  private static final int STEPS_IN_A_TASK = 10;
+
+  private static final int BYTES_IN_A_STEP = 1_024;
 
   private record Job(Runnable task, long readyAtMicros) {}
 
@@ -19,6 +25,7 @@ final class Processor {
   private int arrivalsLeft;
   private long turnLeftMicros;
   private long lagMicros;
+  private long chargedBytes;
   private boolean busy;
   private boolean inTask;
 
@@ -35,11 +42,22 @@ final class Processor {
     }
   }
 
+  void charge(int steps, int bytes) {
+    chargedBytes += (long) steps * BYTES_IN_A_STEP + bytes;
+  }
+
   long lagMillis() {
     return lagMicros / 1_000;
   }
 
   private void work() {
+    long owedMicros = chargedBytes * microsPerTask / (STEPS_IN_A_TASK * BYTES_IN_A_STEP);
+    if (owedMicros > 0) {
+      chargedBytes = 0;
+      turnLeftMicros -= owedMicros;
+      scheduler.afterMicros(owedMicros, this::work);
+      return;
+    }
     var job = next();
     lagMicros = scheduler.micros() - job.readyAtMicros;
     inTask = true;

@@ -12,6 +12,8 @@ public enum Cause {
   DEADLINE,
   /** Its shard's log has too many bytes that are not yet replicated. */
   LOG_FULL,
+  /** The lane holds too many bytes for its shard, which has not answered for them. */
+  PENDING_BYTES,
   /** Too many reads wait for the control group. */
   NO_POSITION,
   /** The lane's open reads hold too many bytes. */

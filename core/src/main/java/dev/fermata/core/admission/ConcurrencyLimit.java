@@ -2,7 +2,8 @@ package dev.fermata.core.admission;
 
 /**
  * An adaptive limit on a lane's work in progress. At each step it shrinks by a tenth if the event
- * loop's queue delay is over its target, and otherwise grows by a tenth if it has held work back.
+ * loop's queue delay is over its target. It grows by a tenth if it has held work back while that
+ * delay was under half the target.
  *
  * <p>A limit on rate swings, since half of a purchase's cost comes a second after its start. A
  * limit on work in progress needs no foresight: when the commits come, they take the starts'
@@ -47,7 +48,8 @@ final class ConcurrencyLimit {
     if (lagMillis > TARGET_LAG_MILLIS) {
       limit = Math.max(limit / CHANGE, budgets.minLimit());
     } else if (heldWorkBack) {
-      limit = Math.min(limit * CHANGE, budgets.maxLimit());
+      limit =
+          lagMillis < TARGET_LAG_MILLIS / 2 ? Math.min(limit * CHANGE, budgets.maxLimit()) : limit;
     } else {
       double kept = StrictMath.pow(1 - RELAXATION, (double) steps);
       limit = budgets.restingLimit() + (limit - budgets.restingLimit()) * kept;

@@ -11,22 +11,25 @@ import java.util.Locale;
  */
 public enum Priority {
   /** A prepare or a check, for a workflow that is running. */
-  COMMIT(Double.POSITIVE_INFINITY, 0.5, 0),
+  COMMIT(Double.POSITIVE_INFINITY, 1 / 4.0, 0),
   /** An outside service's answer, until it is durable. */
-  ANSWER(4, 0.25, 0),
+  ANSWER(4, 1 / 8.0, 0),
   /** A workflow that has been woken, until it waits again or ends. */
-  RESUME(2, 0.25, 0),
+  RESUME(2, 1 / 16.0, 0),
   /** A new workflow or transaction, until it is durable. */
-  START(1, 0.25, 2_000),
+  START(1, 1 / 4.0, 2_000),
   /** One slice of long work, such as a page of a read. It is over when its task returns. */
-  SCAN(Double.POSITIVE_INFINITY, 0.25, 1_000),
+  SCAN(Double.POSITIVE_INFINITY, 1 / 4.0, 1_000),
   /** A client's read, until it is answered. */
-  READ(0.75, 0.25, 2_000);
+  READ(0.75, 1 / 4.0, 2_000);
 
   /** The multiple of the limit at which this class stops. */
   final double laneShare;
 
-  /** The multiple of the limit that one flow of this class may have in progress. */
+  /**
+   * The multiple of the limit that one flow of this class may have in progress. It is smaller the
+   * more work a task brings: a resume leads to a whole commit, on several lanes.
+   */
   final double flowShare;
 
   /**

@@ -11,10 +11,12 @@ import dev.fermata.core.schema.Decisions;
 import dev.fermata.core.schema.Forget;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Inquiry;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ public final class Coordinator {
     }
   }
 
+  /** Attempts pile up behind a shard without a majority, and must not slow the others down. */
+  private static final int MAX_VOTINGS_IN_A_TICK = 4_096;
+
   private final int home;
   private final long term;
   private final Attempts attempts;
@@ -46,6 +51,13 @@ public final class Coordinator {
   private final Map<AttemptId, Drive> drives = new LinkedHashMap<>();
   private final Map<Integer, Settling> settling = new LinkedHashMap<>();
   private final Forget.Builder forgettable = Forget.newBuilder();
+
+  /** The votings that {@link #tick} goes round. One that is over drops out when its turn comes. */
+  private final Queue<Drive> ticking = new ArrayDeque<>();
+
+  /** How many attempts of each workflow are being driven. */
+  private final Map<String, Integer> workflows = new HashMap<>();
+
   private long counter;
 
   public Coordinator(
@@ -126,13 +138,14 @@ public final class Coordinator {
 
   /** The workflows whose commit is not yet settled on every shard. */
   public int committing() {
-    var workflows = drives.values().stream().map(d -> d.attempt.getContender().getWorkflow());
-    return (int) workflows.distinct().count();
+    return workflows.size();
   }
 
   public void tick(long now) {
-    for (var drive : List.copyOf(drives.values())) {
+    for (int left = Math.min(ticking.size(), MAX_VOTINGS_IN_A_TICK); left > 0; left--) {
+      var drive = ticking.remove();
       if (drive.voting != null) {
+        ticking.add(drive);
         drive.voting.tick(now);
       }
     }
@@ -150,12 +163,14 @@ public final class Coordinator {
   private Drive track(Attempt attempt) {
     var drive = new Drive(attempt);
     drives.put(attempt.getId(), drive);
+    workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
     attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).expect(attempt.getId()));
     return drive;
   }
 
   private void vote(Drive drive, boolean inherited) {
     drive.voting = new Voting(drive.attempt, inherited, router, positions, this::decide);
+    ticking.add(drive);
     drive.voting.prepare();
   }
 
@@ -171,8 +186,11 @@ public final class Coordinator {
   }
 
   private void onSettled(AttemptId id) {
-    if (--Objects.requireNonNull(drives.get(id)).unsettledShards == 0) {
+    var drive = Objects.requireNonNull(drives.get(id));
+    if (--drive.unsettledShards == 0) {
       drives.remove(id);
+      workflows.computeIfPresent(
+          drive.attempt.getContender().getWorkflow(), (_, n) -> n == 1 ? null : n - 1);
       forgettable.addAttempts(id);
     }
   }

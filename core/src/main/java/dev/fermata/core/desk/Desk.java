@@ -48,6 +48,7 @@ public final class Desk {
   private final Router router;
   private final Loop loop;
   private final LaneScheduler scheduler;
+  private final PendingBytes pending;
   private final BiConsumer<ByteString, Consumer<Program>> library;
   private final Supervisor supervisor;
   private final Snapshots snapshots;
@@ -64,6 +65,7 @@ public final class Desk {
     this.router = router;
     this.loop = loop;
     this.scheduler = scheduler;
+    this.pending = new PendingBytes(scheduler);
     this.library = library;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
@@ -78,6 +80,9 @@ public final class Desk {
         PATIENCE_MILLIS,
         then,
         errand -> {
+          if (!pending.hold(Priority.START, router.shardOf(id), input.size(), errand)) {
+            return;
+          }
           var start = startOf(id, type, input).setTrace(trace);
           if (router.view().containsTypes(type)) {
             startDeployed(errand, start);
@@ -93,12 +98,15 @@ public final class Desk {
         id,
         TRANSACTION_PATIENCE_MILLIS,
         then,
-        errand ->
+        errand -> {
+          if (pending.hold(Priority.START, router.shardOf(id), body.size(), errand)) {
             submit(
                 errand,
                 Program.TRANSACTIONS,
                 startOf(id, Program.TRANSACTION, body),
-                status -> awaitEnding(errand, status)));
+                status -> awaitEnding(errand, status));
+          }
+        });
   }
 
   /** Answers when the workflow has ended, or the wait is over. */
@@ -173,9 +181,12 @@ public final class Desk {
         id,
         PATIENCE_MILLIS,
         then,
-        errand ->
+        errand -> {
+          if (pending.hold(Priority.ANSWER, router.shardOf(id), body.size(), errand)) {
             errand.ask(
-                HomeRequest.newBuilder().setInput(input), response -> onReceipt(errand, response)));
+                HomeRequest.newBuilder().setInput(input), response -> onReceipt(errand, response));
+          }
+        });
   }
 
   public void read(

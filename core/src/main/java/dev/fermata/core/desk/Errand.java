@@ -20,6 +20,7 @@ final class Errand<T> {
   private final long deadlineMillis;
   private final Loop.Timer deadline;
   private @Nullable Asking asking;
+  private Runnable atEnd = () -> {};
   private boolean over;
 
   Errand(
@@ -49,6 +50,15 @@ final class Errand<T> {
   /** How much longer the client is kept waiting. */
   long timeoutMillis() {
     return Math.max(1, deadlineMillis - loop.millis());
+  }
+
+  /** Runs the task when it ends, or now if it has. */
+  void atEnd(Runnable task) {
+    if (over) {
+      task.run();
+    } else {
+      atEnd = task;
+    }
   }
 
   void done(T value) {
@@ -81,6 +91,7 @@ final class Errand<T> {
     if (!over) {
       over = true;
       deadline.cancel();
+      atEnd.run();
       stopAsking();
       then.accept(outcome);
     }

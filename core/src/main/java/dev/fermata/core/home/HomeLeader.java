@@ -1,6 +1,7 @@
 package dev.fermata.core.home;
 
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.journal.HistoryPages;
 import dev.fermata.core.journal.UndeliveredCalls;
@@ -56,6 +57,7 @@ public final class HomeLeader implements Home.Listener {
       Policy policy,
       Router router,
       Loop loop,
+      LaneScheduler lane,
       Monitor monitor,
       Sequencer positions) {
     this.home = home;
@@ -65,7 +67,7 @@ public final class HomeLeader implements Home.Listener {
     var crew = new Crew(shard, router, loop, policy.runElsewhere());
     coordinator = new Coordinator(shard, term, home.attempts, router, positions, office::propose);
     scheduler = new Scheduler(home.workflows, crew, router.liveness(), loop);
-    slices = new Slices(loop);
+    slices = new Slices(loop, lane, shard);
     alarms = new Alarms(home.workflows, office, loop, slices, this::changed);
     watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::lookAgain);
     audience = new Audience(home.workflows, office, loop);

@@ -22,6 +22,9 @@ public final class Inspector {
   private static final long PULSE_PATIENCE_MILLIS = 600;
   private static final int MOST_QUESTIONS = 8;
 
+  /** Each may gather 128 MiB. */
+  private static final int MAX_EXTRACTIONS = 2;
+
   /** A longer journal is shown from its newest checkpoint on, or else only in part. */
   private static final long MOST_INSPECTED_EVENTS = 20_000;
 
@@ -29,6 +32,7 @@ public final class Inspector {
   private final Loop loop;
   private final Library library;
   private int questions;
+  private int extractions;
 
   public Inspector(Router router, Loop loop, Library library) {
     this.router = router;
@@ -117,9 +121,21 @@ public final class Inspector {
       long mostEvents,
       Consumer<Outcome<T>> then,
       BiConsumer<Extraction<T>, Extracted> finish) {
-    if (admit(then)) {
+    if (extractions >= MAX_EXTRACTIONS) {
+      then.accept(tooMany());
+    } else if (admit(then)) {
+      extractions++;
       var first = Extract.newBuilder().setWorkflow(id).setMostEvents(mostEvents).build();
-      var extraction = new Extraction<>(router, loop, first, releasing(then));
+      var extraction =
+          new Extraction<T>(
+              router,
+              loop,
+              first,
+              releasing(
+                  outcome -> {
+                    extractions--;
+                    then.accept(outcome);
+                  }));
       extraction.fetch(found -> finish.accept(extraction, found));
     }
   }
@@ -130,9 +146,7 @@ public final class Inspector {
       return false;
     }
     if (questions >= MOST_QUESTIONS) {
-      then.accept(
-          new Outcome.Refused<>(
-              Why.OVERLOADED, "Too many are looking at once. Ask again shortly."));
+      then.accept(tooMany());
       return false;
     }
     questions++;
@@ -144,5 +158,10 @@ public final class Inspector {
       questions--;
       then.accept(outcome);
     };
+  }
+
+  private static <T> Outcome<T> tooMany() {
+    return new Outcome.Refused<>(
+        Why.OVERLOADED, "Too many are looking at once. Ask again shortly.");
   }
 }

@@ -47,6 +47,7 @@ final class ShardLeader implements Server {
             shard.settings.homes(),
             shard.router,
             shard.loop,
+            shard.scheduler,
             shard.settings.monitor(),
             shard.positions);
     backup =

@@ -171,7 +171,7 @@ class SleepersTest {
 
   /** The part of a home's leader that looks after sleepers. */
   private final class Leader implements Office {
-    final Slices slices = new Slices(rig.loop);
+    final Slices slices = new Slices(rig.loop, rig.scheduler, 0);
     final Alarms alarms = new Alarms(home.workflows, this, rig.loop, slices, add(activated));
     final Watches watches =
         new Watches(0, ++term, home.workflows, rig.router, rig.loop, slices, add(woken));

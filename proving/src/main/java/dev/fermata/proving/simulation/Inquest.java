@@ -83,6 +83,9 @@ final class Inquest {
             left.add("%s has %d requests open with shard %d".formatted(computer, open, shard));
           }
         }
+        if (lane.scheduler().waiting() > 0) {
+          left.add("%s has %d tasks queued".formatted(computer, lane.scheduler().waiting()));
+        }
         if (thorough && lane.workflowsInMemory() > 0) {
           left.add("%s still holds %d workflows".formatted(computer, lane.workflowsInMemory()));
         }

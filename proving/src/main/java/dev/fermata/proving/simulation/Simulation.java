@@ -6,6 +6,7 @@ import dev.fermata.proving.checker.Limits;
 import dev.fermata.proving.history.History;
 import dev.fermata.proving.simulation.load.BackupClient;
 import dev.fermata.proving.simulation.load.Clientele;
+import dev.fermata.proving.simulation.load.LargeChannel;
 import dev.fermata.proving.simulation.load.Models;
 import dev.fermata.proving.simulation.load.Services;
 import dev.fermata.proving.simulation.storm.Storm;
@@ -33,6 +34,7 @@ public final class Simulation {
   private final Fleet fleet;
   private final Clients clients;
   private final Clientele clientele;
+  private final LargeChannel largeChannel;
   private final Storm storm;
   private final Inquest inquest;
   private final Services services;
@@ -48,6 +50,7 @@ public final class Simulation {
     this.clientele = new Clientele(fleet, clients, services);
     this.storm = new Storm(fleet, clients);
     this.inquest = new Inquest(fleet);
+    this.largeChannel = new LargeChannel(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
   }
 
@@ -66,6 +69,7 @@ public final class Simulation {
   private void live() {
     finish(() -> fleet.found(clients, null));
     finish(this::open);
+    finish(largeChannel::fill);
     finish(this::work);
     finish(clientele::tail);
     finish(clientele::audit);
@@ -118,6 +122,7 @@ public final class Simulation {
   private void work() {
     int millis = dice.between(3_000, 10_000);
     clientele.flowFor(millis);
+    largeChannel.useWithin(millis);
     if (fleet.shape.theme() == Shape.Theme.BACKUP) {
       backup.backUpAfter(dice.between(0, millis));
     }

@@ -90,10 +90,14 @@ public final class Channels {
     return channel(pattern.getChannel()).contents.oldestFirst(pattern, fromAge, slice, visitor);
   }
 
-  /** Visits the tuples that match and perhaps others, so that the visitor can bound the work. */
+  /**
+   * Visits the tuples that match and perhaps others, so that the visitor can bound the work.
+   *
+   * @param maxSorted an index is used only if it names fewer tuples, since they must be sorted
+   */
   public void candidatesByName(
-      Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor) {
-    channel(pattern.getChannel()).contents.candidatesByName(pattern, from, visitor);
+      Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor) {
+    channel(pattern.getChannel()).contents.candidatesByName(pattern, from, maxSorted, visitor);
   }
 
   /** The first keys, from this one on and by code point, under which this name has tuples. */

@@ -29,7 +29,7 @@ sealed interface Contents permits Few, Many {
   void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor);
 
   void candidatesByName(
-      Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor);
+      Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor);
 
   void describeIn(StoredChannel.Builder record);
 

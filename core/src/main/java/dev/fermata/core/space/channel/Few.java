@@ -84,7 +84,7 @@ final class Few implements Contents {
 
   @Override
   public void candidatesByName(
-      Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor) {
+      Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor) {
     var byName = new TreeMap<TupleName, StoredTuple>();
     oldestFirst.forEach(stored -> byName.put(TupleName.ofTuple(stored.getTuple()), stored));
     for (var named : byName.tailMap(from).entrySet()) {

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * under its age. Fields get {@link Indexes}, and patterns {@link Counters}, on demand.
  */
 final class Many implements Contents {
-  private static final int MOST_NAMES_TO_SORT = 1_024;
 
   private final Store store;
   private final Key tuples;
@@ -138,8 +137,8 @@ final class Many implements Contents {
 
   @Override
   public void candidatesByName(
-      Pattern pattern, TupleName from, BiPredicate<TupleName, StoredTuple> visitor) {
-    var names = fewNames(pattern);
+      Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor) {
+    var names = fewNames(pattern, maxSorted);
     if (names == null) {
       store.scan(
           tuples.andRaw(from.bytes().toByteArray()).bytes(),
@@ -185,19 +184,18 @@ final class Many implements Contents {
   }
 
   /** The names of all that may match, unless they are so many that a plain scan will meet them. */
-  private @Nullable NavigableSet<TupleName> fewNames(Pattern pattern) {
+  private @Nullable NavigableSet<TupleName> fewNames(Pattern pattern, int maxSorted) {
     var names = new TreeSet<TupleName>();
     if (Patterns.isExact(pattern)) {
       names.add(TupleName.ofTuple(pattern.getExact()));
-    } else if (Patterns.isWildcard(pattern) && distinct >= MOST_NAMES_TO_SORT) {
+    } else if (Patterns.isWildcard(pattern) && distinct >= maxSorted) {
       return null;
     } else {
       indexes
           .candidates(pattern)
-          .visit(
-              0, (_, name) -> names.add(TupleName.of(name)) && names.size() < MOST_NAMES_TO_SORT);
+          .visit(0, (_, name) -> names.add(TupleName.of(name)) && names.size() < maxSorted);
     }
-    return names.size() < MOST_NAMES_TO_SORT ? names : null;
+    return names.size() < maxSorted ? names : null;
   }
 
   private StoredTuple listed(byte[] name) {

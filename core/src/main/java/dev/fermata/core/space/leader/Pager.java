@@ -110,6 +110,7 @@ final class Pager {
     space.channels.candidatesByName(
         pattern,
         first.name(),
+        2 * budgets.sliceTuples(),
         (name, stored) -> {
           var row = new RowId(first.key(), name);
           if (slice.isUsedUp() || !undo.covers(row)) {

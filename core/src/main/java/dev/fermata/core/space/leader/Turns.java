@@ -42,6 +42,7 @@ final class Turns {
   private static final long LONGEST_ASIDE_MILLIS = 8_000;
   private static final long LONGEST_WAIT_MILLIS = 600_000;
   private static final int MOST_TICKETS = 100_000;
+  private static final int MAX_TICKETS_IN_A_TASK = 256;
 
   /** With so many conflicts, any contender that is overtaken gets an exclusive turn. */
   private static final int CONFLICTS_FOR_EXCLUSIVE = 2;
@@ -57,6 +58,8 @@ final class Turns {
 
   /** Channels whose first waiter may now be able to go. */
   private final LinkedHashSet<ChannelId> stirred = new LinkedHashSet<>();
+
+  private boolean sliceIsDue;
 
   Turns(Space space, Agenda agenda, Predicate<ChannelId> isStuck) {
     this.space = space;
@@ -129,14 +132,29 @@ final class Turns {
     }
   }
 
-  /** Lets go whoever can. */
+  /** Lets go whoever can, a slice at a time: when an item sells out, that is its whole line. */
   void advance() {
-    while (!stirred.isEmpty()) {
+    for (int left = MAX_TICKETS_IN_A_TASK; !stirred.isEmpty(); left--) {
+      if (left == 0) {
+        advanceLater();
+        return;
+      }
       var line = lines.get(stirred.removeFirst());
       var first = line == null ? null : line.first();
       if (first != null) {
         consider(requireNonNull(tickets.get(first.getWorkflow())));
       }
+    }
+  }
+
+  private void advanceLater() {
+    if (!sliceIsDue) {
+      sliceIsDue = true;
+      agenda.nextSlice(
+          () -> {
+            sliceIsDue = false;
+            advance();
+          });
     }
   }
 

@@ -44,7 +44,7 @@ public final class Rig {
   public final VirtualLoop loop;
   public final Router router;
   public final Snapshots snapshots;
-  final LaneScheduler scheduler;
+  public final LaneScheduler scheduler;
 
   /** What the homes will tell an inquiry. */
   final Map<AttemptId, Decision> decided = new HashMap<>();

@@ -16,6 +16,10 @@ public enum Check {
   HONEST_ANSWERS,
   /** A restored cluster has exactly the commits below its backup's position. */
   EXACT_BACKUP,
+  /** No task, stored value, message or queue is larger than its bound. */
+  BOUNDS,
+  /** Soon after a stall, latency is normal again and nothing is refused. */
+  RECOVERS,
   /** Once the faults are over, all that was asked gets done. */
   FINISHES,
   /** And then every replica serves, and no hold, attempt, waiter or move is left. */

@@ -100,7 +100,11 @@ public final class Computer {
             : dev.fermata.replication.host.Settings.DEFAULT;
     var replicas = new Replicas(id, loop, disk.mount(loop), limits);
     replicas.countWith(this::onEvent);
-    return new WatchedLogs(id, replicas, fleet, residents);
+    if (fleet.shape.microsPerTask() > 0) {
+      loop.slowDown(fleet.shape.microsPerTask());
+    }
+    var watched = new WatchedLogs(id, replicas, fleet, residents);
+    return new MeteredLogs(watched, loop, fleet.world, fleet.shape.bounds());
   }
 
   private void onEvent(ReplicaEvent event) {

@@ -5,6 +5,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Outside;
 import dev.fermata.core.program.Loading;
 import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import dev.fermata.memory.MemoryNetwork;
 import java.util.ArrayList;
@@ -34,12 +35,14 @@ public final class Fleet {
   private final Map<String, Computer> computers = new LinkedHashMap<>();
   private final List<Computer> twins = new ArrayList<>();
   private final Outages outages;
+  private final Bounds bounds;
   private View newest = View.getDefaultInstance();
 
   /** Starts the machines that the shape asks for. They are in no cluster yet. */
   public Fleet(World world, Shape shape, Function<Loop, Outside> outside) {
     this.world = world;
     this.shape = shape;
+    this.bounds = shape.bounds();
     this.outside = outside;
     this.purges = new PurgeLimit(world);
     this.links = new Links(world, purges);
@@ -47,6 +50,7 @@ public final class Fleet {
     this.network = new MemoryNetwork(world.scheduler);
     this.outages = new Outages(this);
     network.setWeather(links);
+    links.impose(this::checkSize);
     for (int n = 0; n < shape.stores() + shape.workers(); n++) {
       buy(n < shape.stores());
     }
@@ -145,5 +149,15 @@ public final class Fleet {
     return shape.checkpointsAlways() && loading instanceof Loading.Accepted(var program)
         ? new Loading.Accepted(program.resumingAtEveryWait())
         : loading;
+  }
+
+  private long[] checkSize(String from, String to, Packet packet, long[] delaysMicros) {
+    if (!bounds.allows(packet)) {
+      world.fail(
+          Check.BOUNDS,
+          "%s sent %s %d bytes: %.200s"
+              .formatted(from, to, packet.getSerializedSize(), Brief.of(packet)));
+    }
+    return delaysMicros;
   }
 }

@@ -34,6 +34,7 @@ final class Landmarks {
 
   private void space(SpaceCommand command, Verdict verdict) {
     when(command.hasSettle(), Path.SETTLEMENT);
+    when(command.getExtendIndex().getCountedCount() > 0, Path.COUNTER_STEP);
     when(command.hasPrepare() && verdict == Verdict.GRANTED, Path.HOLD);
     when(command.hasPrepare() && verdict == Verdict.SETTLED, Path.PREPARE_AFTER_SETTLEMENT);
   }

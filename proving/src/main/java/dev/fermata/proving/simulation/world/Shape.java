@@ -86,6 +86,15 @@ public record Shape(
         : 200;
   }
 
+  public Bounds bounds() {
+    return new Bounds(budgets());
+  }
+
+  /** In a third of the runs, tasks take time, and more for each step and byte of the store. */
+  long microsPerTask() {
+    return (shards + stores + workers) % 3 == 0 ? 20 : 0;
+  }
+
   Lanes lanes(Dice dice) {
     int count = dice.between(1, mostLanes);
     return new Lanes(count, dice.between(1, count), dice.between(1, count));
