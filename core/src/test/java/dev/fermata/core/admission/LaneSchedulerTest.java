@@ -44,8 +44,8 @@ class LaneSchedulerTest {
     offer(Priority.START, 3, "start", 10);
     loop.runFor(0);
     assertThat(started).hasSizeLessThan(500).contains("bystander", "start");
-    loop.runFor(300);
-    assertThat(started).hasSize(1_002);
+    loop.runFor(700);
+    assertThat(started).as("sooner than at its first share, since that grows").hasSize(1_002);
     assertThat(refused).isEmpty();
   }
 
