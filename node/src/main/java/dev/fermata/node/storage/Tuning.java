@@ -37,17 +37,19 @@ final class Tuning implements AutoCloseable {
           .setArenaBlockSize(MB / 4)
           .setMaxOpenFiles(128)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setMemtablePrefixBloomSizeRatio(0.01)
           .setMemtableWholeKeyFiltering(true)
           // New keys land all over the key space, so levels would be rewritten whole again and
           // again.
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
           .setLevel0FileNumCompactionTrigger(6)
-          // Most bytes are in records that are written once or twice and seldom read again. Kept
-          // apart from the keys, they are not copied by every compaction.
+          // Large values are written once and seldom read. Kept apart from the keys, they are not
+          // copied by every compaction. The record of a usual running workflow stays below the
+          // size, since it is soon overwritten, and space in a blob file is freed only much later.
           .setEnableBlobFiles(true)
-          .setMinBlobSize(384)
-          .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setMinBlobSize(3 << 10)
+          .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setEnableBlobGarbageCollection(true)
           .setBlobGarbageCollectionAgeCutoff(0.25)
           .setTableFormatConfig(
