@@ -64,7 +64,7 @@ final class LogCleaner implements AutoCloseable {
     try {
       while (!closing) {
         if (log.needsNextSegment()) {
-          log.setNextSegment(files.create(true));
+          log.setNextSegment(files.create());
         } else if (!dropOldest()) {
           deleteSpare();
           LockSupport.parkNanos(MILLISECONDS.toNanos(MILLIS_BETWEEN_DELETIONS));

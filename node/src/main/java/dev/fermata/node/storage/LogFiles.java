@@ -61,12 +61,12 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     this.findings = findings;
     this.segmentBytes = segmentBytes;
     io = DirectIo.in(folder);
-    var files = new SegmentFiles(folder, io, segmentBytes);
+    var files = new SegmentFiles(folder);
     var replay = new LogReplay(io, index, findings);
     for (var segment : files.list()) {
       replay.read(segment);
     }
-    writer = new SegmentWriter(io, index, files.create(false), replay.lastBatch());
+    writer = new SegmentWriter(io, index, files.create(), replay.lastBatch());
     cleaner = new LogCleaner(folder, this, index, files, segmentBytes);
     cleaner.start();
   }

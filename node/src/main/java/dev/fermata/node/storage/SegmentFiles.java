@@ -1,10 +1,8 @@
 package dev.fermata.node.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -18,18 +16,13 @@ import java.util.List;
  */
 final class SegmentFiles {
   private static final String SPARE = ".spare";
-  private static final int FILL_BYTES = 256 << 10;
 
   private final Path folder;
-  private final DirectIo io;
-  private final int segmentBytes;
   private final Deque<Path> spares = new ArrayDeque<>();
   private long lastNumber;
 
-  SegmentFiles(Path folder, DirectIo io, int segmentBytes) {
+  SegmentFiles(Path folder) {
     this.folder = folder;
-    this.io = io;
-    this.segmentBytes = segmentBytes;
   }
 
   /** The segments that an earlier process left, oldest first. */
@@ -49,16 +42,13 @@ final class SegmentFiles {
     return segments;
   }
 
-  /** Durably makes the next segment's file. Unless {@code filled}, it grows as it is written. */
-  LogSegment create(boolean filled) throws IOException {
+  /** Durably makes the next segment's file. Without a spare, it grows as it is written. */
+  LogSegment create() throws IOException {
     var segment = LogSegment.create(folder, ++lastNumber);
     if (spares.isEmpty()) {
       Files.createFile(segment.path);
     } else {
       Files.move(spares.remove(), segment.path);
-    }
-    if (filled) {
-      fill(segment.path);
     }
     RecordFiles.sync(folder, READ);
     return segment;
@@ -79,16 +69,5 @@ final class SegmentFiles {
       Files.deleteIfExists(spares.remove());
     }
     return surplus;
-  }
-
-  private void fill(Path path) throws IOException {
-    try (var arena = Arena.ofConfined();
-        var file = io.open(path, WRITE)) {
-      var zeros = DirectIo.buffer(arena, Math.min(FILL_BYTES, segmentBytes));
-      for (long at = DirectIo.alignUp(file.size()); at < segmentBytes; ) {
-        at += file.write(zeros.clear(), at);
-      }
-      file.force(false);
-    }
   }
 }
