@@ -34,6 +34,7 @@ import dev.fermata.cli.workflows.ResumeCommand;
 import dev.fermata.cli.workflows.ShowCommand;
 import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;
+import dev.fermata.core.control.Formats;
 import dev.fermata.node.process.NodeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,7 +45,8 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "fermata",
     description = "A replicated tuple space with durable continuations.",
-    version = "Fermata 0.1.0",
+    version =
+        "Fermata " + Formats.VERSION + ", formats " + Formats.OLDEST + " to " + Formats.NEWEST,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,

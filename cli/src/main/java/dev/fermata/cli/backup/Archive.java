@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
 import java.io.ByteArrayOutputStream;
@@ -56,6 +57,11 @@ public final class Archive {
               : null;
       if (manifest == null) {
         throw new ZipException("it does not begin like one");
+      }
+      if (manifest.getFormat() > Formats.NEWEST) {
+        throw new IOException(
+            "%s is in format %d, and this Fermata reads only up to format %d. Use a newer one."
+                .formatted(file, manifest.getFormat(), Formats.NEWEST));
       }
       readPieces(in, manifest.getShards(), reader);
       return manifest;

@@ -40,6 +40,12 @@ public record Restore(Path file, Manifest manifest) {
 
   /** Each shard has one piece on its way at a time. */
   public void load(Client client, LongConsumer progress) throws IOException {
+    int format = client.cluster().path("format").asInt();
+    if (format < manifest.getFormat()) {
+      throw new IOException(
+          "The backup needs format %d, and these nodes read only up to format %d. Upgrade them, and run this again."
+              .formatted(manifest.getFormat(), format));
+    }
     var steps = new Steps(client);
     var loading = new HashMap<Integer, CompletableFuture<?>>();
     var splitter = new PieceSplitter();

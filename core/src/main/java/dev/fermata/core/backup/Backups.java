@@ -109,6 +109,7 @@ public final class Backups {
         .setOrigin(Origin.newBuilder().setCluster(view.getCluster()))
         .setShards(Groups.shardCount(view))
         .setReplicas(view.getReplicasPerShard())
+        .setFormat(view.getRequiredFormat())
         .setDeployedIn(view.getDeployedIn())
         .putAllTypes(view.getTypesMap())
         .putAllServices(view.getServicesMap())

@@ -15,6 +15,7 @@ public final class Charter {
   /** Needs at least {@code replicas} nodes with storage. */
   public static View of(String cluster, List<NodeInfo> nodes, int shards, int replicas) {
     var blank = View.newBuilder().setCluster(cluster).setReplicasPerShard(replicas);
+    blank.setFormat(Formats.readByAll(nodes)).setRequiredFormat(blank.getFormat());
     nodes.forEach(node -> blank.addNodes(node.toBuilder().setUp(true)));
     IntStream.rangeClosed(0, shards).forEach(_ -> blank.addGroups(GroupInfo.getDefaultInstance()));
 

@@ -82,6 +82,10 @@ final class ControlLeader implements Server {
   }
 
   private void onHeartbeat(Heartbeat heartbeat, Consumer<ControlResponse> reply) {
+    if (heartbeat.getNode().getMaxFormat() < view.getRequiredFormat()) {
+      reply.accept(viewUnless(0)); // The view tells it to stop.
+      return;
+    }
     var twin = roll.twinOf(heartbeat.getNode());
     if (twin != null) {
       reply.accept(
@@ -112,6 +116,7 @@ final class ControlLeader implements Server {
     var draft = new Draft(view);
     roll.enterInto(draft);
     draft.editNodes(outliers::judged);
+    draft.upgrade(roll);
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
     var planner = new Planner(draft, roll);

@@ -75,6 +75,8 @@ final class Draft {
     if (itsWord != null) {
       node.setHttp(itsWord.getHttp())
           .setPeer(itsWord.getPeer())
+          .setVersion(itsWord.getVersion())
+          .setMaxFormat(itsWord.getMaxFormat())
           .setZone(itsWord.getZone())
           .setStorage(itsWord.getStorage())
           .setWorker(itsWord.getWorker() && !known.getDraining());
@@ -84,6 +86,18 @@ final class Draft {
 
   void editNodes(UnaryOperator<NodeInfo> edit) {
     nodes.replaceAll((_, node) -> edit.apply(node));
+  }
+
+  /** Takes the next step of an upgrade, if it can be taken: see {@link Formats}. */
+  void upgrade(Planner.Reach reach) {
+    if (next.getFormat() < next.getRequiredFormat()) {
+      if (nodes.keySet().stream().allMatch(id -> reach.hasSaved(id, next.getRequiredSince()))) {
+        next.setFormat(next.getRequiredFormat());
+      }
+    } else if (Formats.readByAll(nodes()) > next.getFormat()
+        && nodes().stream().allMatch(NodeInfo::getUp)) {
+      next.setRequiredFormat(Formats.readByAll(nodes())).setRequiredSince(version);
+    }
   }
 
   void giveUpOn(String id) {

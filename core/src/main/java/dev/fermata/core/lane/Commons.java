@@ -1,6 +1,7 @@
 package dev.fermata.core.lane;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Records;
 import dev.fermata.core.program.ProgramCache;
@@ -14,6 +15,8 @@ import dev.fermata.core.schema.View;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,14 +66,28 @@ public final class Commons {
     this.programs = new ProgramCache(settings.loader());
     this.listener = listener;
     this.routing = new Router.Shared(settings.shard().monitor());
-    this.saved = recall(records, self.getNode());
+    this.saved = recall(records::read, self.getNode());
     if (saved.hasView()) {
       listener.viewChanged(saved.getView());
     }
   }
 
-  private static NodeRecord recall(Records records, String node) {
-    var stored = records.read(RECORD);
+  /**
+   * Throws if this build must not touch a data folder. It needs only the folder's records, and so
+   * can be asked before any database is opened.
+   */
+  public static void checkFormat(NodeInfo self, Function<String, byte @Nullable []> records) {
+    var view = recall(records, self.getId()).getView();
+    Formats.whyTooNew(view)
+        .or(() -> Formats.whyTooOld(self.getMaxFormat(), view))
+        .ifPresent(
+            why -> {
+              throw new IllegalStateException(why);
+            });
+  }
+
+  private static NodeRecord recall(Function<String, byte @Nullable []> records, String node) {
+    var stored = records.apply(RECORD);
     if (stored == null) {
       return NodeRecord.getDefaultInstance();
     }

@@ -1,6 +1,7 @@
 package dev.fermata.core.lane;
 
 import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Router;
@@ -46,6 +47,7 @@ final class Membership {
   private long unbrokenTicks;
   private boolean saving;
   private boolean beating;
+  private boolean refused;
   private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
 
   Membership(Commons commons, Router router, Loop loop) {
@@ -113,7 +115,7 @@ final class Membership {
   }
 
   private void beat() {
-    if (beating || saving || !Views.isFounded(router.view())) {
+    if (beating || saving || refused || !Views.isFounded(router.view())) {
       return;
     }
     beating = true;
@@ -189,6 +191,12 @@ final class Membership {
   /** The first view settles which cluster this node is in, for good. */
   private void offer(View view) {
     if (view.getVersion() > newest.getVersion() && isCompatible(newest.getCluster(), view)) {
+      var tooOld = Formats.whyTooOld(commons.settings().self().getMaxFormat(), view);
+      if (tooOld.isPresent()) {
+        refused = true;
+        commons.refuse(tooOld.get());
+        return;
+      }
       newest = view;
       commons.setUnsaved(view);
       save();
@@ -208,6 +216,9 @@ final class Membership {
   private void adopt(NodeRecord saved) {
     if (!Views.isFounded(commons.view())) {
       LOG.info("Joined cluster {}", saved.getView().getCluster());
+    }
+    if (saved.getView().getFormat() != commons.view().getFormat()) {
+      LOG.info("The cluster writes format {}", saved.getView().getFormat());
     }
     saving = false;
     commons.adopt(saved);

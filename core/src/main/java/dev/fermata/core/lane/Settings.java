@@ -2,6 +2,7 @@ package dev.fermata.core.lane;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.program.Loading;
 import dev.fermata.core.route.Lanes;
 import dev.fermata.core.schema.NodeInfo;
@@ -42,7 +43,12 @@ public record Settings(
     if (self.getId().isEmpty() || self.getId().contains(":")) {
       throw new IllegalArgumentException("a node needs an id, without a colon: " + self.getId());
     }
-    seeds = seeds.stream().filter(seed -> !seed.equals(self.getPeer())).distinct().toList();
+    if (self.getMaxFormat() == 0) {
+      self = self.toBuilder().setMaxFormat(Formats.NEWEST).build();
+    }
+    self = self.toBuilder().setVersion(Formats.VERSION).build();
+    var peer = self.getPeer();
+    seeds = seeds.stream().filter(seed -> !seed.equals(peer)).distinct().toList();
   }
 
   public static Settings of(NodeInfo self, List<String> seeds, Lanes lanes) {

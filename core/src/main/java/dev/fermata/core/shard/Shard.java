@@ -1,5 +1,7 @@
 package dev.fermata.core.shard;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.backup.Restoration;
@@ -108,7 +110,13 @@ public final class Shard implements Machine<Command, Object> {
         restoration.load(command.getRestore(), home::restored, this::restore);
         yield NOTHING;
       }
-      case KIND_NOT_SET -> NOTHING;
+      case KIND_NOT_SET -> {
+        invariant(
+            command.getUnknownFields().asMap().isEmpty(),
+            "shard %s has a command of a newer format in its log; upgrade this node",
+            number);
+        yield NOTHING;
+      }
     };
   }
 

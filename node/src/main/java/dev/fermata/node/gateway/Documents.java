@@ -132,6 +132,7 @@ final class Documents {
     return object(
         json -> {
           json.writeStringField("id", orNull(view.getCluster()));
+          json.writeNumberField("format", view.getFormat());
           json.writeArrayFieldStart("nodes");
           for (var node : view.getNodesList()) {
             json.writeStartObject();
@@ -140,6 +141,8 @@ final class Documents {
             json.writeBooleanField("up", node.getUp());
             json.writeStringField("peer", node.getPeer());
             json.writeStringField("zone", orNull(node.getZone()));
+            json.writeStringField("version", node.getVersion());
+            json.writeNumberField("maxFormat", node.getMaxFormat());
             json.writeBooleanField("draining", node.getDraining());
             json.writeStringField("slow", node.hasSlow() ? Views.describe(node.getSlow()) : null);
             json.writeEndObject();

@@ -96,6 +96,10 @@ final class Metrics implements Monitor {
     watchSlowness(commons);
     gauge("fermata.ready", "1 if /health/ready would say so", () -> ready ? 1 : 0);
     gauge(
+        "fermata.cluster.format",
+        "The newest format that is switched on",
+        () -> commons.view().getFormat());
+    gauge(
         "fermata.cluster.shards",
         "Shards in the cluster",
         () -> Math.max(0, commons.view().getGroupsCount() - 1));

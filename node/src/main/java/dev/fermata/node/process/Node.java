@@ -77,6 +77,7 @@ final class Node {
   Node(Options options) throws IOException {
     this.options = options;
     var settings = options.settings();
+    Commons.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
     var own = options.ownAddress();
     door = options.locks.door(own, options.host);
     serviceHeaders = options.locks.serviceHeaders();

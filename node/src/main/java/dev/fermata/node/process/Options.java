@@ -1,5 +1,6 @@
 package dev.fermata.node.process;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.Policy;
 import dev.fermata.core.lane.Settings;
 import dev.fermata.core.route.Lanes;
@@ -137,6 +138,13 @@ final class Options {
       description = "The same for outcomes, which it keeps for at least two minutes.")
   long maxOutcomeBytes;
 
+  @Option(
+      names = "--max-format",
+      paramLabel = "N",
+      description =
+          "Keeps the cluster from switching on a newer format, so an upgrade can be undone.")
+  int maxFormat = Formats.NEWEST;
+
   @Option(names = "--run-elsewhere", description = "Run workflows away from their home's leader.")
   boolean runElsewhere;
 
@@ -252,9 +260,14 @@ final class Options {
     if (!id.matches("[A-Za-z0-9._-]{1,64}")) {
       throw new IllegalArgumentException("--id may have 1 to 64 letters, digits and any of ._-");
     }
+    if (maxFormat < Formats.OLDEST || maxFormat > Formats.NEWEST) {
+      throw new IllegalArgumentException(
+          "--max-format must be from %d to %d.".formatted(Formats.OLDEST, Formats.NEWEST));
+    }
     var self =
         NodeInfo.newBuilder()
             .setId(id)
+            .setMaxFormat(maxFormat)
             .setHttp(url())
             .setPeer(peer().toString())
             .setZone(zone == null ? "" : zone)

@@ -4,9 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.Records;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -103,6 +105,20 @@ public final class Storage implements Records, AutoCloseable {
           "Cannot use the data folder %s: %s. Check that it can be written and that its disk has room."
               .formatted(dataFolder, e),
           e);
+    }
+  }
+
+  /**
+   * Reads one record of a folder that is not open, and changes nothing. Null if it is unreadable.
+   */
+  public static byte @Nullable [] peek(Path dataFolder, String name) {
+    try {
+      var record =
+          Seal.open(
+              Files.readAllBytes(dataFolder.resolve("node").resolve(name)), BytesValue.parser());
+      return record == null ? null : record.getValue().toByteArray();
+    } catch (IOException _) {
+      return null;
     }
   }
 

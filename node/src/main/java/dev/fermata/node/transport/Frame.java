@@ -32,8 +32,11 @@ record Frame(Kind kind, byte[] body) {
   static final int MOST_HELLO_BYTES = 2 << 10;
   static final int MOST_PACKET_BYTES = 32 << 20;
 
-  /** Format 2, with high bits set so that no text protocol begins like this. */
-  private static final byte VERSION = (byte) 0xf2;
+  /**
+   * The oldest format whose nodes it can talk to, with high bits set so that no text protocol
+   * begins like this.
+   */
+  private static final byte VERSION = (byte) 0xf3;
 
   private static final int HEAD_BYTES = 6;
   private static final Kind[] KINDS = Kind.values();

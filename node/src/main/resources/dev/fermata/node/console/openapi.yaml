@@ -811,14 +811,15 @@ components:
 
     Cluster:
       type: object
-      required: [id, nodes, shards, sequencer, types]
+      required: [id, format, nodes, shards, sequencer, types]
       properties:
         id: { type: [string, 'null'] }
+        format: { type: integer, description: The newest format that is switched on. }
         nodes:
           type: array
           items:
             type: object
-            required: [id, http, up, peer, zone, draining, slow]
+            required: [id, http, up, peer, zone, draining, slow, version, maxFormat]
             properties:
               id: { type: string }
               http: { type: string }
@@ -829,6 +830,8 @@ components:
               slow:
                 type: [string, 'null']
                 description: Why the node is set aside, if it is. It then leads nothing and is not ready.
+              version: { type: string, description: The version of Fermata that it runs. }
+              maxFormat: { type: integer, description: The newest format that it reads. }
         shards:
           type: array
           items:
