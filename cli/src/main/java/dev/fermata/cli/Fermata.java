@@ -7,6 +7,7 @@ import dev.fermata.cli.cluster.CertifyCommand;
 import dev.fermata.cli.cluster.DownCommand;
 import dev.fermata.cli.cluster.DrainCommand;
 import dev.fermata.cli.cluster.FoundCommand;
+import dev.fermata.cli.cluster.ReadOnlyCommand;
 import dev.fermata.cli.cluster.StatusCommand;
 import dev.fermata.cli.cluster.TokenCommand;
 import dev.fermata.cli.cluster.UpCommand;
@@ -78,6 +79,7 @@ import picocli.CommandLine.ScopeType;
       TakeCommand.class,
       ReadCommand.class,
       DrainCommand.class,
+      ReadOnlyCommand.class,
       VouchCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

@@ -118,6 +118,13 @@ public final class Admin {
     return answer.path("replicas").asInt();
   }
 
+  /** Stops all writes and returns after the last commit, or lets the cluster take writes again. */
+  public void setReadOnly(boolean readOnly) {
+    var _ =
+        requests.ask(
+            readOnly ? "PUT" : "DELETE", "/v1/admin/read-only", null, TO_ANSWER, JsonNode.class);
+  }
+
   /** Vouches for the disk of whichever node answers, so give this client only one. */
   public JsonNode vouch() {
     return requests.ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);

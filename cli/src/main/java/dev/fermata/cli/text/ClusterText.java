@@ -21,6 +21,9 @@ public final class ClusterText {
             nodes(cluster),
             slowNodes(cluster),
             versions(cluster),
+            cluster.path("readOnly").asBoolean()
+                ? "The cluster is READ-ONLY, until 'fermata read-only --undo'.\n"
+                : "",
             groups(cluster),
             obstacles(cluster, _ -> true),
             byReason(cluster, "damage", _ -> true),

@@ -59,6 +59,8 @@ class OpenApiIT {
     ask(200, "GET /openapi.yaml", "");
     ask(409, "PUT /v1/admin/drains/{node}", "n9");
     ask(200, "DELETE /v1/admin/drains/{node}", "n1");
+    ask(200, "PUT /v1/admin/read-only", "");
+    ask(200, "DELETE /v1/admin/read-only", "");
     ask(200, "POST /v1/admin/vouch", "");
     var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
     ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");

@@ -41,7 +41,7 @@ class RollingRestartIT {
     }
   }
 
-  private static boolean isReady(String url) {
+  static boolean isReady(String url) {
     try {
       var probe = (HttpURLConnection) URI.create(url + "/health/ready").toURL().openConnection();
       return probe.getResponseCode() == HttpURLConnection.HTTP_OK;

@@ -10,6 +10,7 @@ import dev.fermata.proving.history.Event.Window;
 import dev.fermata.proving.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -24,8 +25,11 @@ final class Shop implements AutoCloseable {
   private final AtomicLong commits = new AtomicLong();
   private final CompletableFuture<Void> trading;
 
-  Shop(Path scratch, Traffic traffic) throws IOException {
-    rig = Rig.start(Setup.local(scratch).with(plan -> plan.shards(4)), Example.TIDEWELL);
+  Shop(Path scratch, Traffic traffic, String... nodeFlags) throws IOException {
+    rig =
+        Rig.start(
+            Setup.local(scratch).with(plan -> plan.shards(4).nodeFlags(List.of(nodeFlags))),
+            Example.TIDEWELL);
     traffic.tune(rig.stubs());
     market = Market.open(rig.driver(), rig.chapter(), traffic, 1);
     market.onCommit((_, _) -> commits.incrementAndGet());

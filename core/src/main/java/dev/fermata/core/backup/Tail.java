@@ -29,7 +29,7 @@ final class Tail {
     boolean vain =
         home.hasCancel() && ((HomeResponse) result).getStatus().getEnding().hasPosition();
     // The child's shard may have been sealed before the child came. Starting it again is harmless.
-    if (!vain && !home.hasChildrenStarted()) {
+    if (!vain && !command.hasWriteMode() && !home.hasChildrenStarted()) {
       commands.add(command);
       bytes += command.getSerializedSize();
     }

@@ -53,7 +53,7 @@ final class ControlLeader implements Server {
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
       case MOVED -> edits.add(new Asked(request, reply));
-      case DEPLOY, DRAIN, RESTORED -> {
+      case DEPLOY, DRAIN, RESTORED, WRITE_MODE -> {
         edits.add(new Asked(request, reply));
         revise();
       }
@@ -157,6 +157,7 @@ final class ControlLeader implements Server {
     var refused =
         switch (request.getKindCase()) {
           case DEPLOY -> draft.deploy(request.getDeploy());
+          case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
           case RESTORED -> draft.endRestore(request.getRestored());
           default -> draft.drain(request.getDrain());
         };

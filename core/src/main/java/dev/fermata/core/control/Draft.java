@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Restored;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.schema.WriteMode;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -144,6 +145,9 @@ final class Draft {
     if (inForce) {
       return null;
     }
+    if (next.getWriteMode().getReadOnly()) {
+      return "the cluster is read-only.";
+    }
     if (next.getDeployedIn() > deploy.getAfter()) {
       return "another deploy overtook this one. Deploy again if this one should stand.";
     }
@@ -163,6 +167,22 @@ final class Draft {
       next.putAllServiceUsers(restored.getServiceUsersMap());
     }
     return next.hasOrigin() ? null : "this cluster was not founded from a backup";
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String setWriteMode(WriteMode asked) {
+    if (asked.getReadOnly() == next.getWriteMode().getReadOnly()) {
+      return null;
+    }
+    if (!Formats.isOn(Formats.READ_ONLY_MODE, before)) {
+      return "The read-only mode needs format %d, and the cluster is at format %d. Upgrade every node first."
+          .formatted(Formats.READ_ONLY_MODE, before.getFormat());
+    }
+    if (next.getWriteMode().getSince() > asked.getSince()) {
+      return "Another change of the mode overtook this one. Ask again if this one should stand.";
+    }
+    next.setWriteMode(asked.toBuilder().setSince(version));
+    return null;
   }
 
   /** Orders a move. Those who are to leave keep their replicas until it is settled. */

@@ -27,7 +27,10 @@ public final class Formats {
   /** The first that can be upgraded in place. Earlier ones go through a backup. */
   public static final int OLDEST = 3;
 
-  public static final int NEWEST = OLDEST;
+  /** Shards log and store whether they are read-only, and say so in their answers. */
+  public static final int READ_ONLY_MODE = 4;
+
+  public static final int NEWEST = READ_ONLY_MODE;
 
   private Formats() {}
 

@@ -278,6 +278,7 @@ public final class Desk {
           errand.refuse(
               Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
       case OVERLOADED -> errand.refuseForOverload();
+      case READ_ONLY -> errand.deferForReadOnly();
       case NO_UNDELIVERED_CALL ->
           errand.refuse(Why.NOT_FOUND, "'" + id + "' has no such call that is pending or failed.");
       case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> found.accept(response.getStatus());
@@ -287,6 +288,10 @@ public final class Desk {
   private static void onReceipt(Errand<Receipt> errand, HomeResponse response) {
     if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
       errand.refuseForOverload();
+      return;
+    }
+    if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
+      errand.deferForReadOnly();
       return;
     }
     var receipt = response.getReceipt();

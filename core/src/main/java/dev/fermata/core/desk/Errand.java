@@ -79,6 +79,13 @@ final class Errand<T> {
             : new Outcome.Refused<>(Outcome.Why.OVERLOADED, detail));
   }
 
+  /** Clients repeat a request whose outcome is unknown, which is what they should do here. */
+  void deferForReadOnly() {
+    end(
+        new Outcome.Unknown<>(
+            "The cluster is read-only. Send the same request again later, or to the cluster that replaces it."));
+  }
+
   private void giveUp() {
     end(
         new Outcome.Unknown<>(

@@ -110,6 +110,12 @@ public final class HomeLeader implements Home.Listener {
     purgeIfDue();
   }
 
+  /** In place of {@link #tick}: no call is retried, no worker is woken and nothing is purged. */
+  public void tickReadOnly() {
+    coordinator.tick(loop.millis());
+    audience.tick();
+  }
+
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
     var command = HomeCommand.newBuilder();
     switch (request.getKindCase()) {

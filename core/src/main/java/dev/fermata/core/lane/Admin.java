@@ -132,6 +132,19 @@ public final class Admin {
         });
   }
 
+  /**
+   * Once the cluster is answered to be read-only, a backup will hold all that it ever confirmed.
+   */
+  public void setReadOnly(boolean readOnly, Consumer<Outcome<Boolean>> then) {
+    if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+    } else if (errands.router.view().getRestoring()) {
+      then.accept(new Outcome.Unknown<>(Backups.RESTORING));
+    } else {
+      new WriteModeChange(errands, readOnly, then).start();
+    }
+  }
+
   /** Answers within a second, whichever groups have no leader. */
   public void cluster(Consumer<Overview> then) {
     Survey.ofCluster(errands, then);

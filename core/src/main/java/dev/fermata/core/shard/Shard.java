@@ -20,6 +20,7 @@ import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.Space;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ public final class Shard implements Machine<Command, Object> {
   }
 
   private static final Object NOTHING = new Object();
+
+  /** Below the keys that a backup holds, so a restored cluster takes writes. */
+  private static final byte[] WRITE_MODE = {0x03};
 
   final int number;
   final Log<Command, Object> log;
@@ -110,6 +114,10 @@ public final class Shard implements Machine<Command, Object> {
         restoration.load(command.getRestore(), home::restored, this::restore);
         yield NOTHING;
       }
+      case WRITE_MODE -> {
+        store.put(WRITE_MODE, command.getWriteMode().toByteArray());
+        yield NOTHING;
+      }
       case KIND_NOT_SET -> {
         invariant(
             command.getUnknownFields().asMap().isEmpty(),
@@ -118,6 +126,14 @@ public final class Shard implements Machine<Command, Object> {
         yield NOTHING;
       }
     };
+  }
+
+  /** The last that was logged. */
+  WriteMode writeMode() {
+    var stored = store.get(WRITE_MODE);
+    return stored == null
+        ? WriteMode.getDefaultInstance()
+        : Stored.parse(WriteMode.parser(), stored);
   }
 
   /** The piece's entries, if it has any, are in the store by now. */

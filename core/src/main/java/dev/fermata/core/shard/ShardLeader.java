@@ -28,6 +28,7 @@ final class ShardLeader implements Server {
   private final ShelfLeader shelf;
   private final BackupLeader backup;
   private final ShardAdmission admission;
+  private final WriteGate gate;
   private final Loop.Timer ticker;
   private long ticks;
 
@@ -53,17 +54,19 @@ final class ShardLeader implements Server {
     backup =
         new BackupLeader(shard.number, shard.images, new Sitter(shard, term, space), shard.loop);
     admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
+    gate = new WriteGate(shard, term, admission);
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
   }
 
   /** Apart from the constructor, so that it can be closed if these reads of the store fail. */
   void open() {
+    gate.open();
     home.open();
   }
 
   @Override
   public void serve(Request request, Consumer<Response> reply) {
-    admission.serve(request, reply);
+    gate.serve(request, reply);
   }
 
   private void dispatch(Request request, Consumer<Response> reply) {
@@ -100,6 +103,7 @@ final class ShardLeader implements Server {
 
   private Census census() {
     return Census.newBuilder()
+        .setQuietSince(gate.quietSince(home.committing()))
         .setCommitting(home.committing())
         .setActive(home.active())
         .setRunning(home.running())
@@ -113,7 +117,12 @@ final class ShardLeader implements Server {
   }
 
   private void tick() {
-    home.tick();
+    gate.tick();
+    if (gate.isReadOnly()) {
+      home.tickReadOnly();
+    } else {
+      home.tick();
+    }
     backup.tick();
     if (ticks++ % TICKS_BETWEEN_REPORTS == 0) {
       shard.settings.monitor().leading(shard.number, census());

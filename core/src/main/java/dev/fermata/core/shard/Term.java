@@ -10,6 +10,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.ProgramCommand;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,10 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   /** Calls back once all that has been proposed so far is applied. */
   void flush(Runnable applied) {
     propose(Command.newBuilder(), _ -> applied.run());
+  }
+
+  void propose(WriteMode mode) {
+    propose(Command.newBuilder().setWriteMode(mode), _ -> {});
   }
 
   /** Logs the time if nothing else has for this long. */

@@ -46,6 +46,8 @@ final class AdminRoutes {
         new Route(ADMIN, POST, "/v1/admin/backups", MOST_PIECE_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
         new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
+        new Route(ADMIN, PUT, "/v1/admin/read-only", exchange -> setReadOnly(exchange, true)),
+        new Route(ADMIN, DELETE, "/v1/admin/read-only", exchange -> setReadOnly(exchange, false)),
         new Route(ADMIN, POST, "/v1/admin/vouch", this::vouch));
   }
 
@@ -127,6 +129,11 @@ final class AdminRoutes {
         exchange.subject(),
         draining,
         answering(exchange, left -> json -> json.writeNumberField("replicas", left)));
+  }
+
+  private void setReadOnly(Exchange exchange, boolean readOnly) {
+    admin.setReadOnly(
+        readOnly, answering(exchange, now -> json -> json.writeBooleanField("readOnly", now)));
   }
 
   private void vouch(Exchange exchange) {

@@ -133,6 +133,7 @@ final class Documents {
         json -> {
           json.writeStringField("id", orNull(view.getCluster()));
           json.writeNumberField("format", view.getFormat());
+          json.writeBooleanField("readOnly", view.getWriteMode().getReadOnly());
           json.writeArrayFieldStart("nodes");
           for (var node : view.getNodesList()) {
             json.writeStartObject();

@@ -100,6 +100,10 @@ final class Metrics implements Monitor {
         "The newest format that is switched on",
         () -> commons.view().getFormat());
     gauge(
+        "fermata.cluster.read.only",
+        "1 while the cluster refuses writes",
+        () -> commons.view().getWriteMode().getReadOnly() ? 1 : 0);
+    gauge(
         "fermata.cluster.shards",
         "Shards in the cluster",
         () -> Math.max(0, commons.view().getGroupsCount() - 1));

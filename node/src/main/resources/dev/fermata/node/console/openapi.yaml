@@ -515,6 +515,23 @@ paths:
         '200': { $ref: '#/components/responses/Drain' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/read-only:
+    put:
+      operationId: makeReadOnly
+      summary: Stop all writes, and wait for the last commit
+      description: |
+        After the 200, a backup holds all that the cluster ever confirmed. Starts, transactions,
+        cancels and replies get 503, and running workflows stand still. Reads go on.
+      responses:
+        '200': { $ref: '#/components/responses/WriteMode' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: makeWritable
+      summary: Take writes again
+      responses:
+        '200': { $ref: '#/components/responses/WriteMode' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/vouch:
     post:
       operationId: vouch
@@ -585,6 +602,15 @@ components:
       content:
         application/json:
           schema: { $ref: '#/components/schemas/Status' }
+    WriteMode:
+      description: The mode that is now in force.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [readOnly]
+            properties:
+              readOnly: { type: boolean }
     Drain:
       description: How many replicas the node still has.
       content:
@@ -811,10 +837,11 @@ components:
 
     Cluster:
       type: object
-      required: [id, format, nodes, shards, sequencer, types]
+      required: [id, format, readOnly, nodes, shards, sequencer, types]
       properties:
         id: { type: [string, 'null'] }
         format: { type: integer, description: The newest format that is switched on. }
+        readOnly: { type: boolean }
         nodes:
           type: array
           items:

@@ -39,11 +39,13 @@ final class Disks {
   /** Nodes that may be on a machine which does not know yet that it has been replaced. */
   private final Set<Computer> relocated = new HashSet<>();
 
+  private final boolean compactionsMeetRot;
   private long rounds;
 
   Disks(Fleet fleet) {
     this.fleet = fleet;
     this.dice = Dice.of(fleet.world);
+    this.compactionsMeetRot = dice.chance(0.5);
   }
 
   /** Takes backups now and then, and notices who has recovered. */
@@ -183,7 +185,7 @@ final class Disks {
     }
     for (var computer : List.copyOf(bereft)) {
       if (computer.disk.hasRot() && dice.chance(SCRUBS_IN_A_ROUND)) {
-        computer.disk.scrub(dice.chance(0.3));
+        computer.disk.scrub(compactionsMeetRot && dice.chance(0.5));
       }
       if (!keptLost.contains(computer) && isMadeUpFor(computer)) {
         relocated.remove(computer);

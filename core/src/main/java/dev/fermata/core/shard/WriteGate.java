@@ -1,0 +1,111 @@
+package dev.fermata.core.shard;
+
+import dev.fermata.core.route.Server;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.WriteMode;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps writes from a shard's leader while the cluster is read-only. Clients' writes are refused.
+ * Workers' appends, which every commit begins with, wait here. Reads, and the commits that are
+ * already open, go on.
+ *
+ * <p>The mode comes with the view and is then logged, so a later leader obeys it even if its own
+ * view is old. Invariant: once {@link #quietSince} names a mode, this shard starts and commits
+ * nothing until a later mode ends it.
+ */
+final class WriteGate implements Server {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteGate.class);
+
+  private static final int RELEASED_IN_A_TICK = 500;
+
+  private static final Response READ_ONLY =
+      Response.newBuilder()
+          .setHome(HomeResponse.newBuilder().setRefusal(HomeResponse.Refusal.READ_ONLY))
+          .build();
+
+  private record Held(Request request, Consumer<Response> reply) {}
+
+  private final Shard shard;
+  private final Term term;
+  private final Server leader;
+
+  /** Each is a request that its sender holds open, so the workers' own limits bound them. */
+  private final Queue<Held> held = new ArrayDeque<>();
+
+  private WriteMode mode = WriteMode.getDefaultInstance();
+  private int openWrites;
+
+  WriteGate(Shard shard, Term term, Server leader) {
+    this.shard = shard;
+    this.term = term;
+    this.leader = leader;
+  }
+
+  void open() {
+    mode = shard.writeMode();
+  }
+
+  @Override
+  public void serve(Request request, Consumer<Response> reply) {
+    if (!isWrite(request)) {
+      leader.serve(request, reply);
+    } else if (!mode.getReadOnly()) {
+      openWrites++;
+      leader.serve(
+          request,
+          response -> {
+            openWrites--;
+            reply.accept(response);
+          });
+    } else if (isFromClient(request)) {
+      reply.accept(READ_ONLY);
+    } else {
+      held.add(new Held(request, reply));
+    }
+  }
+
+  void tick() {
+    var wanted = shard.router.view().getWriteMode();
+    if (wanted.getSince() > mode.getSince()) {
+      LOG.info("Shard {} {}", shard.number, wanted.getReadOnly() ? "is read-only" : "takes writes");
+      mode = wanted;
+      term.propose(mode);
+    }
+    for (int i = 0; i < RELEASED_IN_A_TICK && !mode.getReadOnly() && !held.isEmpty(); i++) {
+      var next = held.remove();
+      serve(next.request, next.reply);
+    }
+  }
+
+  boolean isReadOnly() {
+    return mode.getReadOnly();
+  }
+
+  /** The version of the view that made it read-only, once that has taken full effect; else 0. */
+  long quietSince(int committing) {
+    boolean quiet =
+        mode.getReadOnly() && mode.equals(shard.writeMode()) && openWrites + committing == 0;
+    return quiet ? mode.getSince() : 0;
+  }
+
+  /** The response to a call that was already on its way is still recorded. */
+  private static boolean isWrite(Request request) {
+    var home = request.getHome();
+    return request.hasHome()
+        && !home.hasAwait()
+        && !home.hasLoad()
+        && (!home.hasInput() || isFromClient(request));
+  }
+
+  /** Only clients' requests have a deadline. */
+  private static boolean isFromClient(Request request) {
+    return request.getTimeoutMillis() > 0;
+  }
+}
