@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** A walk through all pages of a list of workflows. */
 final class Listing {
   private static final int PAGES_BETWEEN_REPORTS = 100;
+  private static final int PATIENT_TRIES = 5;
 
   private final Client client;
   private final Filter filter;
   private final Set<Integer> silent = new TreeSet<>();
   private @Nullable String after = "";
   private int pages;
+  private int maxTries = 1;
 
   Listing(Client client, Filter filter) {
     this.client = client;
@@ -30,12 +32,25 @@ final class Listing {
 
   List<JsonNode> nextPage() {
     var page = client.list(filter, after);
+    for (int tries = 1; tries < maxTries && missesMoreShards(page); tries++) {
+      page = client.list(filter, after);
+    }
     after = page.path("next").textValue();
     page.path("silent").forEach(shard -> silent.add(shard.asInt()));
     if (++pages % PAGES_BETWEEN_REPORTS == 0 && after != null) {
       Output.tell("Has looked at %,d pages of the list...", pages);
     }
     return page.path("workflows").valueStream().toList();
+  }
+
+  /** Has it ask again for a page that lacks a shard, which may only be electing a leader. */
+  Listing patiently() {
+    maxTries = PATIENT_TRIES;
+    return this;
+  }
+
+  private boolean missesMoreShards(JsonNode page) {
+    return page.path("silent").valueStream().anyMatch(shard -> !silent.contains(shard.asInt()));
   }
 
   void requireComplete() {

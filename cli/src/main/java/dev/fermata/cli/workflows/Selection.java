@@ -65,7 +65,8 @@ final class Selection {
         new Filter("running", bulk.type, bulk.prefix)
             .withProgram(bulk.program)
             .withReason(bulk.reason);
-    var pages = new Listing(client, onlyPaused || bulk.paused ? filter.onlyPaused() : filter);
+    var pages =
+        new Listing(client, onlyPaused || bulk.paused ? filter.onlyPaused() : filter).patiently();
     listing = pages;
     return Stream.generate(() -> pages)
         .takeWhile(Listing::hasMore)
