@@ -282,7 +282,8 @@ public final class Workflow {
         (pause.hasRevision() && pause.getRevision() != revision())
             || (!pause.getUnlessProgram().isEmpty()
                 && pause.getUnlessProgram().equals(start().getProgram()));
-    if (isOpen() && !outdated) {
+    // A transaction never waits, and its client would not learn why this one did.
+    if (isOpen() && !outdated && !start().getProgram().isEmpty()) {
       record.setRevision(revision() + 1);
       setAside(pause.getPaused());
     }

@@ -108,7 +108,8 @@ public final class Lane implements Network.Receiver {
     this.admin = new Admin(errands, positions, library);
     this.inspector = new Inspector(router, loop, library);
     this.migrator =
-        new Migrator(router, loop, library, supervisor, commons.settings().shard().monitor());
+        new Migrator(
+            router, loop, library, supervisor, scheduler, commons.settings().shard().monitor());
     this.membership = index == 0 ? new Membership(commons, router, loop) : null;
 
     router.deliverOthersTo(packet -> dispatch(commons.self().getNode(), packet));

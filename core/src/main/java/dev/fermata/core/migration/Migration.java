@@ -96,11 +96,17 @@ final class Migration {
     } else if (found.getCommitting() && !options.dryRun()) {
       migrator.loop.after(RETRY_MILLIS, this::attempt);
     } else {
-      migrator.library.load(latest, program -> check(found, program));
+      // The replay comes after all the lane's work for running workflows.
+      migrator.library.load(
+          latest,
+          program -> migrator.scheduler.slice(latest.hashCode(), () -> check(found, program)));
     }
   }
 
   private void check(Extracted found, Program program) {
+    if (abandoned) {
+      return;
+    }
     var facts = found.getMigrationFacts();
     var question =
         MigrationQuestion.newBuilder()

@@ -1,5 +1,6 @@
 package dev.fermata.core.migration;
 
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.control.Refresher;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
@@ -37,12 +38,19 @@ public final class Migrator {
   final Loop loop;
   final Library library;
   final Supervisor supervisor;
+  final LaneScheduler scheduler;
   final Monitor monitor;
   private final Refresher refresher;
   private int batches;
 
   public Migrator(
-      Router router, Loop loop, Library library, Supervisor supervisor, Monitor monitor) {
+      Router router,
+      Loop loop,
+      Library library,
+      Supervisor supervisor,
+      LaneScheduler scheduler,
+      Monitor monitor) {
+    this.scheduler = scheduler;
     this.router = router;
     this.loop = loop;
     this.library = library;

@@ -177,7 +177,8 @@ class StoredFormTest {
 
   private static HomeCommand.Builder start(int inputBytes) {
     return HomeCommand.newBuilder()
-        .setStart(Start.newBuilder().setWorkflow(ID).setInput(bytes(inputBytes)));
+        .setStart(
+            Start.newBuilder().setWorkflow(ID).setProgram(key(0)).setInput(bytes(inputBytes)));
   }
 
   private Append.Builder asking(IntStream calls, int requestBytes) {

@@ -7,6 +7,7 @@ import dev.fermata.proving.history.Event;
 import dev.fermata.proving.simulation.programs.Accounts;
 import dev.fermata.proving.simulation.programs.Counters;
 import dev.fermata.proving.simulation.programs.Errands;
+import dev.fermata.proving.simulation.programs.Permits;
 import dev.fermata.proving.simulation.programs.Queues;
 import dev.fermata.proving.simulation.programs.Rooms;
 import dev.fermata.proving.simulation.programs.Rota;
@@ -44,6 +45,7 @@ final class Catalogue {
           "mail",
           "coins",
           "forgeries",
+          "permits",
           "notes");
   private static final Map<String, Object> UNIT = Map.of();
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -72,6 +74,10 @@ final class Catalogue {
                 one(this::swap),
                 one(this::booking),
                 this::shiftAndItsJobs,
+                () ->
+                    List.of(
+                        new Item(Repairs.TYPE, new Permits.Application(dice.chance(0.4))),
+                        putting("permits", "k0", new Permits.Permit())),
                 one(() -> new Item("increment", new Conflicts.Increment(key(), dice.chance(0.5)))),
                 one(
                     () ->

@@ -12,6 +12,7 @@ import dev.fermata.proving.history.Json;
 import dev.fermata.proving.simulation.programs.Accounts;
 import dev.fermata.proving.simulation.programs.Counters;
 import dev.fermata.proving.simulation.programs.Errands;
+import dev.fermata.proving.simulation.programs.Marker;
 import dev.fermata.proving.simulation.programs.Queues;
 import dev.fermata.proving.simulation.programs.Rooms;
 import dev.fermata.proving.simulation.programs.Rota;
@@ -38,15 +39,16 @@ public final class Clientele {
   private static final ByteString CLASSICS = Program.pack(List.of(Conflicts.class, Waiting.class));
   private static final ByteString MORE_CLASSICS =
       Program.pack(List.of(Conflicts.class, Waiting.class, Histories.class));
-  private static final ByteString TRIALS =
-      Program.pack(
-          List.of(
-              Accounts.class,
-              Counters.class,
-              Errands.class,
-              Queues.class,
-              Rooms.class,
-              Rota.class));
+  private static final List<Class<?>> TRIAL_CLASSES =
+      List.of(Accounts.class, Counters.class, Errands.class, Queues.class, Rooms.class, Rota.class);
+  private static final ByteString TRIALS = Program.pack(TRIAL_CLASSES);
+
+  // These behave as those above, but one more class makes them other programs.
+  private static final ByteString NEXT_TIDEWELL =
+      Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class, Marker.class));
+  private static final ByteString NEXT_TRIALS =
+      Program.pack(Stream.concat(TRIAL_CLASSES.stream(), Stream.of(Marker.class)).toList());
+
   private static final Map<String, String> SERVICES =
       Stream.of("supplier", "credit", "approver", "auditor", "oracle")
           .collect(Collectors.toMap(name -> name, name -> "http://" + name));
@@ -57,6 +59,7 @@ public final class Clientele {
   private final Services services;
   private final Dice dice;
   private final Catalogue catalogue;
+  private final Repairs repairs;
   private final double cancelRate;
   private final List<Order> orders = new ArrayList<>();
   private final List<Order> children = new ArrayList<>();
@@ -77,6 +80,7 @@ public final class Clientele {
     this.dice = Dice.of(world);
     this.catalogue = catalogue;
     this.cancelRate = dice.pick(List.of(0.0, 0.05, 0.2));
+    this.repairs = new Repairs(world, clients);
     services.replyThrough(clients);
   }
 
@@ -84,6 +88,7 @@ public final class Clientele {
   public void open() {
     List.of(TIDEWELL, CLASSICS).forEach(this::deploy);
     deploy(TRIALS, Map.of("oracle", "http://oracle"));
+    repairs.open();
     for (var key : catalogue.keys) {
       world.record(new Event.Placement(false, key, Groups.shardOf(key, fleet.shape.shards())));
     }
@@ -102,6 +107,10 @@ public final class Clientele {
         "the archive's address",
         dice.between(0, millis),
         () -> deploy(TRIALS, Map.of("archive", "http://archive")));
+    repairs.deployWithin(millis);
+    for (var jar : dice.some(List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL))) {
+      clients.later("a deploy", dice.between(0, millis), () -> repairs.rollOut(jar));
+    }
     int largestBurst = (int) dice.scale(1, 30);
     for (int left = dice.between(40, 100); left > 0; ) {
       int at = dice.between(0, millis);
@@ -167,6 +176,7 @@ public final class Clientele {
   private void arrive() {
     var items = catalogue.next();
     var order = place(items.getFirst());
+    repairs.perhapsMeddle(order);
     if (dice.chance(cancelRate)) {
       clients.later("a cancel", dice.scale(2, 500), order::cancel);
     }
@@ -186,6 +196,7 @@ public final class Clientele {
 
   private Order place(Event.Submission submission) {
     var order = new Order(fleet, clients, dice, submission, this::onEnded);
+    order.whenPaused(paused -> repairs.onPaused(order, paused));
     orders.add(order);
     order.submit();
     return order;
@@ -209,6 +220,7 @@ public final class Clientele {
   /** A read straight after an ack is the one most likely to miss it. */
   private void onEnded(Order order, Event.Outcome outcome) {
     var submission = order.submission;
+    repairs.onEnded(order);
     if (isPurging()) {
       services.onReleased(order.id);
     }

@@ -9,6 +9,7 @@ import dev.fermata.proving.history.Json;
 import dev.fermata.proving.simulation.programs.Accounts;
 import dev.fermata.proving.simulation.programs.Counters;
 import dev.fermata.proving.simulation.programs.Errands;
+import dev.fermata.proving.simulation.programs.Permits;
 import dev.fermata.proving.simulation.programs.Queues;
 import dev.fermata.proving.simulation.programs.Rooms;
 import dev.fermata.proving.simulation.programs.Rota;
@@ -35,6 +36,7 @@ public final class Models {
     models.put("declare", new Declarations());
     models.put("doze", committed(Models::doze));
     models.put("promise", new Promises());
+    models.put(Repairs.TYPE, committed(Models::apply));
     models.put("note", committed(Models::note));
     models.put("increment", Probes.gated(Probes::increment));
     models.put("book", Probes.gated(Probes::book));
@@ -220,6 +222,15 @@ public final class Models {
     public List<String> promises() {
       return List.of("notify", "file");
     }
+  }
+
+  private static Dealings apply(Case ended) {
+    var granted = result(ended, Permits.Granted.class);
+    if (granted.version() == 1 && input(ended, Permits.Application.class).unlucky()) {
+      ended.violates(Rule.TRUE_RESULT, "version 1 cannot have returned %s", granted);
+    }
+    granted.refs().stream().filter(ref -> !ref.isEmpty()).forEach(ref -> ended.used("keyed", ref));
+    return Dealings.changing(List.of(new Dealings.Delta("permits", "k0", UNIT, -1)));
   }
 
   private static Dealings note(Case ended) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.proving.history.Event;
@@ -16,6 +17,7 @@ import dev.fermata.proving.simulation.world.PurgeLimit;
 import dev.fermata.proving.simulation.world.World;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One workflow or transaction, as its client sees it through. */
@@ -33,6 +35,7 @@ final class Order {
   private final Dice dice;
   private final BiConsumer<Order, Event.Outcome> ended;
   private Event.@Nullable Outcome firstOutcome;
+  private Consumer<Paused> paused = _ -> {};
   private boolean hasEnded;
   private boolean startIsOpen;
   private long cancelledAt = -1;
@@ -80,6 +83,11 @@ final class Order {
             purges.onStartRequested(id); // Another try may still wait in a frozen node.
           }
         });
+  }
+
+  /** The listener hears of each status that says so. */
+  void whenPaused(Consumer<Paused> listener) {
+    paused = listener;
   }
 
   Event.@Nullable Outcome outcome() {
@@ -177,6 +185,8 @@ final class Order {
     if (!status.hasEnding()) {
       if (mustHaveEnded) {
         world.fail(Check.HONEST_ANSWERS, id + " had ended, and was then said to be running");
+      } else if (status.hasPaused()) {
+        paused.accept(status.getPaused());
       }
       return;
     }

@@ -27,7 +27,12 @@ public final class Oracle {
 
   /** The answer's ref; empty if the call failed. */
   static String ask(Flow flow, Operation<Question, Answer> operation, String subject) {
-    var detail = flow.now() + " " + flow.random(Long.MAX_VALUE);
+    return ask(flow, operation, subject, "");
+  }
+
+  static String ask(
+      Flow flow, Operation<Question, Answer> operation, String subject, String wording) {
+    var detail = wording + flow.now() + " " + flow.random(Long.MAX_VALUE);
     try {
       return flow.call(operation, new Question(subject, detail)).ref();
     } catch (CallFailed e) {

@@ -40,6 +40,7 @@ public final class Storm {
           Path.SETTLEMENT,
           Path.INTENT,
           Path.ANSWER,
+          Path.MIGRATION,
           Path.ELECTION,
           Path.STATE_COPY,
           Path.MOVE);

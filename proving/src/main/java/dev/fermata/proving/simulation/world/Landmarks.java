@@ -49,6 +49,9 @@ final class Landmarks {
     when(response.getSends().getIntentsCount() > 0, Path.RECLAIMED_CALL);
     when(command.getInput().getAnswersList().stream().anyMatch(Answer::hasAttempt), Path.RETRY);
     when(command.hasResolveCalls() && response.hasStatus(), Path.RESENT_BY_OPERATOR);
+    when(command.hasPause() && response.getStatus().hasPaused(), Path.PAUSED_BY_OPERATOR);
+    when(command.hasMigrate() && response.getMigrated(), Path.MIGRATION);
+    when(command.hasMigrate() && !response.getMigrated(), Path.MIGRATION_LOST_RACE);
     when(command.hasExpire(), Path.TIMEOUT);
     when(command.hasChildrenStarted(), Path.CHILD);
     when(command.hasPurge(), Path.PURGE);
@@ -64,6 +67,7 @@ final class Landmarks {
 
   private void append(Append append) {
     when(append.hasAttempt(), Path.ATTEMPT);
+    when(append.hasPaused(), Path.PAUSED_ON_FAILURE);
     when(append.hasBlocked(), Path.BLOCKED_TAKE);
     when(append.getProgress().getIntentsCount() > 0, Path.INTENT);
     when(append.getProgress().hasCheckpoint(), Path.CHECKPOINT);
