@@ -60,6 +60,7 @@ that was busy with other work; the pages say which.
 | Running it | |
 | --- | --- |
 | [Looking inside](looking-inside.md) | The console, and replay |
+| [Pausing and migrating](migration.md) | Giving a fix to a workflow that waits, without repeating a call; malformed tuples; lists |
 | [Values and JSON](values-and-json.md) | Decimals, sets, encodings with versions, and fields that an old program does not know |
 | [Locking the doors](locking-the-doors.md) | TLS, tokens and fuzzing |
 | [Backup](backup.md) | A cut at one position |
