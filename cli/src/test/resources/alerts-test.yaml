@@ -163,3 +163,22 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="FermataAfterCommitCallsStuck"}', value: 1 }]
+
+  - name: a workflow is paused
+    interval: 1m
+    input_series:
+      - { series: 'fermata_shard_paused{shard="0"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataWorkflowsPaused"}', value: 1 }]
+
+  - name: the first malformed tuple of a channel
+    interval: 1m
+    input_series:
+      - { series: 'fermata_tuples_malformed_total{channel="(other)"}', values: 0x20 }
+      - { series: 'fermata_tuples_malformed_total{channel="jobs"}', values: _x15 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataMalformedTuples"}', value: 1 }]

@@ -117,7 +117,8 @@ public interface Flow {
   <Q extends Record> void callAfterCommit(Operation<Q, ?> operation, Q request);
 
   /**
-   * Stages the start of another workflow of this program. It runs the latest deploy of its type, unless that refuses the input.
+   * Stages the start of another workflow of this program. It runs the latest deploy of its type,
+   * unless that refuses the input.
    *
    * @return the id that it will have
    */

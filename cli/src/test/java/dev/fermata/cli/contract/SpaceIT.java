@@ -87,6 +87,17 @@ class SpaceIT {
   }
 
   @Test
+  void aNumberKeepsItsScaleAndIsEqualByItsValue() {
+    var put = "{'put': [{'channel': 'prices', 'key': 'a', 'tuple': {'price': %s}}]}";
+    http.transact("priced", put.formatted("10.50"));
+    http.transact("priced", put.formatted("10.5")); // The same transaction again.
+
+    var read = "{'queries': [{'channel': 'prices', 'key': 'a', 'match': {'price': 10.5}}]}";
+    assertThat(http.post("/v1/reads", read).raw().body())
+        .contains("\"tuple\":{\"price\":10.50},\"count\":1}");
+  }
+
+  @Test
   void thePagesOfAReadAreOneSnapshot() {
     var puts =
         IntStream.range(0, 25)
