@@ -65,13 +65,13 @@ sealed interface LiveFile {
     private static final int MAGIC = 2395959;
     private static final int RECORD_HEADER_BYTES = 32;
 
-    /** Version 1, the default column family, no expiry, LZ4. It has no checksum of its own. */
+    /** Version 1, the default column family, no expiry, the compression. It has no checksum. */
     private static final byte[] HEADER =
         ByteBuffer.allocate(30)
             .order(LITTLE_ENDIAN)
             .putInt(MAGIC)
             .putInt(1)
-            .put(13, (byte) 4)
+            .put(13, Tuning.BLOB_COMPRESSION.getValue())
             .array();
 
     @Override

@@ -20,6 +20,11 @@ import org.rocksdb.SstFileManager;
  * state, one cache of 64 MB, and about 2 bytes of filter and index for each key of the state.
  */
 final class Tuning implements AutoCloseable {
+  /** The scrubber expects this in the header of every blob file. */
+  static final CompressionType BLOB_COMPRESSION = CompressionType.ZSTD_COMPRESSION;
+
+  static final int MIN_BLOB_BYTES = 3 << 10;
+
   private static final long MB = 1 << 20;
 
   /** Beyond this many times the size of the live files, old ones are deleted at once after all. */
@@ -48,8 +53,8 @@ final class Tuning implements AutoCloseable {
           // copied by every compaction. The record of a usual running workflow stays below the
           // size, since it is soon overwritten, and space in a blob file is freed only much later.
           .setEnableBlobFiles(true)
-          .setMinBlobSize(3 << 10)
-          .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
+          .setMinBlobSize(MIN_BLOB_BYTES)
+          .setBlobCompressionType(BLOB_COMPRESSION)
           .setEnableBlobGarbageCollection(true)
           .setBlobGarbageCollectionAgeCutoff(0.25)
           .setTableFormatConfig(

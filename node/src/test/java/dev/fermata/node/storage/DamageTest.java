@@ -224,7 +224,7 @@ class DamageTest {
   }
 
   private static byte[] value(int number) {
-    byte[] value = new byte[500];
+    byte[] value = new byte[Tuning.MIN_BLOB_BYTES];
     new Random(number).nextBytes(value);
     return value;
   }
