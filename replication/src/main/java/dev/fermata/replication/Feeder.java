@@ -17,6 +17,9 @@ import java.util.List;
 final class Feeder {
   static final int MAX_ENTRIES = 512;
 
+  /** How many entries may be on their way to a follower, if the log is pipelined. */
+  static final int MAX_AHEAD = 32;
+
   /** An empty append this soon after another would only spread the commit index, which can wait. */
   private static final long HEARTBEAT_GAP_MILLIS = 75;
 
@@ -43,6 +46,7 @@ final class Feeder {
 
   void onAppend(Follower follower, AppendEntriesRequest request) {
     long flow = request.getFlowControlSequenceNumber();
+    follower.flow = flow;
     if (!request.getLogEntries().isEmpty()) {
       int count = request.getLogEntries().size();
       feed(follower, request.getPreviousLogIndex(), count, flow);
@@ -57,7 +61,38 @@ final class Feeder {
    */
   void onOffer(Follower follower, InstallSnapshotRequest offer) {
     int count = (int) Math.min(guard.engine.commit() - follower.matchIndex, MAX_ENTRIES);
-    feed(follower, follower.matchIndex, count, offer.getFlowControlSequenceNumber());
+    follower.flow = offer.getFlowControlSequenceNumber();
+    feed(follower, follower.matchIndex, count, follower.flow);
+  }
+
+  /**
+   * Sends a follower what follows the entries that are on their way. MicroRaft would wait for their
+   * answer. It does not learn of this append, and takes its answer like that of its own last one.
+   */
+  void sendAhead(Follower follower) {
+    long sent = follower.sentIndex;
+    if (follower.proven
+        && !follower.loading
+        && follower.isUp(host.now())
+        && sent > follower.matchIndex
+        && sent < log.last()
+        && sent - follower.matchIndex < MAX_AHEAD
+        && log.recent().has(sent + 1)) {
+      var entries = log.recent().from(sent + 1, host.settings.batchBytes(), MAX_AHEAD);
+      sendEntries(follower, sent, entries, follower.flow);
+      if (!isAhead(follower)) {
+        trustAhead(follower);
+      }
+    }
+  }
+
+  boolean isAhead(Follower follower) {
+    return host.now() < follower.aheadUntil;
+  }
+
+  /** If the follower has acknowledged nothing more by then, all is sent again. */
+  void trustAhead(Follower follower) {
+    follower.aheadUntil = host.now() + Host.TIMEOUT_MILLIS / 2;
   }
 
   /** Sends entries above an index, which is 0 if the follower's place is not known yet. */
@@ -66,7 +101,9 @@ final class Feeder {
       return;
     }
     Shipment shipment = follower.shipment;
-    if (shipment != null) {
+    if (isAhead(follower) && follower.sentIndex > index) {
+      sendAhead(follower);
+    } else if (shipment != null) {
       // Sending it all again would bury a follower that is merely slow, so ask whether it arrived.
       if (host.now() >= shipment.dueAt()) {
         send(follower, after(shipment.last(), shipment.lastTerm(), flow));
@@ -104,6 +141,7 @@ final class Feeder {
   }
 
   private void sendEntries(Follower follower, long index, List<Entry> entries, long flow) {
+    follower.sentIndex = index + entries.size();
     send(follower, after(index, entries.getFirst().getPriorTerm(), flow).addAllEntries(entries));
   }
 

@@ -47,6 +47,16 @@ final class Follower {
 
   long matchRound;
 
+  /**
+   * The last entry of the latest append that it was sent, and that append's number in MicroRaft.
+   */
+  long sentIndex;
+
+  long flow;
+
+  /** Until when entries that were sent ahead of MicroRaft are taken to be on their way. */
+  long aheadUntil;
+
   long fedAt;
   long pingedAt;
   long sentAtRealMillis;

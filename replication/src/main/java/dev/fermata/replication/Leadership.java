@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.schema.Accepted;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Rejected;
@@ -94,6 +95,11 @@ final class Leadership {
     feeder.onOffer(follower(to), offer);
   }
 
+  /** Sends the entry that was just appended, though earlier ones are still unanswered. */
+  void sendAhead() {
+    others(engine.members()).map(this::follower).forEach(feeder::sendAhead);
+  }
+
   Envelope.Builder envelopeFor(Follower follower) {
     return admissions.attach(follower, guard.post.envelope(term));
   }
@@ -153,13 +159,30 @@ final class Leadership {
       if (reply.hasAccepted()) {
         long index = reply.getAccepted().getIndex();
         admissions.onAccepted(follower, reply);
-        acknowledge(follower, proven, index, reply.getAccepted().getFlow());
+        acknowledge(follower, proven, index, flowOf(follower, reply.getAccepted()));
       } else if (reply.hasRejected()) {
+        follower.aheadUntil = 0;
+        follower.sentIndex = 0;
         onRejected(follower, proven, reply);
       } else {
         tell(follower, 0, NO_FLOW);
       }
     }
+  }
+
+  /**
+   * In a pipeline, any progress ends MicroRaft's wait for the append that it thinks it has sent.
+   */
+  private long flowOf(Follower follower, Accepted accepted) {
+    if (!feeder.isAhead(follower) || accepted.getIndex() <= follower.heldIndex) {
+      return accepted.getFlow();
+    }
+    if (accepted.getIndex() < follower.sentIndex) {
+      feeder.trustAhead(follower);
+    } else {
+      follower.aheadUntil = 0;
+    }
+    return follower.flow;
   }
 
   /** Notes that a follower has answered, unless the answer is for or from an earlier start. */

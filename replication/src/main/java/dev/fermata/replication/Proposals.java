@@ -6,18 +6,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A leader's commands that are not yet applied. One entry is in flight at a time, as MicroRaft
- * sends no second append before the first is answered; all that comes meanwhile shares the next.
- */
+/** A leader's commands that are not yet applied: those that wait, and the entries in flight. */
 final class Proposals<C extends MessageLite, R> {
   record Proposal<C, R>(C command, Consumer<R> applied) {}
 
+  /** The commands of one entry, which was appended at the given time. */
+  record Batch<C, R>(long index, List<Proposal<C, R>> proposals, long bytes, long sentAtMillis) {}
+
   private final ArrayDeque<Proposal<C, R>> waiting = new ArrayDeque<>();
-  private List<Proposal<C, R>> inFlight = List.of();
-  private long inFlightIndex;
-  private long inFlightBytes;
+  private final ArrayDeque<Batch<C, R>> inFlight = new ArrayDeque<>();
   private long bytes;
 
   void add(C command, Consumer<R> applied) {
@@ -33,30 +32,31 @@ final class Proposals<C extends MessageLite, R> {
     return bytes;
   }
 
+  int entriesInFlight() {
+    return inFlight.size();
+  }
+
   /** Makes the entry for an index out of the oldest commands. */
-  Entry.Builder nextEntry(long index, int maxBytes) {
+  Entry.Builder nextEntry(long index, int maxBytes, long nowMillis) {
     var entry = Entry.newBuilder();
-    inFlight = new ArrayList<>();
-    inFlightIndex = index;
-    while (!waiting.isEmpty() && inFlightBytes < maxBytes) {
+    var batch = new ArrayList<Proposal<C, R>>();
+    long batchBytes = 0;
+    while (!waiting.isEmpty() && batchBytes < maxBytes) {
       Proposal<C, R> proposal = waiting.remove();
-      inFlight.add(proposal);
-      inFlightBytes += proposal.command().getSerializedSize();
+      batch.add(proposal);
+      batchBytes += proposal.command().getSerializedSize();
       entry.addCommands(proposal.command().toByteString());
     }
+    inFlight.add(new Batch<>(index, batch, batchBytes, nowMillis));
     return entry;
   }
 
-  boolean isInFlight(long index) {
-    return index == inFlightIndex;
-  }
-
-  List<Proposal<C, R>> takeInFlight() {
-    var taken = inFlight;
-    bytes -= inFlightBytes;
-    inFlight = List.of();
-    inFlightIndex = 0;
-    inFlightBytes = 0;
-    return taken;
+  /** Null if the entry at this index holds no commands of this leader. */
+  @Nullable Batch<C, R> take(long index) {
+    if (inFlight.isEmpty() || inFlight.getFirst().index != index) {
+      return null;
+    }
+    bytes -= inFlight.getFirst().bytes;
+    return inFlight.remove();
   }
 }

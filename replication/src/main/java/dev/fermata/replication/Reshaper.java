@@ -78,6 +78,10 @@ final class Reshaper {
     }
   }
 
+  boolean isIdle() {
+    return heir == null && target.isEmpty();
+  }
+
   boolean isHandingOver() {
     return heir != null;
   }

@@ -8,10 +8,17 @@ import java.util.function.Consumer;
 
 /**
  * A leadership that its machine has been told of: takes its requests, and sends them in batches.
+ *
+ * <p>Between near nodes one entry is in flight, and all that comes meanwhile shares the next. Where
+ * a commit takes long, the log is pipelined, so that a command does not first wait out the round
+ * trip of the entry before it.
  */
 final class Tenure<C extends MessageLite, R> {
   /** Too little to delay an append, so an idle group needs no second connection. */
   private static final int SMALL_DIFF_BYTES = 16 << 10;
+
+  /** The least time between pipelined entries. Commits that take less are not pipelined. */
+  private static final long PIPELINE_GAP_MILLIS = 6;
 
   final Leadership leadership;
 
@@ -19,6 +26,13 @@ final class Tenure<C extends MessageLite, R> {
   private final Applier<C, R> applier;
   private final Proposals<C, R> proposals = new Proposals<>();
   private boolean pumping;
+  private boolean awaitingGap;
+  private long appendedAtMillis;
+
+  /**
+   * About the shortest time that a commit has lately taken, so that a mere stall does not count.
+   */
+  private long commitMillis;
 
   Tenure(Guard guard, Leadership leadership, Applier<C, R> applier) {
     this.guard = guard;
@@ -28,7 +42,7 @@ final class Tenure<C extends MessageLite, R> {
 
   void propose(C command, Consumer<R> applied) {
     proposals.add(command, applied);
-    if (isAllCommitted()) {
+    if (isAllCommitted() || mayPipeline()) {
       pumpSoon();
     }
   }
@@ -56,10 +70,12 @@ final class Tenure<C extends MessageLite, R> {
 
   /** Applies an entry of this term, from the very objects that were proposed. */
   void apply(long index, Entry entry) {
-    if (proposals.isInFlight(index)) {
-      applier.apply(entry, proposals.takeInFlight());
-    } else {
+    var batch = proposals.take(index);
+    if (batch == null) {
       applier.apply(entry);
+    } else {
+      commitMillis = Math.min(commitMillis + 1, guard.host.loop.millis() - batch.sentAtMillis());
+      applier.apply(entry, batch.proposals());
     }
   }
 
@@ -67,6 +83,7 @@ final class Tenure<C extends MessageLite, R> {
   void carryOn() {
     leadership.confirmations.release();
     if (((proposals.hasWaiting() || leadership.reshaper.isHandingOver()) && isAllCommitted())
+        || (proposals.hasWaiting() && mayPipeline())
         || (leadership.confirmations.isPingDue() && !proposals.hasWaiting())) {
       pumpSoon();
     }
@@ -88,16 +105,54 @@ final class Tenure<C extends MessageLite, R> {
     if (guard.owner.leadership() != leadership) {
       return;
     }
-    if (isAllCommitted()
-        && !leadership.reshaper.act()
-        && proposals.hasWaiting()
-        && !guard.owner.isCongested()) {
-      int maxBytes = guard.host.settings.batchBytes();
-      leadership.confirmations.onEntry();
-      guard.engine.append(proposals.nextEntry(guard.log.last() + 1, maxBytes));
+    if (isAllCommitted()) {
+      if (!leadership.reshaper.act()) {
+        appendIfAny();
+      }
+    } else if (proposals.hasWaiting() && mayPipeline()) {
+      pipeline();
     }
     leadership.confirmations.release();
     leadership.confirmations.ask(proposals.hasWaiting());
+  }
+
+  private void appendIfAny() {
+    if (proposals.hasWaiting() && !guard.owner.isCongested()) {
+      appendedAtMillis = guard.host.loop.millis();
+      int maxBytes = guard.host.settings.batchBytes();
+      leadership.confirmations.onEntry();
+      guard.engine.append(proposals.nextEntry(guard.log.last() + 1, maxBytes, appendedAtMillis));
+    }
+  }
+
+  private void pipeline() {
+    long waitMillis = appendedAtMillis + PIPELINE_GAP_MILLIS - guard.host.loop.millis();
+    if (waitMillis <= 0) {
+      appendIfAny();
+      leadership.sendAhead();
+      return;
+    }
+    awaitingGap = true;
+    guard.host.loop.after(
+        waitMillis,
+        () -> {
+          awaitingGap = false;
+          pumpSoon();
+        });
+  }
+
+  /**
+   * MicroRaft counts the leader's own copy only at a moment when all its log is durable, so the
+   * next entry waits for that. Changes of members and of the lead need an empty pipeline.
+   */
+  private boolean mayPipeline() {
+    int inFlight = proposals.entriesInFlight();
+    return commitMillis > 2 * PIPELINE_GAP_MILLIS
+        && !awaitingGap
+        && inFlight < Feeder.MAX_AHEAD
+        && inFlight == guard.log.last() - applier.index()
+        && guard.log.durableIndex() == guard.log.last()
+        && leadership.reshaper.isIdle();
   }
 
   private boolean isAllCommitted() {

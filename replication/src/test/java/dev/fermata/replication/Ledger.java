@@ -7,6 +7,7 @@ import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * A machine whose hash depends on every command and on what its store answers, so that a fault in
@@ -71,8 +72,12 @@ final class Ledger implements Machine<BytesValue, Long> {
 
   /** Proposes to store this many bytes under a key, or with none to delete it. */
   void write(int key, int bytes) {
+    write(key, bytes, world::onAcked);
+  }
+
+  void write(int key, int bytes, Consumer<Long> acked) {
     var command = ByteBuffer.allocate(20 + bytes).putLong(leadingTerm).putLong(++proposed);
-    log.propose(BytesValue.of(ByteString.copyFrom(command.putInt(key).array())), world::onAcked);
+    log.propose(BytesValue.of(ByteString.copyFrom(command.putInt(key).array())), acked);
   }
 
   void read() {

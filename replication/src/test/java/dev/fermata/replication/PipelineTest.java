@@ -1,0 +1,81 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.schema.Envelope;
+import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long a write takes between distant replicas, and what it costs between near ones. */
+class PipelineTest {
+  private static final int WRITES = 1_500;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteTakesLittleMoreThanOneRoundTrip(boolean oneFollowerIsDown) {
+    var run = new Run(30, 0);
+    if (oneFollowerIsDown) {
+      run.server("C").stop(MemoryDisk::crash);
+    }
+    run.write(200);
+
+    assertThat(run.write(WRITES)).isBetween(60.0, 70.0);
+    assertThat(run.entriesSent).as("no entry is sent twice").isLessThan(2 * (WRITES + 200));
+  }
+
+  @Test
+  void lostAppendsAreSentAgain() {
+    assertThat(new Run(30, 0.05).write(WRITES)).isLessThan(150);
+  }
+
+  @Test
+  void nearReplicasStillShareAnEntryForEachRoundTrip() {
+    var run = new Run(4, 0);
+    run.write(WRITES);
+    assertThat(run.entriesSent).isLessThan(2 * WRITES / 2);
+  }
+
+  private static final class Run extends World {
+    private final long delayMillis;
+    private final double loss;
+    long entriesSent;
+
+    Run(long delayMillis, double loss) {
+      super(1, 3, 0, Settings.DEFAULT);
+      this.delayMillis = delayMillis;
+      this.loss = loss;
+      servers.forEach(server -> server.start(true));
+      runFor(3_000);
+    }
+
+    /** Writes every 3 ms, and returns the mean time until a write is applied. */
+    double write(int count) {
+      var waits = new LongSummaryStatistics();
+      for (int n = 0; n < count; n++) {
+        long began = scheduler.millis();
+        log.propose(
+            BytesValue.of(ByteString.copyFromUtf8("w" + n)),
+            _ -> waits.accept(scheduler.millis() - began));
+        runFor(3);
+      }
+      assertThat(runUntil(() -> waits.getCount() == count, 10_000)).isTrue();
+      assertThat(failures).isEmpty();
+      System.out.println("OUT " + waits + " " + entriesSent);
+      return waits.getAverage();
+    }
+
+    @Override
+    void carry(Server from, Server to, Envelope envelope, Runnable deliver) {
+      entriesSent += envelope.getAppend().getEntriesCount();
+      if (random.nextDouble() >= loss) {
+        scheduler.after(delayMillis, deliver);
+      }
+    }
+  }
+}
