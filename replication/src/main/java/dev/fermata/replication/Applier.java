@@ -97,7 +97,6 @@ final class Applier<C, R> {
     }
     bytesSinceSave += entry.getSerializedSize();
     place = place.after(entry);
-    host.onApplied();
     return machine();
   }
 

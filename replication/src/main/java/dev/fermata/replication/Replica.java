@@ -296,7 +296,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (!stopped) {
       boolean behind = arrears.last() < committed.index();
       // Without a leader it may be elected, and the votes take about as long as this does.
-      arrears.work(behind || leadership != null || leader() == null || host.needsPractice());
+      arrears.work(behind || leadership != null || leader() == null);
       if (behind) {
         loadArrears();
       }

@@ -42,15 +42,6 @@ class DiffsTest {
   }
 
   @Test
-  void followersPractiseBeforeTheyTakeDiffs() {
-    s = new Script(3, Settings.DEFAULT.withPractice(1_200), true);
-    s.keepWriting(10);
-    assertThat(appliers()).isBetween(2.99, 3.01);
-    s.runFor(4000);
-    assertThat(appliers()).isEqualTo(1);
-  }
-
-  @Test
   void aLostDiffIsMadeUpFromTheLog() {
     s.keepWriting(10);
     s.links = (_, to, sent) -> to != s.c || !sent.hasDiff() || s.random.nextInt(4) > 0;

@@ -2,8 +2,6 @@ package dev.fermata.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.schema.Envelope;
@@ -59,14 +57,11 @@ class PipelineTest {
       var waits = new LongSummaryStatistics();
       for (int n = 0; n < count; n++) {
         long began = scheduler.millis();
-        log.propose(
-            BytesValue.of(ByteString.copyFromUtf8("w" + n)),
-            _ -> waits.accept(scheduler.millis() - began));
+        server("A").ledger.write(8, 8, _ -> waits.accept(scheduler.millis() - began));
         runFor(3);
       }
       assertThat(runUntil(() -> waits.getCount() == count, 10_000)).isTrue();
       assertThat(failures).isEmpty();
-      System.out.println("OUT " + waits + " " + entriesSent);
       return waits.getAverage();
     }
 

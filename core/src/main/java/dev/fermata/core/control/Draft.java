@@ -79,6 +79,7 @@ final class Draft {
           .setVersion(itsWord.getVersion())
           .setMaxFormat(itsWord.getMaxFormat())
           .setZone(itsWord.getZone())
+          .setWarming(itsWord.getWarming())
           .setStorage(itsWord.getStorage())
           .setWorker(itsWord.getWorker() && !known.getDraining());
     }

@@ -97,12 +97,12 @@ final class Roll implements Planner.Reach {
     return ticksToAwaitArrivals > 0;
   }
 
-  /** The last report of each node that is up, and has been heard in this term. */
+  /** The last report of each node that is up and warm, and has been heard in this term. */
   Map<String, List<Measurement>> measurements() {
     var reports = new LinkedHashMap<String, List<Measurement>>();
     entries.forEach(
         (id, entry) -> {
-          if (entry.isUp() && entry.node != null) {
+          if (entry.isUp() && entry.node != null && !entry.node.getWarming()) {
             reports.put(id, entry.measurements);
           }
         });

@@ -20,27 +20,20 @@ import org.jspecify.annotations.Nullable;
 public final class Steward {
   public static final long TICK_MILLIS = 100;
 
-  /** How long the preferred node must look well, and warm up, before it gets the lead back. */
-  static final int TICKS_OF_CALM = 150;
-
-  /**
-   * A node that has just restarted has compiled little of a leader's code, and all of its shards at
-   * once would stall it. It gets one back, then two more, then four, with this much time between.
-   */
-  private static final int TICKS_BETWEEN_WAVES = 100;
-
   private static final int TICKS_BETWEEN_OFFERS = 5;
 
   /** Nobody is disturbed if the first elections of a new cluster are corrected at once. */
   private static final int EAGER_TICKS = 50;
 
   /** What holds for one term as leader. */
-  private static final class Term {
+  private final class Term {
+    final SlowStart slowStart = new SlowStart(group, router.self().getNode());
     @Nullable Asking asking;
     boolean eager;
     boolean viewIsFresh;
     long reportedSince;
-    int calmTicks;
+    long ticks;
+    long nextOfferAt;
     int offers;
   }
 
@@ -109,6 +102,7 @@ public final class Steward {
     if (now == null) {
       return;
     }
+    now.ticks++;
     if (stopping || isSlowOrDraining()) {
       giveUpLead(log, now, info, stopping);
     }
@@ -157,27 +151,14 @@ public final class Steward {
   }
 
   private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
+    long millis = now.ticks * TICK_MILLIS;
+    now.slowStart.see(router.view(), millis);
     if (!isWell(preferred)) {
-      now.calmTicks = 0;
-    } else if (++now.calmTicks
-        > (now.eager ? 0 : TICKS_OF_CALM + wave(preferred) * TICKS_BETWEEN_WAVES)) {
-      now.calmTicks -= TICKS_BETWEEN_OFFERS;
+      now.slowStart.restart(millis);
+    } else if (now.ticks >= now.nextOfferAt && (now.eager || now.slowStart.isLeadDue(millis))) {
+      now.nextOfferAt = now.ticks + TICKS_BETWEEN_OFFERS;
       log.handOver(preferred);
     }
-  }
-
-  /** Every commit waits for the control group, so that comes last. */
-  private int wave(String preferred) {
-    return Long.SIZE - 1 - Long.numberOfLeadingZeros(placeAmongLeadsOf(preferred) + 1);
-  }
-
-  /** How many later groups prefer this node as their leader. */
-  private int placeAmongLeadsOf(String node) {
-    var groups = router.view().getGroupsList();
-    return (int)
-        groups.subList(group + 1, groups.size()).stream()
-            .filter(later -> later.getPreferredLeader().equals(node))
-            .count();
   }
 
   /**
@@ -193,7 +174,7 @@ public final class Steward {
       heirs = voters.stream().filter(this::answers).toList();
     }
     if (!heirs.isEmpty()) {
-      int first = placeAmongLeadsOf(router.self().getNode());
+      int first = Views.leadsFrom(router.view(), router.self().getNode(), group + 1);
       log.handOver(heirs.get((first + now.offers++) % heirs.size()));
     }
   }

@@ -50,6 +50,15 @@ public final class Views {
     };
   }
 
+  /** How many groups, from the given one on, prefer this node as their leader. */
+  static int leadsFrom(View view, String node, int firstGroup) {
+    return (int)
+        view.getGroupsList().stream()
+            .skip(firstGroup)
+            .filter(group -> group.getPreferredLeader().equals(node))
+            .count();
+  }
+
   /** The groups of which a node has a replica, or is getting one. */
   public static List<Integer> groupsOn(View view, String node) {
     return IntStream.range(0, view.getGroupsCount())

@@ -1,5 +1,6 @@
 package dev.fermata.core.home;
 
+import dev.fermata.core.control.SlowStart;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Groups;
@@ -22,7 +23,8 @@ final class Crew {
   private final int shard;
   private final Router router;
   private final boolean alwaysElsewhere;
-  private final Apprentice apprentice;
+  private final Loop loop;
+  private final SlowStart slowStart;
   private View view = View.getDefaultInstance();
   private List<String> hands = List.of();
   private int leaders;
@@ -32,7 +34,8 @@ final class Crew {
     this.shard = shard;
     this.router = router;
     this.alwaysElsewhere = alwaysElsewhere;
-    this.apprentice = new Apprentice(loop);
+    this.loop = loop;
+    this.slowStart = new SlowStart(Groups.ofShard(shard), router.self().getNode());
   }
 
   /** The same for one workflow as long as nodes stay up, so that it finds its continuation warm. */
@@ -42,7 +45,7 @@ final class Crew {
     var hand =
         !hands.isEmpty() && hash % (leaders + others) >= leaders
             ? hands.get(hash / (leaders + others) % hands.size())
-            : apprentice.takes(hash);
+            : slowStart.workerFor(hash, loop.millis());
     return hand == null || router.liveness().isSuspect(hand) ? router.self().getNode() : hand;
   }
 
@@ -55,7 +58,7 @@ final class Crew {
       return;
     }
     view = router.view();
-    apprentice.see(view, Groups.ofShard(shard), router.self().getNode());
+    slowStart.see(view, loop.millis());
     var busy =
         view.getGroupsList().stream()
             .map(GroupInfo::getPreferredLeader)

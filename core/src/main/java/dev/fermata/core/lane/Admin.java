@@ -200,6 +200,9 @@ public final class Admin {
     Views.node(errands.router.view(), errands.commons.self().getNode())
         .filter(NodeInfo::hasSlow)
         .ifPresent(node -> reasons.add("this node is slow: " + Views.describe(node.getSlow())));
+    if (errands.commons.isWarming()) {
+      reasons.add("this node is warming up");
+    }
     if (errands.commons.isStopping()) {
       reasons.add("this node is stopping");
     }

@@ -53,6 +53,7 @@ public final class Commons {
   private volatile boolean inTouch;
   private volatile boolean viewCurrent;
   private volatile boolean stopping;
+  private volatile boolean warming;
 
   /**
    * Reads what the node knew when it last ran.
@@ -198,6 +199,15 @@ public final class Commons {
     return Views.node(view(), self.getNode())
         .filter(node -> node.getUp() && !node.getPeer().equals(settings.self().getPeer()))
         .map(NodeInfo::getPeer);
+  }
+
+  boolean isWarming() {
+    return warming;
+  }
+
+  /** While it warms up, a node answers, but is not ready and is handed no leads. */
+  public void setWarming(boolean warming) {
+    this.warming = warming;
   }
 
   boolean isStopping() {

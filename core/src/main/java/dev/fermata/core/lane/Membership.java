@@ -131,7 +131,7 @@ final class Membership {
     commons.routing().monitor().measured(measurements);
     var heartbeat =
         Heartbeat.newBuilder()
-            .setNode(commons.settings().self())
+            .setNode(commons.settings().self().toBuilder().setWarming(commons.isWarming()))
             .addAllMeasurements(measurements)
             .setVersion(commons.view().getVersion());
     Asks.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);

@@ -23,6 +23,7 @@ import dev.fermata.node.storage.Storage;
 import dev.fermata.node.transport.Address;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
+import dev.fermata.prelude.Prelude;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.Settings;
 import java.io.IOException;
@@ -62,12 +63,14 @@ final class Node {
   /** With every peer up it takes one round trip. */
   private static final long MAX_REPLICA_STOP_MILLIS = 3_000;
 
-  private static final Settings REPLICATION = Settings.DEFAULT.withPractice(5_000);
+  /** A node whose warm-up takes longer is short of CPU, and had better share the load. */
+  private static final Duration MAX_WARM_UP = Duration.ofSeconds(25);
 
   private final Options options;
   private final Door door;
   private final ServiceHeaders serviceHeaders;
   private final Directory directory;
+  private final Commons commons;
   private final Threads threads;
   private final ReplicaMetrics replicaMetrics;
   private final Containment containment;
@@ -98,7 +101,8 @@ final class Node {
         new Containment(options.data, options.sandboxes(), outcomeOf(metering).registry());
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
-    var commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
+    commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
+    commons.setWarming(options.playsPrelude());
     directory.trustViewWhile(commons::isViewCurrent);
     if (refusal.isDone()) {
       throw new IllegalStateException(refusal.join());
@@ -128,7 +132,7 @@ final class Node {
     loop.execute(
         () -> {
           var network = transport.endpoint(index);
-          var replication = REPLICATION.withTrustDiskAfter(options.trustDiskAfterMillis());
+          var replication = Settings.DEFAULT.withTrustDiskAfter(options.trustDiskAfterMillis());
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
           var outside = new HttpOutside(loop, serviceHeaders, shareOfSockets());
@@ -218,6 +222,22 @@ final class Node {
         refusal.complete(why);
       }
     };
+  }
+
+  /** Plays the prelude in the background. The node is ready only once that is over. */
+  void warmUp() {
+    var over = new CompletableFuture<Boolean>();
+    var _ =
+        over.completeOnTimeout(false, MAX_WARM_UP.toMillis(), MILLISECONDS)
+            .thenRun(() -> commons.setWarming(false));
+    Backstage.play(
+        () -> {
+          try {
+            Prelude.play();
+          } finally {
+            over.complete(true);
+          }
+        });
   }
 
   /** Returns only if the node finds that it must not run, with the reason. */

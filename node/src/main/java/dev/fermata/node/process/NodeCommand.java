@@ -2,7 +2,6 @@ package dev.fermata.node.process;
 
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.storage.DiskFailure;
-import dev.fermata.prelude.Prelude;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
@@ -49,7 +48,7 @@ public final class NodeCommand implements Callable<Integer> {
       var node = new Node(options);
       Runtime.getRuntime().addShutdownHook(new Thread(node::takeLeave, "leaving"));
       if (options.playsPrelude()) {
-        Backstage.play(Prelude::play);
+        node.warmUp();
       }
       refusal = node.awaitRefusal();
     } catch (IOException

@@ -139,6 +139,11 @@ public final class Driver implements AutoCloseable {
     return nodes.send(request).thenApply(response -> body(request, response));
   }
 
+  /** Asks the readiness probe of the node with this index, once. */
+  public CompletableFuture<Boolean> isReady(int node) {
+    return nodes.sendOnce(node, Request.get("/health/ready")).thenApply(it -> it.status() == 200);
+  }
+
   /** How many workflows, transactions and reads have no outcome yet. */
   public int open() {
     return open.get();

@@ -43,6 +43,10 @@ final class FaultRun implements AutoCloseable {
 
   FaultRun(Setup setup, Load load) throws IOException {
     rig = Rig.start(setup, Example.TIDEWELL);
+    for (int node = 0; node < rig.urls().size(); node++) {
+      int index = node;
+      Patience.require("the nodes to be ready", () -> Patience.join(rig.driver().isReady(index)));
+    }
     load.traffic().tune(rig.stubs());
     market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
     calm = load.window(rig.now());

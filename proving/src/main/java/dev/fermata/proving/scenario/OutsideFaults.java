@@ -43,7 +43,8 @@ final class OutsideFaults implements Scenario {
         } else {
           run.judgeSlowness(time, section);
         }
-        long next = n + 1 < faults.size() ? faults.get(n + 1).beganAt() : end;
+        // Purchases that fall due just before the next fault are its victims.
+        long next = n + 1 < faults.size() ? faults.get(n + 1).beganAt() - 1_000_000 : end;
         run.judgeReturn(new Window(fault.endedAt(), next), section);
       }
       if (!deaths.isEmpty()) {

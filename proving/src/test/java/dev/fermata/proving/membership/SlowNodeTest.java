@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.memory.MemoryLoop;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -121,6 +122,23 @@ class SlowNodeTest {
     fleet.<Response>await(then -> router.ask(group, request.build(), then));
 
     assertThat(fleet.scheduler.millis() - diedAt).isLessThan(300);
+  }
+
+  @Test
+  void aNodeThatReturnsGetsItsLeadsBackOneAfterAnother() {
+    start(1, 3);
+    long leads = leaders().stream().filter("n2"::equals).count();
+    fleet.scheduler.runFor(10_000); // A new cluster corrects its first elections at once.
+    fleet.kill("n2");
+    fleet.scheduler.runFor(5_000);
+    fleet.start("n2");
+
+    assertThat(changesOfLeaderIn(7_000)).isZero();
+    for (long back = 0; back < leads; back++) {
+      long before = back;
+      fleet.awaitThat("it gets a lead", () -> Collections.frequency(leaders(), "n2") > before);
+      assertThat(Collections.frequency(leaders(), "n2")).isEqualTo(before + 1);
+    }
   }
 
   @Test

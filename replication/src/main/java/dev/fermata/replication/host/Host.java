@@ -26,7 +26,6 @@ public final class Host {
 
   private Logs.@Nullable Wire wire;
   private Consumer<ReplicaEvent> counter = _ -> {};
-  private long entriesApplied;
 
   /** Starts high, so that a time of 0 means long ago. */
   private long now = 1_000_000;
@@ -70,14 +69,6 @@ public final class Host {
 
   public void tick() {
     now += TICK_MILLIS;
-  }
-
-  public void onApplied() {
-    entriesApplied++;
-  }
-
-  public boolean needsPractice() {
-    return entriesApplied < settings.practiceEntries();
   }
 
   public boolean enforces(Rule rule) {

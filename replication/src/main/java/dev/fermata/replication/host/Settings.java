@@ -17,8 +17,6 @@ import java.util.Set;
  *     long as it takes, so many short ones are better for the tail than a few long ones
  * @param flushMillis how often a busy group's state is made durable, which bounds a restart's
  *     replay
- * @param practiceEntries how many entries a loop applies before its followers take diffs instead.
- *     Otherwise a node that leads nothing would first run that code in the middle of a failover
  * @param trustDiskAfterMillis how long a replica waits for proof before it trusts an undamaged
  *     disk; 0 for ever. Anything else gives up the protection against old copies
  */
@@ -30,27 +28,17 @@ public record Settings(
     long copyBytesPerSecond,
     long saveMillis,
     long flushMillis,
-    int practiceEntries,
     long trustDiskAfterMillis,
     Set<Rule> rules) {
   public static final Settings DEFAULT =
       new Settings(
-          512 << 10,
-          1 << 20,
-          8 << 20,
-          120_000,
-          48 << 20,
-          250,
-          5000,
-          0,
-          0,
-          EnumSet.allOf(Rule.class));
+          512 << 10, 1 << 20, 8 << 20, 120_000, 48 << 20, 250, 5000, 0, EnumSet.allOf(Rule.class));
 
   /**
    * So small that trimming, catching up from disk and copies in many chunks happen all the time.
    */
   public static final Settings TINY =
-      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, 0, 0, EnumSet.allOf(Rule.class));
+      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, 0, EnumSet.allOf(Rule.class));
 
   public Settings {
     rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
@@ -60,18 +48,14 @@ public record Settings(
   public Settings without(Rule rule) {
     var rest = EnumSet.copyOf(rules);
     rest.remove(rule);
-    return with(practiceEntries, trustDiskAfterMillis, rest);
-  }
-
-  public Settings withPractice(int entries) {
-    return with(entries, trustDiskAfterMillis, rules);
+    return with(trustDiskAfterMillis, rest);
   }
 
   public Settings withTrustDiskAfter(long millis) {
-    return with(practiceEntries, millis, rules);
+    return with(millis, rules);
   }
 
-  private Settings with(int practice, long trustAfterMillis, Set<Rule> enforced) {
+  private Settings with(long trustAfterMillis, Set<Rule> enforced) {
     return new Settings(
         batchBytes,
         cachedLogBytes,
@@ -80,7 +64,6 @@ public record Settings(
         copyBytesPerSecond,
         saveMillis,
         flushMillis,
-        practice,
         trustAfterMillis,
         enforced);
   }

@@ -1,0 +1,68 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a group's preferred leader back into service gradually, as load balancers do with a new
+ * server. The warm-up cannot run the user's programs, and a JVM that has never run them is too slow
+ * for a shard's worth. So the node first runs a growing share of the shard's workflows, and only
+ * then gets its leads, one after another.
+ */
+public final class SlowStart {
+  /** The share grows for this long, and the leads then return over as long again. */
+  private static final long RAMP_MILLIS = 8_000;
+
+  private static final int MAX_PERCENT = 50;
+
+  private final int group;
+  private final String self;
+  private View view = View.getDefaultInstance();
+  private @Nullable NodeInfo node;
+  private long sinceMillis;
+
+  public SlowStart(int group, String self) {
+    this.group = group;
+    this.self = self;
+  }
+
+  /** The ramp begins when a view shows that the preferred leader is another node, and is warm. */
+  public void see(View newer, long nowMillis) {
+    if (newer == view) {
+      return;
+    }
+    view = newer;
+    var before = node;
+    node =
+        Views.node(view, view.getGroups(group).getPreferredLeader())
+            .filter(it -> Views.isInService(it) && !it.getWarming() && !it.getId().equals(self))
+            .orElse(null);
+    if (before == null || node == null || !before.getId().equals(node.getId())) {
+      restart(nowMillis);
+    }
+  }
+
+  void restart(long nowMillis) {
+    sinceMillis = nowMillis;
+  }
+
+  /** The node that is to run the workflow with this hash, if that is in its share by now. */
+  public @Nullable String workerFor(int hash, long nowMillis) {
+    if (node == null || !node.getWorker()) {
+      return null;
+    }
+    long percent = MAX_PERCENT * Math.min(nowMillis - sinceMillis, RAMP_MILLIS) / RAMP_MILLIS;
+    return hash % 100 < percent ? node.getId() : null;
+  }
+
+  /** Whether it is this group's turn to be handed over. */
+  boolean isLeadDue(long nowMillis) {
+    if (node == null) {
+      return false;
+    }
+    int all = Views.leadsFrom(view, node.getId(), 0);
+    int before = Views.leadsFrom(view, node.getId(), group + 1);
+    return nowMillis - sinceMillis >= RAMP_MILLIS + RAMP_MILLIS * before / all;
+  }
+}
