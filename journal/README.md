@@ -18,6 +18,7 @@ that was busy with other work; the pages say which.
 | [Positions](positions.md) | The first design: one sequencer, on every commit's path |
 | [The leaderless counter](leaderless-counter.md) | Positions that wait for no single node |
 | [A lost coordinator](lost-coordinator.md) | Noticing a death, coming back from one, and cold nodes |
+| [Slow and silent nodes](sick-nodes.md) | One failure detector, judging a node by its peers, pipelining, and one slow start |
 | [Failover](failover.md) | Detours round broken links, slow elections, and warming a node that returns |
 | [Takeover](takeover.md) | A new leader with a million sleeping workflows |
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
