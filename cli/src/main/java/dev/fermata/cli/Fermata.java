@@ -8,6 +8,7 @@ import dev.fermata.cli.cluster.DownCommand;
 import dev.fermata.cli.cluster.DrainCommand;
 import dev.fermata.cli.cluster.FoundCommand;
 import dev.fermata.cli.cluster.ReadOnlyCommand;
+import dev.fermata.cli.cluster.ReshardCommand;
 import dev.fermata.cli.cluster.StatusCommand;
 import dev.fermata.cli.cluster.TokenCommand;
 import dev.fermata.cli.cluster.UpCommand;
@@ -80,6 +81,7 @@ import picocli.CommandLine.ScopeType;
       ReadCommand.class,
       DrainCommand.class,
       ReadOnlyCommand.class,
+      ReshardCommand.class,
       VouchCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

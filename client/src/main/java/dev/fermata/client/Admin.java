@@ -125,6 +125,13 @@ public final class Admin {
             readOnly ? "PUT" : "DELETE", "/v1/admin/read-only", null, TO_ANSWER, JsonNode.class);
   }
 
+  /** Has the cluster raise its number of shards, and says how many serve so far. */
+  public int reshard(int shards) {
+    var body = Map.of("shards", shards);
+    var answer = requests.ask("PUT", "/v1/admin/shards", body, TO_ANSWER, JsonNode.class);
+    return answer.path("serving").asInt();
+  }
+
   /** Vouches for the disk of whichever node answers, so give this client only one. */
   public JsonNode vouch() {
     return requests.ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);

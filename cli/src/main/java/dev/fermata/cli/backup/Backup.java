@@ -64,6 +64,10 @@ public final class Backup {
     long number = ThreadLocalRandom.current().nextLong();
     onEveryShard(shard -> open(shard, number));
     var manifest = describe();
+    if (manifest.getShards() != shards) {
+      throw new IllegalStateException(
+          "The cluster was resharded just then. Take the backup again.");
+    }
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition()).build();
     onEveryShard(shard -> steps.take(on(shard).setSeal(seal.toBuilder().setImage(imageOf(shard)))));
     // One shard's tail could start a workflow whose program came too late for another's.

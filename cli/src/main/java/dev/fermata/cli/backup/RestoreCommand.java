@@ -1,5 +1,6 @@
 package dev.fermata.cli.backup;
 
+import dev.fermata.cli.cluster.ReshardCommand;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.client.Client;
@@ -58,6 +59,11 @@ public final class RestoreCommand implements Callable<Integer> {
   private @Nullable Integer replicas;
 
   @Option(
+      names = "--shards",
+      description = "Reshards it to so many afterwards. Default: as it was.")
+  private @Nullable Integer shards;
+
+  @Option(
       names = "--service",
       paramLabel = "NAME=BASE_URL",
       showDefaultValue = Visibility.NEVER,
@@ -67,13 +73,18 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private ClusterUrls cluster = new ClusterUrls();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (peers.isEmpty() == (dir == null)) {
       throw new IllegalArgumentException("Say where to restore, with either --peers or --dir.");
     }
     Output.tell("Checking %s...", file);
     var restore = Restore.of(file);
     restore.requireKnown(services.keySet());
+    if (shards != null && shards < restore.manifest().getShards()) {
+      throw new IllegalArgumentException(
+          "This backup has %d shards, and their number can only be raised."
+              .formatted(restore.manifest().getShards()));
+    }
     int copies = replicas == null ? restore.manifest().getReplicas() : replicas;
     if (dir == null) {
       try (var client = cluster.connect()) {
@@ -101,12 +112,15 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void run(Restore restore, Client client, List<String> nodes, int copies)
-      throws IOException {
+      throws IOException, InterruptedException {
     var id = restore.found(client, nodes, copies);
     var meter = new Meter();
     restore.load(client, meter);
     Output.tell("Loaded %s.", meter);
     restore.finish(client, services);
+    if (shards != null) {
+      ReshardCommand.reshard(client, shards);
+    }
     var origin = Backups.text(restore.manifest().getOrigin());
     System.out.printf("Cluster %s is restored from %s, and serves.%n", id, origin);
   }

@@ -49,9 +49,10 @@ public final class Backups {
     new Backups(router, positions, then, atEnd).take(step);
   }
 
-  /** How a backup is named to people: CLUSTER@POSITION. */
+  /** How a backup is named to people: CLUSTER@POSITION, and +INITIAL_SHARDS after a resharding. */
   public static String text(Origin origin) {
-    return origin.getCluster() + "@" + SerialOrder.text(origin.getPosition());
+    var map = origin.getInitialShards() == 0 ? "" : "+" + origin.getInitialShards();
+    return origin.getCluster() + "@" + SerialOrder.text(origin.getPosition()) + map;
   }
 
   public static Origin parse(String text) {
@@ -59,8 +60,12 @@ public final class Backups {
     if (at < 1) {
       throw new IllegalArgumentException("An origin is of the form CLUSTER@POSITION.");
     }
-    var position = SerialOrder.parse(text.substring(at + 1));
-    return Origin.newBuilder().setCluster(text.substring(0, at)).setPosition(position).build();
+    var rest = text.substring(at + 1).split("\\+", 2);
+    return Origin.newBuilder()
+        .setCluster(text.substring(0, at))
+        .setPosition(SerialOrder.parse(rest[0]))
+        .setInitialShards(rest.length == 1 ? 0 : Math.max(0, Integer.parseInt(rest[1])))
+        .build();
   }
 
   /** What a client is told of a shard's answer. */
@@ -98,6 +103,10 @@ public final class Backups {
         Asks.refresh(
             router,
             () -> {
+              if (router.view().getPendingShards() > 0) {
+                refuse(Why.CONFLICT, "The cluster is being resharded. Back it up afterwards.");
+                return;
+              }
               var manifest = manifest();
               positions.next(position -> describe(manifest, position));
             }));
@@ -106,7 +115,10 @@ public final class Backups {
   private Manifest.Builder manifest() {
     var view = router.view();
     return Manifest.newBuilder()
-        .setOrigin(Origin.newBuilder().setCluster(view.getCluster()))
+        .setOrigin(
+            Origin.newBuilder()
+                .setCluster(view.getCluster())
+                .setInitialShards(view.getInitialShards()))
         .setShards(Groups.shardCount(view))
         .setReplicas(view.getReplicasPerShard())
         .setFormat(view.getRequiredFormat())

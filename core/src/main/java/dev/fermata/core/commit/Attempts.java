@@ -80,6 +80,10 @@ public final class Attempts {
     changed.clear();
   }
 
+  public boolean isEmpty() {
+    return attempts.isEmpty();
+  }
+
   public List<AttemptId> undecided() {
     return all().stream().filter(attempt -> !attempt.getDecided()).map(Attempt::getId).toList();
   }

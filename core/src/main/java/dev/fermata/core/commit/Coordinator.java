@@ -136,6 +136,11 @@ public final class Coordinator {
     return decisions.build();
   }
 
+  /** Whether all its attempts are settled on every shard. */
+  public boolean isIdle() {
+    return drives.isEmpty();
+  }
+
   /** The workflows whose commit is not yet settled on every shard. */
   public int committing() {
     return workflows.size();

@@ -53,7 +53,7 @@ final class ControlLeader implements Server {
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
       case MOVED -> edits.add(new Asked(request, reply));
-      case DEPLOY, DRAIN, RESTORED, WRITE_MODE -> {
+      case DEPLOY, DRAIN, RESTORED, WRITE_MODE, RESHARD, SERVING_SHARDS -> {
         edits.add(new Asked(request, reply));
         revise();
       }
@@ -154,10 +154,15 @@ final class ControlLeader implements Server {
       draft.settle(request.getMoved());
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
     }
+    if (request.hasServingShards()) {
+      draft.noteServingShards(request.getServingShards());
+      return () -> asked.reply().accept(viewUnless(0));
+    }
     var refused =
         switch (request.getKindCase()) {
           case DEPLOY -> draft.deploy(request.getDeploy());
           case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
+          case RESHARD -> Resharding.begin(draft, request.getReshard(), roll.starts());
           case RESTORED -> draft.endRestore(request.getRestored());
           default -> draft.drain(request.getDrain());
         };

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Drain;
 import dev.fermata.core.schema.GroupInfo;
@@ -179,11 +180,46 @@ final class Draft {
       return "The read-only mode needs format %d, and the cluster is at format %d. Upgrade every node first."
           .formatted(Formats.READ_ONLY_MODE, before.getFormat());
     }
+    if (next.getPendingShards() > 0) {
+      return "The cluster is being resharded. Make it read-only afterwards.";
+    }
     if (next.getWriteMode().getSince() > asked.getSince()) {
       return "Another change of the mode overtook this one. Ask again if this one should stand.";
     }
     next.setWriteMode(asked.toBuilder().setSince(version));
     return null;
+  }
+
+  /** Adds a shard without keys, which these processes are to found. */
+  void addShard(Map<String, Long> founders) {
+    next.setInitialShards(ShardMap.of(before).initial());
+    next.setPendingShards(next.getPendingShards() + 1);
+    next.addGroupsBuilder()
+        .addAllFounders(founders.keySet())
+        .addAllReplicas(founders.keySet())
+        .addAllWanted(founders.keySet())
+        .putAllFoundingStarts(founders)
+        .setSince(version);
+  }
+
+  /** Whether it is a shard without keys. */
+  boolean isPending(int group) {
+    return group >= groups().size() - next.getPendingShards();
+  }
+
+  void noteServingShards(int shards) {
+    next.setPendingShards(Math.clamp(groups().size() - 1L - shards, 0, next.getPendingShards()));
+  }
+
+  /** Why shards cannot be added now, or null. */
+  @Nullable String whyNoResharding() {
+    if (!Formats.isOn(Formats.RESHARDING, before)) {
+      return "Resharding needs format %d. Upgrade every node first.".formatted(Formats.RESHARDING);
+    }
+    if (next.getWriteMode().getReadOnly()) {
+      return "The cluster is read-only.";
+    }
+    return next.getRestoring() ? "The cluster is still being restored." : null;
   }
 
   /** Orders a move. Those who are to leave keep their replicas until it is settled. */
@@ -198,6 +234,7 @@ final class Draft {
             .clearReplicas()
             .addAllReplicas(replicas)
             .setMoving(true)
+            .clearFoundingStarts()
             .setSince(version));
   }
 

@@ -30,6 +30,9 @@ public final class Formats {
   /** Shards log and store whether they are read-only, and say so in their answers. */
   public static final int READ_ONLY_MODE = 4;
 
+  /** Shards log their splits, and the view has shards without keys. */
+  public static final int RESHARDING = 4;
+
   public static final int NEWEST = READ_ONLY_MODE;
 
   private Formats() {}

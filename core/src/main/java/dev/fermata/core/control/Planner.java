@@ -38,7 +38,10 @@ final class Planner {
   void plan() {
     rebuildAll();
     for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
-      if (!draft.group(group).getMoving() && hasMajority(draft.group(group))) {
+      // A founder that saw a move before the founding would not found.
+      if (!draft.group(group).getMoving()
+          && !draft.isPending(group)
+          && hasMajority(draft.group(group))) {
         improve(group);
       }
     }

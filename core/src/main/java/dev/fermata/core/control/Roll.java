@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class Roll implements Planner.Reach {
 
     @Nullable Runnable answer;
     List<Measurement> measurements = List.of();
+    long start;
     long version;
     long silentTicks;
 
@@ -70,6 +72,18 @@ final class Roll implements Planner.Reach {
     return known != null && !known.getPeer().equals(node.getPeer()) ? known : null;
   }
 
+  /** The process of each node that has been heard from within two heartbeats. */
+  Map<String, Long> starts() {
+    var starts = new HashMap<String, Long>();
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.node != null && entry.silentTicks <= 2L * TICKS_OF_HOLD) {
+            starts.put(id, entry.start);
+          }
+        });
+    return starts;
+  }
+
   /** Notes a heartbeat, and holds its answer. Answering twice does no harm. */
   void hear(Heartbeat heartbeat, Runnable answer) {
     var known = entries.get(heartbeat.getNode().getId());
@@ -83,6 +97,7 @@ final class Roll implements Planner.Reach {
             || !heartbeat.getNode().equals(entry.node);
     entry.answerNow();
     entry.node = heartbeat.getNode();
+    entry.start = heartbeat.getStart();
     entry.version = heartbeat.getVersion();
     entry.measurements = heartbeat.getMeasurementsList();
     entry.silentTicks = 0;

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.fermata.core.control.Offers;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.NodeInfo;
@@ -53,12 +55,17 @@ final class ControlRules {
       return;
     }
     require(!offered.getCluster().isEmpty(), "a view names no cluster");
-    require(offered.getGroupsCount() > 1, "a view has no shards");
+    var map = ShardMap.of(offered);
+    require(
+        offered.getPendingShards() >= 0 && map.initial() >= 1 && map.initial() <= map.count(),
+        "a view has no shards");
     require(
         !Views.isFounded(own)
             || !own.getCluster().equals(offered.getCluster())
-            || own.getGroupsCount() == offered.getGroupsCount(),
-        "a view changes the number of shards");
+            || (ShardMap.of(own).initial() == ShardMap.of(offered).initial()
+                && Groups.shardCount(own) <= Groups.shardCount(offered)
+                && own.getGroupsCount() <= offered.getGroupsCount()),
+        "a view changes the number of shards other than by resharding");
     var nodes = offered.getNodesList().stream().map(NodeInfo::getId).collect(toSet());
     require(nodes.size() == offered.getNodesCount(), "a view lists a node twice");
     for (var group : offered.getGroupsList()) {

@@ -27,7 +27,7 @@ public final class Customs {
   public boolean clears(String node, Packet packet, View view) {
     try {
       switch (packet.getBodyCase()) {
-        case REQUEST -> check(packet.getRequest(), Groups.shardCount(view));
+        case REQUEST -> check(packet.getRequest(), Groups.shardGroupCount(view));
         case WAKE -> HomeRules.check(packet.getWake());
         case INCREMENT -> ControlRules.check(packet.getIncrement());
         case OFFER -> ControlRules.check(packet.getOffer());
@@ -35,6 +35,9 @@ public final class Customs {
         default -> {}
       }
       return true;
+    } catch (Rules.UnknownShard early) {
+      LOG.debug("Dropped a packet from {}, which will send it again: {}", node, early.getMessage());
+      return false;
     } catch (IllegalArgumentException malformed) {
       complain(node, malformed.getMessage());
       return false;

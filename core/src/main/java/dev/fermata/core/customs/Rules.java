@@ -1,9 +1,18 @@
 package dev.fermata.core.customs;
 
+import dev.fermata.core.route.ShardMap;
+
 /** What the rules share. One that is broken throws an {@link IllegalArgumentException}. */
 final class Rules {
   /** Longer than anyone asks to be held, and too short to overflow a clock. */
   private static final long MOST_WAIT_MILLIS = 1L << 40;
+
+  /** The sender may have a newer view, in which resharding has added that shard. */
+  static final class UnknownShard extends IllegalArgumentException {
+    UnknownShard() {
+      super("it names a shard that this node has not heard of");
+    }
+  }
 
   private Rules() {}
 
@@ -14,6 +23,9 @@ final class Rules {
   }
 
   static void checkShard(int shard, int shards) {
+    if (shard >= shards && shard < ShardMap.MAX_SHARDS) {
+      throw new UnknownShard();
+    }
     require(shard >= 0 && shard < shards, "it names a shard that does not exist");
   }
 

@@ -30,6 +30,7 @@ import dev.fermata.core.schema.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a shard's workflows and their attempts, and the commands on it. */
@@ -66,7 +67,12 @@ public final class Home {
   private long time;
 
   public Home(Store store) {
-    workflows = new Workflows(store);
+    this(store, _ -> true);
+  }
+
+  /** After a split, the store also has workflows of the other half, which {@code isOwn} hides. */
+  public Home(Store store, Predicate<String> isOwn) {
+    workflows = new Workflows(store, isOwn);
     attempts = new Attempts(store);
     retention = new Retention(store, workflows);
   }
@@ -117,6 +123,14 @@ public final class Home {
   public void restored(byte[] key, byte[] value) {
     workflows.restored(key, value);
     retention.restored(key, value);
+  }
+
+  public void discard(String workflow) {
+    workflows.discard(workflow);
+  }
+
+  public boolean hasAttempts() {
+    return !attempts.isEmpty();
   }
 
   public List<AttemptId> undecided() {

@@ -174,6 +174,12 @@ public final class HomeLeader implements Home.Listener {
     return coordinator.answer(inquiry);
   }
 
+  /** Whether it drives no attempt. It also has the log forget at once those that are settled. */
+  public boolean hasSettledItsAttempts() {
+    coordinator.tick(loop.millis());
+    return coordinator.isIdle();
+  }
+
   public int committing() {
     return coordinator.committing();
   }

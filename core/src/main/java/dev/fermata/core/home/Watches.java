@@ -59,6 +59,8 @@ final class Watches implements Duty, WatchStream.Listener {
   /** The last workflow that the current scan has read; null between scans. */
   private @Nullable String scannedUpTo;
 
+  private int knownShards;
+
   Watches(
       int home,
       long term,
@@ -77,9 +79,7 @@ final class Watches implements Duty, WatchStream.Listener {
 
   /** Begins to send the waits that earlier leaders have left. */
   void inherit() {
-    for (int shard = 0; shard < Groups.shardCount(router.view()); shard++) {
-      awaitingScan.add(shard);
-    }
+    noteNewShards();
     scanIfNeeded();
   }
 
@@ -114,6 +114,7 @@ final class Watches implements Duty, WatchStream.Listener {
     while (!recent.isEmpty() && recent.firstEntry().getValue().since <= due) {
       watchesOf(recent.pollFirstEntry().getValue().it, true).forEach(this::send);
     }
+    noteNewShards();
     scanIfNeeded();
   }
 
@@ -153,6 +154,13 @@ final class Watches implements Duty, WatchStream.Listener {
     streams.remove(shard);
   }
 
+  /** A shard that a split has made knows none of the watches on its keys. */
+  private void noteNewShards() {
+    for (int count = router.shardMap().count(); knownShards < count; knownShards++) {
+      awaitingScan.add(knownShards);
+    }
+  }
+
   private void scanIfNeeded() {
     if (scannedUpTo != null || awaitingScan.isEmpty()) {
       return;
@@ -183,6 +191,9 @@ final class Watches implements Duty, WatchStream.Listener {
       return;
     }
     for (var wait : page) {
+      if (!workflows.isOwn(wait.getWorkflow())) {
+        continue;
+      }
       var watches = watchesOf(wait, !recent.containsKey(wait.getWorkflow()));
       watches.keySet().retainAll(scanning);
       watches.forEach(this::send);

@@ -24,6 +24,7 @@ final class Canvass {
   private final SortedMap<Integer, InspectResponse> answers = new TreeMap<>();
   private final List<Asking> askings = new ArrayList<>();
   private final Loop.Timer deadline;
+  private int responses;
 
   private Canvass(int shards, Loop loop, long patienceMillis, Consumer<Result> then) {
     this.shards = shards;
@@ -37,8 +38,8 @@ final class Canvass {
       long patienceMillis,
       InspectRequest.Builder question,
       Consumer<Result> then) {
-    var canvass = new Canvass(Groups.shardCount(router.view()), loop, patienceMillis, then);
-    var request = Request.newBuilder().setInspect(question).build();
+    var canvass = new Canvass(router.shardMap().count(), loop, patienceMillis, then);
+    var request = Request.newBuilder().setInspect(question).setShards(canvass.shards).build();
     IntStream.range(0, canvass.shards).forEach(shard -> canvass.ask(router, shard, request));
   }
 
@@ -48,8 +49,11 @@ final class Canvass {
             Groups.ofShard(shard),
             request,
             response -> {
-              answers.put(shard, response.getInspect());
-              if (answers.size() == shards) {
+              // One that has just been split cannot speak for all its keys, and counts as silent.
+              if (response.hasInspect()) {
+                answers.put(shard, response.getInspect());
+              }
+              if (++responses == shards) {
                 end();
               }
             }));

@@ -68,11 +68,13 @@ public final class CallQueue {
   private static final int SECTIONS = Section.values().length;
 
   private final Store store;
+  private final Predicate<String> isOwnWorkflow;
   private final Map<String, long[]> counts = new HashMap<>();
   private final Set<String> unsaved = new LinkedHashSet<>();
   Listener listener = Listener.NONE;
 
-  CallQueue(Store store) {
+  CallQueue(Store store, Predicate<String> isOwnWorkflow) {
+    this.isOwnWorkflow = isOwnWorkflow;
     this.store = store;
     store.scan(
         COUNTS.bytes(),
@@ -162,8 +164,8 @@ public final class CallQueue {
           var parts = prefix.rest(key);
           var _ = parts.text();
           var call = Stored.parse(QueuedCall.parser(), value);
-          return visitor.test(
-              new Item(ByteString.copyFrom(key), parts.number(), parts.text(), call));
+          var item = new Item(ByteString.copyFrom(key), parts.number(), parts.text(), call);
+          return !isOwnWorkflow.test(item.workflow) || visitor.test(item);
         });
   }
 

@@ -492,6 +492,14 @@ public final class CallTable {
     pages.write(numbered.size(), number -> handToStore(numbered.get(number)), record);
   }
 
+  void leaveQueue() {
+    for (var entry : entries.values()) {
+      if (entry.delivery != null) {
+        entry.delivery.leaveQueue();
+      }
+    }
+  }
+
   void purge() {
     pages.delete();
     entries.clear();

@@ -309,7 +309,7 @@ final class Delivery {
     }
   }
 
-  private void leaveQueue() {
+  void leaveQueue() {
     var section = section();
     if (section != null) {
       queue.remove(section, intent.getService(), due, workflow, call);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class Workflows {
   private static final int MAX_RECORD_BYTES = 1 << 20;
 
   private final Store store;
+  private final Predicate<String> isOwn;
   private final Sleepers sleepers;
   private final HistorySegments histories;
   private final StartIndex startIndex;
@@ -43,18 +45,67 @@ public final class Workflows {
   private long saves;
 
   public Workflows(Store store) {
+    this(store, _ -> true);
+  }
+
+  /** After a split, the store also has workflows of the other half, which {@code isOwn} hides. */
+  public Workflows(Store store, Predicate<String> isOwn) {
+    this.isOwn = isOwn;
     this.store = store;
     this.histories = new HistorySegments(store);
     this.sleepers = new Sleepers(store);
     this.startIndex = new StartIndex(store);
-    this.callQueue = new CallQueue(store);
+    this.callQueue = new CallQueue(store, isOwn);
   }
 
   public CallQueue callQueue() {
     return callQueue;
   }
 
+  public static byte[] firstRecord() {
+    return Table.RECORDS.first();
+  }
+
+  public static byte[] endOfRecords() {
+    return Table.RECORDS.end();
+  }
+
+  public static String idOfRecord(byte[] key) {
+    return Table.workflowOf(key);
+  }
+
+  public boolean isOwn(String id) {
+    return isOwn.test(id);
+  }
+
   public @Nullable Workflow find(String id) {
+    return isOwn(id) ? findStored(id) : null;
+  }
+
+  /** Deletes all traces of a workflow that a split has given to another home. */
+  public void discard(String id) {
+    var workflow = findStored(id);
+    if (workflow == null) {
+      return;
+    }
+    if (workflow.isArchived()) {
+      deleteArchived(id, StartIndex.locatorOf(workflow.status()));
+      return;
+    }
+    if (!workflow.hasEnded()) {
+      sleepers.countRunning(-1);
+    }
+    if (workflow.blocked() != null) {
+      sleepers.setWait(id, 0, null);
+    }
+    sleepers.moveDue(id, workflow.storedAgenda, null);
+    store.delete(Table.AGENDAS.key(id));
+    workflow.calls().leaveQueue();
+    workflow.purge();
+    delete(workflow);
+  }
+
+  private @Nullable Workflow findStored(String id) {
     var workflow = inMemory.get(id);
     if (workflow == null) {
       var stored = store.get(Table.RECORDS.key(id));

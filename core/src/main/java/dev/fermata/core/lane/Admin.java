@@ -10,6 +10,7 @@ import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.ControlRequest;
@@ -31,7 +32,6 @@ public final class Admin {
   /** A program that every node can now run. */
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
 
-  private static final int MOST_SHARDS = 1_024;
   private static final int MOST_JAR_BYTES = 32 << 20;
   private static final long DRAIN_DEADLINE_MILLIS = 10_000;
   private static final long BACKUP_DEADLINE_MILLIS = 10_000;
@@ -66,8 +66,8 @@ public final class Admin {
       int replicas,
       @Nullable Origin origin,
       Consumer<Outcome<String>> then) {
-    if (shards < 1 || shards > MOST_SHARDS) {
-      then.accept(invalid("a cluster has 1 to " + MOST_SHARDS + " shards"));
+    if (shards < 1 || shards > ShardMap.MAX_SHARDS) {
+      then.accept(invalid("a cluster has 1 to " + ShardMap.MAX_SHARDS + " shards"));
     } else if (replicas != 1 && replicas != 3 && replicas != 5) {
       then.accept(invalid("a shard has 1, 3 or 5 replicas"));
     } else if (peers.isEmpty() || !peers.stream().allMatch(peer -> peer.contains(":"))) {
@@ -159,6 +159,20 @@ public final class Admin {
     errand.atEnd(
         Asks.control(errands.router, request, response -> errand.end(drained(node, response)))
             ::cancel);
+  }
+
+  /** Has the cluster raise its number of shards, and says how many serve so far. */
+  public void reshard(int shards, Consumer<Outcome<Integer>> then) {
+    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
+    var errand = errands.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    Consumer<ControlResponse> answered =
+        response ->
+            errand.end(
+                response.hasRefusal()
+                    ? new Outcome.Refused<>(Why.CONFLICT, response.getRefusal())
+                    : new Outcome.Done<>(Groups.shardCount(response.getView())));
+    var request = ControlRequest.newBuilder().setReshard(shards);
+    errand.atEnd(Asks.control(errands.router, request, answered)::cancel);
   }
 
   private static Outcome<Integer> drained(String node, ControlResponse response) {

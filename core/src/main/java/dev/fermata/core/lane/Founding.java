@@ -7,6 +7,7 @@ import dev.fermata.core.control.Views;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Origin;
@@ -114,7 +115,12 @@ final class Founding {
       var cluster = HexFormat.of().toHexDigits(errands.loop.random().nextLong());
       charter = Charter.of(cluster, nodes, shards, replicas);
       if (origin != null) {
-        charter = charter.toBuilder().setOrigin(origin).setRestoring(true).build();
+        charter =
+            charter.toBuilder()
+                .setOrigin(origin)
+                .setRestoring(true)
+                .setInitialShards(Math.min(origin.getInitialShards(), shards))
+                .build();
       }
       arbiter = founders.getFirst().getAskedAs();
       send(arbiter, charter);
@@ -133,7 +139,8 @@ final class Founding {
               .formatted(founded.getCluster()));
       return;
     }
-    if (Groups.shardCount(founded) != shards || founded.getReplicasPerShard() != replicas) {
+    if ((Groups.shardCount(founded) != shards && ShardMap.of(founded).initial() != shards)
+        || founded.getReplicasPerShard() != replicas) {
       refuse(
           Why.CONFLICT,
           "cluster %s is already founded, with %d shards of %d replicas"

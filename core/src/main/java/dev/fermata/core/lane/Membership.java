@@ -133,6 +133,7 @@ final class Membership {
         Heartbeat.newBuilder()
             .setNode(commons.settings().self().toBuilder().setWarming(commons.isWarming()))
             .addAllMeasurements(measurements)
+            .setStart(commons.self().getStart())
             .setVersion(commons.view().getVersion());
     Asks.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);
   }

@@ -80,7 +80,11 @@ final class Residents {
     for (int group : mine) {
       if (belongsHere(group) && !residents.containsKey(group)) {
         var info = view.getGroups(group);
-        open(group, info.getFoundersList(), founding && Views.isAsFounded(info));
+        boolean foundsNewShard =
+            info.containsFoundingStarts(self)
+                && info.getFoundingStartsOrThrow(self) == commons.self().getStart();
+        open(
+            group, info.getFoundersList(), foundsNewShard || (founding && Views.isAsFounded(info)));
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.fermata.core.program;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.Chunk;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.Request;
@@ -25,7 +26,7 @@ public final class Jars {
 
   /** The groups that keep a program: several, so that one dead shard stops no other's workflows. */
   static List<Integer> keepers(ByteString hash, View view) {
-    int shards = Groups.shardCount(view);
+    int shards = ShardMap.of(view).initial();
     int first = Groups.shardOf(name(hash), shards);
     return IntStream.range(0, Math.min(COPIES, shards))
         .mapToObj(copy -> Groups.ofShard((first + copy) % shards))

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** A request on its way. It is sent again until it is answered or cancelled. */
 public final class Asking {
   final long id;
-  final int group;
   final Request request;
   final long holdMillis;
   final Consumer<Response> answered;
   private final Router router;
+
+  /** Changes if a split moves the key that it is about. */
+  int group;
 
   /** Where it was last sent, unless it was turned away there. */
   @Nullable String node;

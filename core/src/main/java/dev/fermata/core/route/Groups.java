@@ -23,11 +23,17 @@ public final class Groups {
     return group == CONTROL ? "control group" : "shard " + shardOfGroup(group);
   }
 
+  /** The shards that own keys. */
   public static int shardCount(View view) {
+    return shardGroupCount(view) - view.getPendingShards();
+  }
+
+  /** Those, and the ones that resharding has yet to give any. */
+  public static int shardGroupCount(View view) {
     return view.getGroupsCount() - 1;
   }
 
-  /** The shard of a channel's key, or the home of a workflow's id. */
+  /** The shard of a key or an id in a cluster that was never resharded. See {@link ShardMap}. */
   public static int shardOf(String keyOrId, int shards) {
     return (int) Long.remainderUnsigned(hash(keyOrId), shards);
   }

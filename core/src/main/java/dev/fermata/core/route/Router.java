@@ -71,6 +71,7 @@ public final class Router {
   private final Map<Integer, Set<Asking>> stranded = new LinkedHashMap<>();
 
   private Consumer<Packet> inLane = _ -> {};
+  private int shardsHeardOf;
   private long nextId;
   private long ticks;
 
@@ -123,7 +124,14 @@ public final class Router {
   }
 
   public int shardOf(String keyOrId) {
-    return Groups.shardOf(keyOrId, Groups.shardCount(view()));
+    return shardMap().shardOf(keyOrId);
+  }
+
+  /** The latest map that this lane knows of. A shard tells of its split before the view does. */
+  public ShardMap shardMap() {
+    var map = ShardMap.of(view());
+    int heardOf = Math.min(shardsHeardOf, Groups.shardGroupCount(view()));
+    return heardOf > map.count() ? map.withCount(heardOf) : map;
   }
 
   /** Says where packets go that this lane sends to itself and that are not the router's own. */
@@ -416,11 +424,33 @@ public final class Router {
     }
     cancel(ask);
     leaders.learn(ask.group, node);
+    if (packet.getResponse().getShards() > 0 && followsSplit(ask, packet.getResponse())) {
+      return;
+    }
     try {
       ask.answered.accept(packet.getResponse());
     } catch (DamagedStoreException damage) {
       damage.stopMachine();
     }
+  }
+
+  /** Sends a request on to the shard that now owns its key, if it has just one. */
+  private boolean followsSplit(Asking ask, Response refusal) {
+    shardsHeardOf = Math.max(shardsHeardOf, refusal.getShards());
+    var key = RoutingKeys.of(ask.request);
+    if (key == null) {
+      return false;
+    }
+    int group = Groups.ofShard(shardOf(key));
+    asking.put(ask.id, ask);
+    if (group == ask.group) {
+      strand(ask); // The view lacks the new shard, so try again in a while.
+    } else {
+      ask.group = group;
+      ask.redirects = 0;
+      dispatch(ask);
+    }
+    return true;
   }
 
   private void onRedirect(String node, Packet packet) {

@@ -18,8 +18,12 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.program.Shelf;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.CopyProgress;
+import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.SplitCommand;
 import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.Space;
 import org.jspecify.annotations.Nullable;
@@ -53,11 +57,14 @@ public final class Shard implements Machine<Command, Object> {
   final Settings settings;
   final ShardClock clock;
   final Shelf shelf;
-  final Store store;
+  final ObservedStore store;
+  private final CopyTarget copyTarget;
   final Images images;
   final Restoration restoration;
 
-  /** These two are built again while a backup is being loaded beneath them. */
+  /** These three are built again when a backup or a copy has been loaded beneath them. */
+  OwnedKeys owned;
+
   Space space;
 
   Home home;
@@ -83,12 +90,19 @@ public final class Shard implements Machine<Command, Object> {
     this.positions = positions;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);
-    this.store = store;
+    this.store = new ObservedStore(store);
+    this.copyTarget = new CopyTarget(store);
     this.images = images;
-    this.space = new Space(store);
-    this.home = new Home(store);
-    this.shelf = new Shelf(store);
+    this.shelf = new Shelf(this.store);
     this.restoration = new Restoration(store);
+    load();
+  }
+
+  private void load() {
+    var source = copyTarget.isLoading() ? CopyTarget.EMPTY : store;
+    owned = new OwnedKeys(source, number);
+    space = new Space(source);
+    home = new Home(source, owned::ownsStored);
   }
 
   @Override
@@ -114,6 +128,7 @@ public final class Shard implements Machine<Command, Object> {
         restoration.load(command.getRestore(), home::restored, this::restore);
         yield NOTHING;
       }
+      case SPLIT -> split(command.getSplit());
       case WRITE_MODE -> {
         store.put(WRITE_MODE, command.getWriteMode().toByteArray());
         yield NOTHING;
@@ -136,6 +151,35 @@ public final class Shard implements Machine<Command, Object> {
         : Stored.parse(WriteMode.parser(), stored);
   }
 
+  private Object split(SplitCommand command) {
+    switch (command.getKindCase()) {
+      case COPY -> {
+        return owned.shards() > 0 ? CopyProgress.getDefaultInstance() : copy(command.getCopy());
+      }
+      case SPLIT -> {
+        invariant(
+            !home.hasAttempts() && space.holds() == 0, "shard %s splits in mid-commit", number);
+        save(); // The sweep looks only in the store.
+        owned.split(command.getSplit());
+      }
+      case SWEEP -> Sweeper.apply(command.getSweep(), this);
+      case KIND_NOT_SET -> {}
+    }
+    return NOTHING;
+  }
+
+  private CopyProgress copy(CopyStep step) {
+    if (!step.hasActivate()) {
+      return copyTarget.apply(step);
+    }
+    invariant(copyTarget.isLoading(), "shard %s is activated without a copy", number);
+    copyTarget.finish();
+    clock.advanceTo(step.getShardTime());
+    load();
+    owned.split(step.getActivate());
+    return CopyProgress.getDefaultInstance();
+  }
+
   /** The piece's entries, if it has any, are in the store by now. */
   private void restore(Piece piece) {
     clock.advanceTo(piece.getTime());
@@ -143,8 +187,7 @@ public final class Shard implements Machine<Command, Object> {
       return;
     }
     save();
-    space = new Space(store);
-    home = new Home(store);
+    load();
     piece
         .getCommandsList()
         .forEach(it -> execute(Stored.parse(Command.parser(), it.toByteArray())));
@@ -168,20 +211,22 @@ public final class Shard implements Machine<Command, Object> {
 
   @Override
   public void lead(long term) {
+    Runnable open =
+        () -> {
+          follow();
+          lead(term);
+        };
     if (router.view().getRestoring()) {
-      Runnable open =
-          () -> {
-            follow();
-            lead(term);
-          };
       var restorer = new Restorer(restoration, log, router, loop, open);
       stepDown = restorer::close;
       router.host(Groups.ofShard(number), restorer);
+    } else if (number >= ShardMap.of(router.view()).initial() && owned.shards() == 0) {
+      stepDown = () -> {};
+      router.host(Groups.ofShard(number), new NewShardLeader(this, open));
     } else {
-      var leader = new ShardLeader(this, term);
-      stepDown = leader::close;
-      leader.open();
-      router.host(Groups.ofShard(number), leader);
+      var splitter = new Splitter(this, term);
+      stepDown = splitter::close;
+      splitter.open();
     }
   }
 

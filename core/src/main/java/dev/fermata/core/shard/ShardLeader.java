@@ -27,6 +27,7 @@ final class ShardLeader implements Server {
   private final HomeLeader home;
   private final ShelfLeader shelf;
   private final BackupLeader backup;
+  private final Sweeper sweeper;
   private final ShardAdmission admission;
   private final WriteGate gate;
   private final Loop.Timer ticker;
@@ -53,6 +54,7 @@ final class ShardLeader implements Server {
             shard.positions);
     backup =
         new BackupLeader(shard.number, shard.images, new Sitter(shard, term, space), shard.loop);
+    sweeper = new Sweeper(shard, term);
     admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
     gate = new WriteGate(shard, term, admission);
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
@@ -62,6 +64,7 @@ final class ShardLeader implements Server {
   void open() {
     gate.open();
     home.open();
+    sweeper.resume();
   }
 
   @Override
@@ -87,8 +90,12 @@ final class ShardLeader implements Server {
       case BACKUP ->
           backup.serve(request.getBackup(), r -> reply.accept(response.setBackup(r).build()));
       case CENSUS -> reply.accept(response.setCensus(census()).build());
-      case CONTROL, KIND_NOT_SET -> reply.accept(response.build());
+      case CONTROL, COPY, KIND_NOT_SET -> reply.accept(response.build());
     }
+  }
+
+  boolean hasSettledItsAttempts() {
+    return home.hasSettledItsAttempts();
   }
 
   void close() {
@@ -99,6 +106,7 @@ final class ShardLeader implements Server {
     home.close();
     space.close();
     backup.close();
+    sweeper.close();
   }
 
   private Census census() {

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.ProgramCommand;
 import dev.fermata.core.schema.SpaceCommand;
+import dev.fermata.core.schema.SplitCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.leader.SpaceLeader;
@@ -57,6 +58,10 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
     propose(Command.newBuilder().setProgram(command), _ -> applied.run());
   }
 
+  void propose(SplitCommand command, Runnable applied) {
+    propose(Command.newBuilder().setSplit(command), _ -> applied.run());
+  }
+
   private void propose(Command.Builder command, Consumer<Object> applied) {
     sendUnhurried();
     send(command, applied);
@@ -87,13 +92,25 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
       return;
     }
     lastStamp = now();
-    log.propose(command.setTime(lastStamp).build(), applied);
+    // A split ends this object while the Raft term, and so its proposals, go on.
+    log.propose(
+        command.setTime(lastStamp).build(),
+        result -> {
+          if (!over) {
+            applied.accept(result);
+          }
+        });
   }
 
   @Override
   public void confirm(Runnable confirmed) {
     if (!over) {
-      log.confirm(confirmed);
+      log.confirm(
+          () -> {
+            if (!over) {
+              confirmed.run();
+            }
+          });
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.fermata.core.snapshot;
 
-import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Outcome;
@@ -39,19 +38,6 @@ final class Paging {
   /** A read of less holds little more than its request does, and never ends for lack of memory. */
   private static final int SMALL_BYTES = 4 << 10;
 
-  private static final class Leg {
-    final int query;
-    final int shard;
-    ByteString after;
-    @Nullable Page answer;
-
-    Leg(int query, int shard, ByteString after) {
-      this.query = query;
-      this.shard = shard;
-      this.after = after;
-    }
-  }
-
   private final Shards shards;
   private final Loop loop;
   private final Sequencer sequencer;
@@ -69,6 +55,10 @@ final class Paging {
   private boolean isContinued;
   private boolean isFinished;
   private long searchingSince;
+
+  /** The number of shards when the first page of the read began. */
+  private int firstMapShards;
+
   private int room;
   private int bytes;
 
@@ -110,12 +100,16 @@ final class Paging {
           if (shards.count() < 1) {
             giveUp();
           } else if (cursor == null) {
+            firstMapShards = shards.count();
             begin(now, firstLegOf(0));
           } else if (isPossible(cursor, now)) {
             isContinued = true;
+            firstMapShards = cursor.getShards();
             begin(
                 cursor.getPosition(),
-                new Leg(cursor.getQuery(), cursor.getShard(), cursor.getAfter()));
+                new Leg(cursor.getQuery(), cursor.getShard(), cursor.getPartsList()));
+          } else if (isFromNewerMap(cursor)) {
+            giveUp();
           } else {
             finish(new Outcome.Refused<>(Outcome.Why.INVALID, Cursors.NOT_OURS));
           }
@@ -124,8 +118,18 @@ final class Paging {
 
   private boolean isPossible(ReadCursor cursor, Position now) {
     return SerialOrder.isBefore(cursor.getPosition(), now)
-        && cursor.getShard() >= 0
-        && cursor.getShard() < shards.count();
+        && isShard(cursor.getShard(), cursor.getShards())
+        && cursor.getPartsCount() > 0
+        && cursor.getPartsList().stream().allMatch(it -> isShard(it.getShard(), it.getShards()));
+  }
+
+  private boolean isShard(int shard, int of) {
+    return shard >= 0 && shard < of && of >= shards.map().initial() && of <= shards.count();
+  }
+
+  /** Another node may have heard of a split before this one. */
+  private boolean isFromNewerMap(ReadCursor cursor) {
+    return cursor.getPartsList().stream().anyMatch(part -> part.getShards() > shards.count());
   }
 
   private void begin(Position at, @Nullable Leg first) {
@@ -143,6 +147,7 @@ final class Paging {
 
   private void askMoreLegs() {
     while (unasked != null && asked.size() < LEGS_AT_ONCE) {
+      var _ = followsSplit(unasked);
       asked.add(unasked);
       unasked = following(unasked);
     }
@@ -154,16 +159,24 @@ final class Paging {
 
   /** With no room left it still asks for one row, to learn whether there is a next page. */
   private void ask(Leg leg, int rows) {
+    if (followsSplit(leg)) {
+      // The legs that follow it are now others.
+      shards.cancelAll();
+      unasked = asked.peek();
+      asked.clear();
+      askMoreLegs();
+      return;
+    }
     leg.answer = null;
     var read =
         Read.newBuilder()
             .setPosition(position)
             .setQuery(queries.get(leg.query))
             .setLimit(Math.max(rows, 1))
-            .setAfter(leg.after);
+            .setAfter(leg.range.getAfter());
     var request = SpaceRequest.newBuilder().setRead(read);
     shards.ask(
-        leg.shard,
+        shardOf(leg),
         request,
         Math.max(1, deadlineMillis - loop.millis()),
         response -> onPage(leg, response.getPage()),
@@ -207,7 +220,7 @@ final class Paging {
       }
       keep(leg, page);
       if (!page.getNext().isEmpty()) {
-        leg.after = page.getNext();
+        leg.goOnAfter(page.getNext());
         askAgainOrEnd(leg);
         return;
       }
@@ -248,25 +261,35 @@ final class Paging {
         ReadCursor.newBuilder()
             .setPosition(position)
             .setQuery(leg.query)
-            .setShard(leg.shard)
-            .setAfter(leg.after);
+            .setShard(leg.firstMapShard)
+            .setShards(firstMapShards)
+            .addParts(leg.range)
+            .addAllParts(leg.laterParts);
     succeed(Cursors.text(cursor.build(), queries));
   }
 
+  private boolean followsSplit(Leg leg) {
+    return queries.get(leg.query).getEveryKey() && leg.follow(shards.map());
+  }
+
+  private int shardOf(Leg leg) {
+    var query = queries.get(leg.query);
+    return query.getEveryKey() ? leg.range.getShard() : shards.of(query.getPattern());
+  }
+
   private @Nullable Leg following(Leg leg) {
-    boolean hasMore = queries.get(leg.query).getEveryKey() && leg.shard + 1 < shards.count();
+    if (!leg.laterParts.isEmpty()) {
+      return new Leg(leg.query, leg.firstMapShard, leg.laterParts);
+    }
+    boolean hasMore =
+        queries.get(leg.query).getEveryKey() && leg.firstMapShard + 1 < firstMapShards;
     return hasMore
-        ? new Leg(leg.query, leg.shard + 1, ByteString.EMPTY)
+        ? Leg.whole(leg.query, leg.firstMapShard + 1, firstMapShards)
         : firstLegOf(leg.query + 1);
   }
 
   private @Nullable Leg firstLegOf(int index) {
-    if (index == queries.size()) {
-      return null;
-    }
-    var query = queries.get(index);
-    return new Leg(
-        index, query.getEveryKey() ? 0 : shards.of(query.getPattern()), ByteString.EMPTY);
+    return index == queries.size() ? null : Leg.whole(index, 0, firstMapShards);
   }
 
   private void succeed(@Nullable String next) {
@@ -285,7 +308,7 @@ final class Paging {
   private boolean isCutOff() {
     return awaitsPosition
         ? shards.isCutOffFromSequencer()
-        : asked.stream().anyMatch(leg -> leg.answer == null && shards.isCutOffFrom(leg.shard));
+        : asked.stream().anyMatch(leg -> leg.answer == null && shards.isCutOffFrom(shardOf(leg)));
   }
 
   private void giveUp() {

@@ -3,6 +3,7 @@ package dev.fermata.core.snapshot;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
@@ -30,7 +31,11 @@ final class Shards {
 
   /** Less than 1 until the node has joined its cluster. */
   int count() {
-    return Groups.shardCount(router.view());
+    return map().count();
+  }
+
+  ShardMap map() {
+    return router.shardMap();
   }
 
   int of(Pattern pattern) {
@@ -66,7 +71,12 @@ final class Shards {
             answered.accept(answer);
           }
         };
-    var whole = Request.newBuilder().setSpace(request).setTimeoutMillis(timeoutMillis).build();
+    var whole =
+        Request.newBuilder()
+            .setSpace(request)
+            .setTimeoutMillis(timeoutMillis)
+            .setShards(request.getRead().getQuery().getEveryKey() ? count() : 0)
+            .build();
     var asking =
         router.ask(Groups.ofShard(shard), whole, response -> onAnswer.accept(response.getSpace()));
     cancellations.put(number, asking::cancel);

@@ -78,6 +78,12 @@ class StoredFormTest {
       assertThat(restless.history(ID)).as("seed %d", seed).isEqualTo(calm.history(ID));
       assertThat(restless.contents()).as("seed %d", seed).isEqualTo(calm.contents());
 
+      calm.restart();
+      calm.home.discard(ID);
+      assertThat(calm.contents().stream().filter(entry -> !entry.matches("5[ab].*")))
+          .as("a split leaves only the batches that retention will purge, seed %d", seed)
+          .isEmpty();
+
       var purge = Purge.newBuilder().setJournalsBefore(9_000).setOutcomesBefore(9_000);
       restless.home.apply(HomeCommand.newBuilder().setCancel(ID).build(), 200);
       restless.restart();

@@ -14,6 +14,7 @@ import dev.fermata.core.backup.Backups;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.route.Outcome;
+import dev.fermata.core.route.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
@@ -27,7 +28,6 @@ import java.util.function.Function;
 final class AdminRoutes {
   private static final int MOST_JAR_BYTES = 32 << 20;
   private static final int MOST_PIECE_BYTES = 16 << 20;
-  private static final int MOST_SHARDS = 1_024;
   private static final int MOST_REPLICAS = 5;
 
   private final Admin admin;
@@ -44,6 +44,7 @@ final class AdminRoutes {
         new Route(ADMIN, POST, "/v1/admin/founding", this::found),
         new Route(ADMIN, POST, "/v1/admin/programs", MOST_JAR_BYTES, this::deploy),
         new Route(ADMIN, POST, "/v1/admin/backups", MOST_PIECE_BYTES, this::backup),
+        new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
         new Route(ADMIN, PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
         new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
         new Route(ADMIN, PUT, "/v1/admin/read-only", exchange -> setReadOnly(exchange, true)),
@@ -75,7 +76,7 @@ final class AdminRoutes {
     var peers = form.items("peers").stream().map(peer -> Address.parse(Form.text("peers", peer)));
     admin.found(
         peers.map(Address::toString).toList(),
-        form.count("shards", 8, MOST_SHARDS),
+        form.count("shards", 8, ShardMap.MAX_SHARDS),
         form.count("replicas", 3, MOST_REPLICAS),
         form.has("origin") ? Backups.parse(form.text("origin")) : null,
         answering(exchange, id -> json -> json.writeStringField("id", id)));
@@ -134,6 +135,13 @@ final class AdminRoutes {
   private void setReadOnly(Exchange exchange, boolean readOnly) {
     admin.setReadOnly(
         readOnly, answering(exchange, now -> json -> json.writeBooleanField("readOnly", now)));
+  }
+
+  private void reshard(Exchange exchange) {
+    var form = Form.ofBody(exchange.body(), List.of("shards"));
+    admin.reshard(
+        form.count("shards", 1, ShardMap.MAX_SHARDS),
+        answering(exchange, serving -> json -> json.writeNumberField("serving", serving)));
   }
 
   private void vouch(Exchange exchange) {

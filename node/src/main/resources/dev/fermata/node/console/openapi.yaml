@@ -499,6 +499,32 @@ paths:
             application/x-protobuf: {}
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/shards:
+    put:
+      operationId: reshard
+      summary: Begin to raise the number of shards
+      description: The cluster goes on by itself. `/v1/cluster` lists the shards that serve so far.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shards]
+              properties:
+                shards: { type: integer, minimum: 1, maximum: 1024 }
+      responses:
+        '200':
+          description: How many shards serve so far.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [serving]
+                properties:
+                  serving: { type: integer }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/drains/{node}:
     parameters:
       - { name: node, in: path, required: true, schema: { type: string } }

@@ -53,10 +53,15 @@ final class Crowd {
     return this;
   }
 
+  /** Later approvals are given at once. Those that are held stay so. */
+  void holdNoMore() {
+    rig.stubs().behave(Service.APPROVER, Behaviour.PROMPT.by(Delivery.CALLBACK));
+  }
+
   /** Releases all held answers, holds no more approvals, and returns the time just before. */
   long release() {
     long now = rig.now();
-    rig.stubs().behave(Service.APPROVER, Behaviour.PROMPT.by(Delivery.CALLBACK));
+    holdNoMore();
     rig.stubs().release(_ -> true);
     return now;
   }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,10 @@ final class FaultRun implements AutoCloseable {
   private @Nullable History history;
 
   FaultRun(Setup setup, Load load) throws IOException {
+    this(setup, load, (_, _) -> {});
+  }
+
+  FaultRun(Setup setup, Load load, BiConsumer<Rig, Market> beforeTrading) throws IOException {
     rig = Rig.start(setup, Example.TIDEWELL);
     for (int node = 0; node < rig.urls().size(); node++) {
       int index = node;
@@ -49,6 +54,7 @@ final class FaultRun implements AutoCloseable {
     }
     load.traffic().tune(rig.stubs());
     market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
+    beforeTrading.accept(rig, market);
     calm = load.window(rig.now());
     trading = market.trade(load.rate(), new Window(rig.now(), Long.MAX_VALUE));
     Thread.ofPlatform().daemon().name("leaders").start(this::watchLeaders);

@@ -22,6 +22,7 @@ public final class Scenarios implements Iterable<String> {
               entry("sleepers", new Sleepers()),
               entry("migration", new Migration()),
               entry("takeover", new Takeover()),
+              entry("reshard", new Reshard()),
               entry("death-at-peak", new DeathAtPeak()),
               entry("sick-node", new SickNode()),
               entry("pauses", new Pauses()),

@@ -38,7 +38,7 @@ final class Inquest {
       }
       world.runUntil(() -> false, ROUND_MILLIS);
     }
-    for (int group = 0; group <= fleet.shape.shards() && !world.hasFailed(); group++) {
+    for (int group = 0; group <= fleet.shape.finalShards() && !world.hasFailed(); group++) {
       compareReplicas(group);
     }
   }
@@ -77,7 +77,7 @@ final class Inquest {
     left.addAll(troubles());
     for (var computer : fleet.all()) {
       for (var lane : computer.lanes()) {
-        for (int shard = 0; shard < fleet.shape.shards(); shard++) {
+        for (int shard = 0; shard < fleet.shape.finalShards(); shard++) {
           int open = lane.router().openRequests(Groups.ofShard(shard));
           if (open > 0) {
             left.add("%s has %d requests open with shard %d".formatted(computer, open, shard));

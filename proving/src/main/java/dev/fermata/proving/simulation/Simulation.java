@@ -1,5 +1,6 @@
 package dev.fermata.proving.simulation;
 
+import dev.fermata.core.route.Outcome;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.proving.checker.Checker;
 import dev.fermata.proving.checker.Limits;
@@ -16,6 +17,7 @@ import dev.fermata.proving.simulation.world.Computer;
 import dev.fermata.proving.simulation.world.Dice;
 import dev.fermata.proving.simulation.world.Fleet;
 import dev.fermata.proving.simulation.world.LogWatch;
+import dev.fermata.proving.simulation.world.Path;
 import dev.fermata.proving.simulation.world.Shape;
 import dev.fermata.proving.simulation.world.World;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long PATIENCE_MILLIS = 180_000;
   private static final int LEAST_COMMITS = 15;
+  private static final int RESHARD_POLL_MILLIS = 500;
   private static final int WAITS_SHOWN = 8;
 
   private final World world;
@@ -126,7 +129,25 @@ public final class Simulation {
     if (fleet.shape.theme() == Shape.Theme.BACKUP) {
       backup.backUpAfter(dice.between(0, millis));
     }
+    if (fleet.shape.theme() == Shape.Theme.RESHARDING) {
+      clients.later("the resharding", dice.between(0, millis / 2), this::reshard);
+    }
     weather(storm, millis);
+  }
+
+  /** Asks until it is done. It is refused while too few nodes are up. */
+  private void reshard() {
+    int shards = fleet.shape.finalShards();
+    clients.<Integer>insist(
+        "the resharding",
+        (lane, then) -> lane.admin().reshard(shards, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Integer>(var serving) && serving == shards) {
+            world.reach(Path.RESHARDED);
+          } else {
+            clients.later("the resharding", RESHARD_POLL_MILLIS, this::reshard);
+          }
+        });
   }
 
   private void weather(Storm storm, int millis) {

@@ -40,6 +40,18 @@ public final class Tables {
 
   private Tables() {}
 
+  /** The end of the tables, from {@link #CHANNELS} on, whose keys begin with a channel. */
+  public static byte[] endOfChannels() {
+    return INDEXES.end();
+  }
+
+  /** The channel's key in an entry of one of those tables. */
+  public static String channelKeyOf(byte[] entry) {
+    var parts = CHANNELS.rest(entry);
+    var _ = parts.text();
+    return parts.text();
+  }
+
   static Key within(Key table, ChannelId channel) {
     return table.and(channel.getName()).and(channel.getKey());
   }

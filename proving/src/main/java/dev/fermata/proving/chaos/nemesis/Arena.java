@@ -145,9 +145,17 @@ final class Arena {
 
   /** The body of one node's answer, if that is a 200. */
   Optional<String> ask(String node, String method, String path) {
+    return ask(node, method, path, "");
+  }
+
+  Optional<String> ask(String node, String method, String path, String body) {
     var request =
         HttpRequest.newBuilder(URI.create(cluster.member(node).http() + path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
+            .method(
+                method,
+                body.isEmpty()
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofString(body))
             .timeout(ANSWER_TIME);
     var token = scene.rig().credentials().token();
     if (token != null) {

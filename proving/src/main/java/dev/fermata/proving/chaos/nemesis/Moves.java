@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Strikes that make replicas move. Each says what it did. */
 final class Moves {
+  private static final int NEW_SHARDS = 3;
+
   private Moves() {}
 
   /** A leader dies while replicas are on their way to the newcomer. */
@@ -50,6 +52,22 @@ final class Moves {
     arena.cluster.restart(target.node());
     arena.require(target + " to get a replica", () -> holdsReplicas(arena, target.node()));
     return "kill " + target + " until its replicas are rebuilt elsewhere";
+  }
+
+  static String reshard(Arena arena) {
+    var target = Target.in(arena);
+    var other = arena.any(arena.nodesBut(List.of(target.node())));
+    int before = arena.await(other + " to answer", () -> arena.layoutSeenBy(other)).shards().size();
+    int shards = before + NEW_SHARDS;
+    var body = "{\"shards\": " + shards + "}";
+    arena.require(
+        "resharding to begin", () -> arena.ask(other, "PUT", "/v1/admin/shards", body).isPresent());
+    arena.cluster.kill(target.node());
+    arena.require(
+        shards + " shards to serve",
+        () -> arena.layoutSeenBy(other).filter(it -> it.shards().size() == shards).isPresent());
+    arena.cluster.restart(target.node());
+    return "reshard from %d to %d, and kill %s as that begins".formatted(before, shards, target);
   }
 
   /** Replicas can leave a node only if there is another for them to go to. */

@@ -27,7 +27,8 @@ public enum Strike {
   OLD_TRAP(FREEZE, Need.FIREWALL, Disks::trapWithOldDisk),
   ADD(CRASH, Need.NOTHING, Moves::add),
   DRAIN(CRASH, Need.NOTHING, Moves::drain),
-  OUTSTAY(CRASH, Need.NOTHING, Moves::outstay);
+  OUTSTAY(CRASH, Need.NOTHING, Moves::outstay),
+  RESHARD(CRASH, Need.NOTHING, Moves::reshard);
 
   enum Need {
     NOTHING,

@@ -2,7 +2,6 @@ package dev.fermata.proving.simulation.load;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.lane.Admin;
-import dev.fermata.core.route.Groups;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Histories;
@@ -90,7 +89,10 @@ public final class Clientele {
     deploy(TRIALS, Map.of("oracle", "http://oracle"));
     repairs.open();
     for (var key : catalogue.keys) {
-      world.record(new Event.Placement(false, key, Groups.shardOf(key, fleet.shape.shards())));
+      fleet
+          .shape
+          .fixedShardOf(key)
+          .ifPresent(shard -> world.record(new Event.Placement(false, key, shard)));
     }
     place(catalogue.opening());
   }

@@ -1,7 +1,6 @@
 package dev.fermata.proving.simulation.load;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.route.Groups;
 import dev.fermata.core.route.Outcome;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Paused;
@@ -58,8 +57,10 @@ final class Order {
     this.submission = submission;
     this.ended = ended;
     world.record(submission);
-    world.record(
-        new Event.Placement(true, submission.workflow(), Groups.shardOf(id, fleet.shape.shards())));
+    fleet
+        .shape
+        .fixedShardOf(id)
+        .ifPresent(shard -> world.record(new Event.Placement(true, submission.workflow(), shard)));
   }
 
   /** Submits it, for the first time or again, and follows it to its end. */

@@ -28,7 +28,7 @@ final class Crashes {
   }
 
   static boolean outage(Blow blow) {
-    int group = blow.dice.between(0, blow.fleet.shape.shards());
+    int group = blow.dice.between(0, blow.fleet.lastGroup());
     var replicas = blow.dice.shuffled(blow.fleet.replicasOf(group));
     return stop(blow, replicas.subList(0, replicas.size() / 2 + 1), Computer::crash);
   }
@@ -62,7 +62,7 @@ final class Crashes {
 
   /** It counts time in its own ticks, so it wakes sure of its office for one more timeout. */
   static boolean zombie(Blow blow) {
-    int group = blow.dice.between(0, blow.fleet.shape.shards());
+    int group = blow.dice.between(0, blow.fleet.lastGroup());
     var leaders = blow.fleet.leadersOf(group);
     if (leaders.isEmpty()) {
       return false;

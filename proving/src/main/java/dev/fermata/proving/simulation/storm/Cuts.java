@@ -66,7 +66,7 @@ final class Cuts {
   }
 
   static boolean mutiny(Blow blow) {
-    int group = blow.dice.between(0, blow.fleet.shape.shards());
+    int group = blow.dice.between(0, blow.fleet.lastGroup());
     var leaders = blow.fleet.leadersOf(group);
     return !leaders.isEmpty() && cut(blow, replication(leaders.getFirst(), group));
   }

@@ -132,7 +132,7 @@ final class Disks {
 
   /** Entries commit on a bare majority, of which all but the leader then forget them. */
   boolean trap(Blow blow) {
-    int group = blow.dice.between(0, fleet.shape.shards());
+    int group = blow.dice.between(0, fleet.lastGroup());
     var leaders = fleet.leadersOf(group);
     var followers = blow.dice.shuffled(fleet.replicasOf(group));
     followers.removeIf(follower -> leaders.contains(follower) || follower.isRetired());

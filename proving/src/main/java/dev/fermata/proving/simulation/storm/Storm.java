@@ -111,7 +111,7 @@ public final class Storm {
   }
 
   private Computer aim() {
-    var leaders = fleet.leadersOf(dice.between(0, fleet.shape.shards()));
+    var leaders = fleet.leadersOf(dice.between(0, fleet.lastGroup()));
     return dice.pick(leaders.isEmpty() || dice.chance(0.4) ? fleet.all() : leaders);
   }
 

@@ -109,6 +109,11 @@ public final class Fleet {
     return all().stream().map(computer -> computer.info.getPeer()).toList();
   }
 
+  /** The highest number that a group has so far. */
+  public int lastGroup() {
+    return Math.max(shape.shards(), view().getGroupsCount() - 1);
+  }
+
   /** The newest view that any node has been seen with. */
   public View view() {
     computers.values().forEach(computer -> notice(computer.view()));

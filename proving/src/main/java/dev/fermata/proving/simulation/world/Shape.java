@@ -4,8 +4,10 @@ import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.home.Policy;
 import dev.fermata.core.lane.Settings;
 import dev.fermata.core.route.Lanes;
+import dev.fermata.core.route.ShardMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * The cluster that a run begins with.
@@ -33,12 +35,17 @@ public record Shape(
     /** Outcomes are purged as soon as their clients are done with them, and ids are used again. */
     PURGING,
     /** A backup is taken in the storm, and restored into another cluster at the end. */
-    BACKUP
+    BACKUP,
+    /** The number of shards is raised in the storm. */
+    RESHARDING
   }
 
   public static Shape draw(Dice dice) {
     int replicas = dice.pick(List.of(1, 3, 3, 3, 3, 5, 5));
-    var theme = dice.chance(0.65) ? Theme.PLAIN : dice.pick(List.of(Theme.PURGING, Theme.BACKUP));
+    var theme =
+        dice.chance(0.5)
+            ? Theme.PLAIN
+            : dice.pick(List.of(Theme.PURGING, Theme.BACKUP, Theme.RESHARDING));
     var outcomeRetention = theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(7);
     var journalRetention =
         dice.chance(0.5) || theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(1);
@@ -53,6 +60,17 @@ public record Shape(
         new Policy(journalRetention, outcomeRetention, dice.chance(0.4)),
         dice.pick(List.of(2_500L, 4_000L, 20_000L)),
         theme);
+  }
+
+  /** The number of shards at the end of the run. */
+  public int finalShards() {
+    return theme == Theme.RESHARDING ? shards + 1 + (stores + workers + mostLanes) % 4 : shards;
+  }
+
+  /** The shard of a key or an id throughout the run; empty if resharding moves it. */
+  public OptionalInt fixedShardOf(String keyOrId) {
+    int last = new ShardMap(shards, finalShards()).shardOf(keyOrId);
+    return last < shards ? OptionalInt.of(last) : OptionalInt.empty();
   }
 
   /** How many disks may be lost at a time. */

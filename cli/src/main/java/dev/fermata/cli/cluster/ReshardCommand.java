@@ -1,0 +1,57 @@
+package dev.fermata.cli.cluster;
+
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.client.Client;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "reshard",
+    description = {
+      "Raises the number of shards while the cluster works, and returns when that is done.",
+      "Ctrl-C ends only the waiting. Doubling the number keeps the shards equal in size."
+    },
+    footer = {"%nExample:", "  fermata reshard --shards 16"})
+public final class ReshardCommand implements Callable<Integer> {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+
+  record Result(int shards) {}
+
+  @Option(
+      names = "--shards",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "How many it should have.")
+  private int shards;
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (var client = cluster.connect()) {
+      reshard(client, shards);
+      output.print(new Result(shards), _ -> "The cluster has %d shards.%n".formatted(shards));
+    }
+    return 0;
+  }
+
+  /** Tells of its progress on standard error. */
+  public static void reshard(Client client, int shards) throws InterruptedException {
+    int told = 0;
+    for (int serving = client.admin().reshard(shards);
+        serving < shards;
+        serving = client.cluster().path("shards").size()) {
+      if (serving > told) {
+        Output.tell("%d of %d shards serve...", serving, shards);
+        told = serving;
+      }
+      Thread.sleep(BETWEEN_LOOKS);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.route.ShardMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control group's part in raising the number of shards: it adds all the new groups at once, on
+ * the lightest nodes. Each shard's own leader then splits it, when the view shows that it is next.
+ */
+final class Resharding {
+  private Resharding() {}
+
+  /**
+   * Returns why not, or null.
+   *
+   * @param starts the process that runs now under each node id, as far as the leader has heard
+   */
+  static @Nullable String begin(Draft draft, int shards, Map<String, Long> starts) {
+    int present = draft.groups().size() - 1;
+    if (shards < present || shards > ShardMap.MAX_SHARDS) {
+      return "The cluster has %d shards, or is on its way there. That can only be raised, up to %d."
+          .formatted(present, ShardMap.MAX_SHARDS);
+    }
+    var obstacle = draft.whyNoResharding();
+    if (shards > present && obstacle != null) {
+      return obstacle;
+    }
+    while (draft.groups().size() - 1 < shards) {
+      var founders = founders(draft, starts);
+      if (founders.size() < draft.replicasPerShard()) {
+        return "A new shard needs %d nodes that are up and take replicas, and there are %d."
+            .formatted(draft.replicasPerShard(), founders.size());
+      }
+      draft.addShard(founders);
+    }
+    return null;
+  }
+
+  private static Map<String, Long> founders(Draft draft, Map<String, Long> starts) {
+    var layout = new Layout(draft);
+    List<String> nodes = new ArrayList<>();
+    for (int i = 0; i < draft.replicasPerShard(); i++) {
+      layout.bestBeside(nodes, starts::containsKey).ifPresent(nodes::add);
+    }
+    var founders = new LinkedHashMap<String, Long>();
+    nodes.forEach(node -> founders.put(node, starts.getOrDefault(node, 0L)));
+    return founders;
+  }
+}

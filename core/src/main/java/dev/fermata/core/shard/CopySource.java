@@ -1,0 +1,159 @@
+package dev.fermata.core.shard;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.schema.CopiedEntries;
+import dev.fermata.core.schema.CopyProgress;
+import dev.fermata.core.schema.CopyStep;
+import dev.fermata.core.schema.Request;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a shard's store to a new shard while it goes on changing: pre-copy, as in the live
+ * migration of virtual machines. It scans the store once, and sends again each key that is written
+ * behind the scan. It knows nothing of what the keys mean.
+ *
+ * <p>Invariant: each key before the scan's cursor is dirty, or on its way, or equal in both stores.
+ */
+final class CopySource {
+  private static final int STEP_BYTES = 256 << 10;
+  private static final int BYTES_OF_AN_ENTRY = 64;
+
+  /** With more, the new shard is taken to be down, and the copy is given up. */
+  private static final int MAX_DIRTY_KEYS = 1 << 20;
+
+  private final Shard shard;
+  private final int child;
+  private final long copy;
+  private final Runnable caughtUp;
+  private final NavigableSet<byte[]> dirty = new TreeSet<>(Arrays::compareUnsigned);
+  private byte[] cursor = CopyTarget.FIRST_KEY;
+  private long steps;
+  private long bytes;
+  private boolean busy;
+  private boolean closed;
+  private @Nullable Asking sending;
+
+  /** Calls {@code caughtUp} each time that the new shard has all that is in the store. */
+  CopySource(Shard shard, int child, long copy, Runnable caughtUp) {
+    this.shard = shard;
+    this.child = child;
+    this.copy = copy;
+    this.caughtUp = caughtUp;
+  }
+
+  void start() {
+    shard.store.observer = this::written;
+    busy = true;
+    send(CopyStep.newBuilder().setClear(true));
+  }
+
+  /** Sends what has been written since it last caught up, and calls {@code caughtUp} again. */
+  void resume() {
+    if (!busy) {
+      busy = true;
+      sendEntries();
+    }
+  }
+
+  /** Whether it was given up, or refused by the new shard. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      shard.store.observer = null;
+      dirty.clear();
+    }
+    if (sending != null) {
+      sending.cancel();
+    }
+  }
+
+  private void written(byte[] key) {
+    if (Arrays.compareUnsigned(key, CopyTarget.FIRST_KEY) >= 0
+        && Arrays.compareUnsigned(key, cursor) < 0
+        && dirty.add(key)
+        && dirty.size() > MAX_DIRTY_KEYS) {
+      close();
+    }
+  }
+
+  private void send(CopyStep.Builder step) {
+    var request = Request.newBuilder().setCopy(step.setCopy(copy).setSequence(steps++)).build();
+    sending = shard.router.ask(Groups.ofShard(child), request, it -> onApplied(it.getCopy()));
+  }
+
+  private void onApplied(CopyProgress progress) {
+    if (progress.getCopy() != copy || progress.getSteps() != steps) {
+      close();
+    } else if (!progress.getClearFrom().isEmpty()) {
+      send(CopyStep.newBuilder().setClear(true));
+    } else if (isScanned()) {
+      sendEntries(); // The shard may be waiting for these.
+    } else {
+      shard.scheduler.slice(Flows.NONE, this::sendEntries);
+    }
+  }
+
+  private void sendEntries() {
+    if (closed) {
+      return;
+    }
+    if (isScanned() && dirty.isEmpty()) {
+      busy = false;
+      caughtUp.run();
+      return;
+    }
+    var entries = CopiedEntries.newBuilder();
+    long limit = bytes + STEP_BYTES;
+    // The scan gets half of each step, so that it ends however fast the shard is written to.
+    if (!isScanned()) {
+      scanInto(entries, limit - STEP_BYTES / 2);
+    }
+    while (!dirty.isEmpty() && bytes < limit) {
+      var key = dirty.removeFirst();
+      add(entries, key, shard.store.get(key));
+    }
+    send(CopyStep.newBuilder().setEntries(entries));
+  }
+
+  private void scanInto(CopiedEntries.Builder entries, long limit) {
+    var from = cursor;
+    cursor = CopyTarget.END_OF_KEYS;
+    shard.store.scan(
+        from,
+        CopyTarget.END_OF_KEYS,
+        (key, value) -> {
+          if (bytes >= limit) {
+            cursor = key;
+            return false;
+          }
+          add(entries, key, value);
+          return true;
+        });
+  }
+
+  private void add(CopiedEntries.Builder entries, byte[] key, byte @Nullable [] value) {
+    var entry = entries.addEntriesBuilder().setKey(ByteString.copyFrom(key));
+    if (value != null) {
+      entry.setValue(ByteString.copyFrom(value));
+    }
+    bytes += BYTES_OF_AN_ENTRY + key.length + entry.getValue().size();
+  }
+
+  private boolean isScanned() {
+    return Arrays.equals(cursor, CopyTarget.END_OF_KEYS);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.fermata.core.shard;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.schema.Ownership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated record of which keys a shard owns. A shard that has never taken part in a split
+ * has none: every map sends it the same keys.
+ */
+final class OwnedKeys {
+  private static final byte[] KEY = {0x6f};
+
+  private final Store store;
+  private final int shard;
+  private @Nullable Ownership ownership;
+
+  OwnedKeys(Store store, int shard) {
+    this.store = store;
+    this.shard = shard;
+    var bytes = store.get(KEY);
+    var stored = bytes == null ? null : Stored.parse(Ownership.parser(), bytes);
+    // A copy brings its parent's record along.
+    this.ownership = stored != null && stored.getShard() == shard ? stored : null;
+  }
+
+  /** The number of shards just after its last split, or 0 if it has had none. */
+  int shards() {
+    return ownership == null ? 0 : ownership.getShards();
+  }
+
+  boolean owns(String keyOrId) {
+    return ownership == null
+        || new ShardMap(ownership.getInitialShards(), ownership.getShards()).shardOf(keyOrId)
+            == shard;
+  }
+
+  /** Whether data that is found in the store is this shard's. Free once the sweep is over. */
+  boolean ownsStored(String keyOrId) {
+    return sweepFrom().isEmpty() || owns(keyOrId);
+  }
+
+  /** Empty if the store has none of the other half's data. */
+  ByteString sweepFrom() {
+    return ownership == null ? ByteString.EMPTY : ownership.getSweepFrom();
+  }
+
+  void split(Ownership half) {
+    write(half.toBuilder().setSweepFrom(Sweeper.FIRST_KEY));
+  }
+
+  void sweptUpTo(ByteString next) {
+    if (ownership != null) {
+      write(ownership.toBuilder().setSweepFrom(next));
+    }
+  }
+
+  private void write(Ownership.Builder next) {
+    ownership = next.build();
+    store.put(KEY, ownership.toByteArray());
+  }
+}

@@ -1,0 +1,306 @@
+package dev.fermata.core.shard;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import dev.fermata.core.control.Asks;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.route.Asking;
+import dev.fermata.core.route.Groups;
+import dev.fermata.core.route.Server;
+import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.CopyStep;
+import dev.fermata.core.schema.Ownership;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.SplitCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a shard's {@link ShardLeader} for one term, and splits the shard when it is its turn.
+ *
+ * <p>The shard is copied whole to the new one while it serves. Then it lets its open commits end,
+ * stops, sends its last writes, and logs the split. That entry is the commit point: before it a new
+ * leader copies afresh, and after it any leader activates the new shard. To everything else a split
+ * looks like a failover of both halves.
+ *
+ * <p>Invariant: at the split's entry the two stores are equal, and neither has an attempt or a
+ * hold. See journal/resharding.md.
+ */
+final class Splitter implements Server {
+  private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
+  private static final long TICK_MILLIS = 200;
+  private static final long DRAIN_POLL_MILLIS = 2;
+
+  /** For how long a shard may hold back requests before it puts its split off. */
+  private static final long MAX_PAUSE_MILLIS = 600;
+
+  /** How long it then serves before it tries again. */
+  private static final long RETRY_MILLIS = 5 * MAX_PAUSE_MILLIS;
+
+  /** Leaders and copies are numbered by the Raft term, and within it by this many bits. */
+  private static final int NUMBER_BITS = 16;
+
+  private enum Phase {
+    SERVING,
+    COPYING,
+    /** New attempts of its own workflows wait. */
+    DRAINING_ATTEMPTS,
+    /** So do prepares. */
+    DRAINING_HOLDS,
+    /** The leader is closed, and its last proposals are being applied. */
+    STOPPING,
+    SENDING_LAST_WRITES,
+    LOGGING_SPLIT,
+    /** It serves its half, and tells the new shard and then the control group. */
+    ACTIVATING
+  }
+
+  private record Waiting(Request request, Consumer<Response> reply) {}
+
+  private final Shard shard;
+  private final Loop.Timer ticker;
+  private final long lastNumber;
+  private long number;
+  private Phase phase = Phase.SERVING;
+  private List<Waiting> waiting = new ArrayList<>();
+  private @Nullable ShardLeader leader;
+  private @Nullable CopySource copy;
+  private @Nullable Asking asking;
+  private Loop.Timer pauseLimit = () -> {};
+  private ShardMap target = new ShardMap(1, 1);
+  private int openPrepares;
+  private long pausedAt;
+  private long retryAt = Long.MIN_VALUE;
+  private boolean closed;
+
+  Splitter(Shard shard, long term) {
+    this.shard = shard;
+    this.number = term << NUMBER_BITS;
+    this.lastNumber = number + (1 << NUMBER_BITS) - 1;
+    this.ticker = shard.loop.every(TICK_MILLIS, this::tick);
+  }
+
+  /** Starts a leader. Those who were waiting for the last one are sent to look for it. */
+  void open() {
+    waiting.clear();
+    openPrepares = 0;
+    leader = new ShardLeader(shard, ++number);
+    leader.open();
+    shard.router.unhost(Groups.ofShard(shard.number));
+    shard.router.host(Groups.ofShard(shard.number), new OwnershipFilter(shard.owned, this));
+    tick();
+  }
+
+  void close() {
+    closed = true;
+    ticker.cancel();
+    pauseLimit.cancel();
+    closeLeader();
+    closeCopy();
+    if (asking != null) {
+      asking.cancel();
+    }
+  }
+
+  @Override
+  public void serve(Request request, Consumer<Response> reply) {
+    if (leader == null || mustWait(request)) {
+      waiting.add(new Waiting(request, reply));
+    } else if (phase == Phase.COPYING || phase == Phase.DRAINING_ATTEMPTS) {
+      leader.serve(request, request.getSpace().hasPrepare() ? counted(reply) : reply);
+    } else {
+      leader.serve(request, reply);
+    }
+  }
+
+  private Consumer<Response> counted(Consumer<Response> reply) {
+    openPrepares++;
+    return response -> {
+      openPrepares--;
+      reply.accept(response);
+    };
+  }
+
+  private boolean mustWait(Request request) {
+    return switch (phase) {
+      case DRAINING_ATTEMPTS -> beginsAttempt(request);
+      case DRAINING_HOLDS -> beginsAttempt(request) || request.getSpace().hasPrepare();
+      default -> false;
+    };
+  }
+
+  private static boolean beginsAttempt(Request request) {
+    return request.getHome().getAppend().getPartsCount() > 0;
+  }
+
+  private void tick() {
+    var view = shard.router.view();
+    if (view.getPendingShards() == 0 || shard.loop.millis() < retryAt) {
+      return;
+    }
+    var map = ShardMap.of(view);
+    if (phase == Phase.SERVING && shard.owned.shards() > map.count()) {
+      activate(map.withCount(shard.owned.shards()));
+    } else if (phase == Phase.SERVING && map.parentOf(map.count()) == shard.number) {
+      beginCopy(map.withCount(map.count() + 1));
+    } else if (phase == Phase.COPYING && copy != null && copy.isClosed()) {
+      LOG.warn("shard {}: shard {} has not kept up with its copy", shard.number, child());
+      phase = Phase.SERVING;
+      retryAt = shard.loop.millis() + RETRY_MILLIS;
+    } else if (phase == Phase.COPYING && copy != null) {
+      copy.resume();
+    }
+  }
+
+  private void beginCopy(ShardMap next) {
+    if (hasNumbersLeft()) {
+      target = next;
+      phase = Phase.COPYING;
+      LOG.info("shard {}: copying itself to shard {}, in order to split", shard.number, child());
+      copy = new CopySource(shard, child(), ++number, this::onCaughtUp);
+      copy.start();
+    }
+  }
+
+  private void onCaughtUp() {
+    if (phase == Phase.SENDING_LAST_WRITES) {
+      logSplit();
+    } else if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft()) {
+      phase = Phase.DRAINING_ATTEMPTS;
+      pausedAt = shard.loop.millis();
+      pauseLimit = shard.loop.after(MAX_PAUSE_MILLIS, this::putOff);
+      drain();
+    }
+  }
+
+  /** Its own attempts may need holds here, so they end first. */
+  private void drain() {
+    if (closed || leader == null || !mayDrain()) {
+      return;
+    }
+    if (phase == Phase.DRAINING_ATTEMPTS && leader.hasSettledItsAttempts()) {
+      phase = Phase.DRAINING_HOLDS;
+    }
+    if (phase == Phase.DRAINING_HOLDS && openPrepares == 0 && isDrained()) {
+      phase = Phase.STOPPING;
+      pauseLimit.cancel();
+      closeLeader();
+      propose(SplitCommand.getDefaultInstance(), this::onStopped);
+    } else {
+      shard.loop.after(DRAIN_POLL_MILLIS, this::drain);
+    }
+  }
+
+  private boolean mayDrain() {
+    return phase == Phase.DRAINING_ATTEMPTS || phase == Phase.DRAINING_HOLDS;
+  }
+
+  private boolean isDrained() {
+    return !shard.home.hasAttempts() && shard.space.holds() == 0;
+  }
+
+  private void onStopped() {
+    if (copy == null || !isDrained()) {
+      putOff();
+      return;
+    }
+    phase = Phase.SENDING_LAST_WRITES;
+    long left = pausedAt + MAX_PAUSE_MILLIS - shard.loop.millis();
+    pauseLimit = shard.loop.after(Math.max(1, left), this::putOff);
+    shard.save();
+    copy.resume();
+  }
+
+  private void putOff() {
+    LOG.info("shard {}: its split is put off, since it took too long at {}", shard.number, phase);
+    phase = Phase.COPYING;
+    retryAt = shard.loop.millis() + RETRY_MILLIS;
+    if (leader == null) {
+      open();
+    } else {
+      var released = waiting;
+      waiting = new ArrayList<>();
+      released.forEach(it -> serve(it.request, it.reply));
+    }
+  }
+
+  private void logSplit() {
+    phase = Phase.LOGGING_SPLIT;
+    pauseLimit.cancel();
+    long bytes = copy == null ? 0 : copy.bytes();
+    closeCopy();
+    propose(
+        SplitCommand.newBuilder().setSplit(ownership(shard.number)).build(),
+        () -> {
+          LOG.info(
+              "shard {}: shard {} takes half of its keys, after a copy of {} KiB and a pause of {} ms",
+              shard.number,
+              child(),
+              bytes >> 10,
+              shard.loop.millis() - pausedAt);
+          activate(target);
+          open();
+        });
+  }
+
+  private void activate(ShardMap split) {
+    target = split;
+    phase = Phase.ACTIVATING;
+    if (child() == shard.number) {
+      report();
+      return;
+    }
+    invariant(target.parentOf(child()) == shard.number, "shard %s is no parent", shard.number);
+    var step =
+        CopyStep.newBuilder().setActivate(ownership(child())).setShardTime(shard.clock.applied());
+    var request = Request.newBuilder().setCopy(step).build();
+    asking = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
+  }
+
+  /** The answer brings the view in which the new shard serves. */
+  private void report() {
+    var request = ControlRequest.newBuilder().setServingShards(target.count());
+    asking = Asks.control(shard.router, request, _ -> phase = Phase.SERVING);
+  }
+
+  private void propose(SplitCommand command, Runnable applied) {
+    new Term(shard.log, shard.loop, shard.clock.lead(shard.log.quietMillis()))
+        .propose(command, applied);
+  }
+
+  private Ownership.Builder ownership(int of) {
+    return Ownership.newBuilder()
+        .setShard(of)
+        .setInitialShards(target.initial())
+        .setShards(target.count());
+  }
+
+  private int child() {
+    return target.count() - 1;
+  }
+
+  /** If not, after tens of thousands of tries in one term, the next leader goes on trying. */
+  private boolean hasNumbersLeft() {
+    return number + 1 < lastNumber;
+  }
+
+  private void closeLeader() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+  }
+
+  private void closeCopy() {
+    if (copy != null) {
+      copy.close();
+      copy = null;
+    }
+  }
+}
