@@ -29,6 +29,7 @@ that was busy with other work; the pages say which.
 | [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |
 | [Old disks](old-disks.md) | Why a disk cannot show that it is current |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
+| [Resharding](resharding.md) | Splitting a shard while it serves |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |
 | [Runaway programs](runaway-programs.md) | Stopping a user's code: a pool, hand-off, or the JVM's tool interface |
 | [Threads and lanes](threads-and-lanes.md) | What a node is made of |

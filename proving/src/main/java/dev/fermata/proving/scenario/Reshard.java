@@ -83,6 +83,7 @@ final class Reshard implements Scenario {
       rig.processes().kill(node);
       Patience.sleep(BETWEEN_DEATHS);
       rig.processes().restart(node);
+      rig.processes().cluster().awaitLeaders();
       Patience.require("a split", () -> serving(rig) > Math.min(before, shards - 1));
       Patience.sleep(BETWEEN_DEATHS);
     }

@@ -1,0 +1,54 @@
+# Raising the number of shards under load
+
+## The problem
+
+A key's shard was its hash modulo a number that was fixed at founding. A cluster that began with 8 shards could never use
+more than 8 threads for its leaders, however many machines it was given.
+
+A shard holds much more than tuples: workflows, their timers, reply tokens and queued calls, finished outcomes, holds, and the recent
+changes that snapshots are read from. All of it must follow its key, and no key may be unavailable for over a second.
+
+## The map
+
+| Option | Verdict |
+| --- | --- |
+| A table of slots | Rejected. It can split any one shard, but our skew comes from single hot keys, which no split divides. The table must also reach every node, client and backup. |
+| **Linear hashing** | Chosen. The map is two numbers, and a cluster that was never resharded has the map that it always had. Between two doublings, some shards are twice as large as others. |
+
+## Moving the data
+
+| Option | Verdict |
+| --- | --- |
+| Each replica clones its own store at one log entry, as TiKV does | Rejected on paper. It copies nothing, but followers here do not apply the log, a replica that misses the entry needs a second mechanism, and the new shard starts on the old nodes, so the bytes are copied afterwards anyway. |
+| Move each workflow and channel as an object | Rejected on paper: the split would have to know every table, and be changed with each new one. |
+| A backup's image, and then the log's tail | The first plan. The tail grows for as long as the copy takes, and the new shard would have to run commands for keys that it does not own. |
+| **Copy the whole store as bytes, and send changed keys again (pre-copy)** | Chosen. Memory follows the keys that changed since they were sent. It copies twice what is needed. Only the sweep afterwards knows what a key means, and a mistake there leaks bytes but moves none. |
+
+## The hand-over
+
+Carrying holds and attempts across would have meant splitting them. Instead the shard first lets them end: it holds back its own new
+attempts, and when those are settled, other homes' prepares. That order matters, since its own attempts may need holds on itself. If this takes over
+600 ms, as when another shard is down, it serves again and tries 3 s later. Then it stops, sends its last writes, and logs the split.
+
+To everything else a split is a failover of both halves, which every component already survives. That is why timers, watches, calls in
+flight and long polls needed no code of their own.
+
+- A request that follows an old map is refused with the new number of shards, so routers need not wait for the control group.
+- Both halves keep the recent changes, so a paged read goes on across a split: its cursor lists the parts of the shard that it was in.
+- All new groups are founded in one change of the view. Only the very processes named in it may found them.
+
+## Checks, and what they found
+
+- The simulation reshards in a sixth of its seeds, in the middle of the storm. Its first run found that replicas which applied the log late kept channels
+  that others had swept, since the split did not save first. It also showed that a node with an old view called a packet for a new shard malformed.
+- [A small model](experiments/model/split.py) searches all histories of one key with three leaders and two writes. It finds each of four planted
+  mistakes, and no violation without them. It was written *after* the code, not before.
+- `chaos` has the strike `reshard`, and `bench reshard` does it under load with 50,000 purchases parked.
+
+## What is left
+
+- The number of shards cannot be lowered, also not by a restore. A resharding cannot be called off, and no backup can begin during one.
+- If most founders of a new group restart in the moment between that view and their first sight of it, the group waits for an operator's `vouch`.
+  The old shards go on serving.
+- Shards are split one at a time, and a shard without a majority holds up the splits of those that commit with it.
+- Both halves keep the finished histories of both until retention purges them.
