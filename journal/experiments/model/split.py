@@ -15,9 +15,9 @@ MISTAKES = ["none", "old copies count", "steps in any order", "no stop", "activa
 
 def moves(s, mistake):
     if s.term < TERMS:
-        yield s._replace(term=s.term + 1, leaders=s.leaders + (Leader("serving", 0, None),))
+        yield s._replace(term=s.term + 1, leaders=s.leaders + (Leader("split" if s.split else "serving", 0, None),))
     if s.written < WRITES:
-        stopped = s.leaders[-1].phase == "stopped" and mistake != "no stop"
+        stopped = s.leaders[-1].phase == "stopped"
         if not s.split and not stopped:
             yield s._replace(parent=s.parent + 1, written=s.written + 1)
         if s.active:
@@ -35,9 +35,9 @@ def lead(s, term, leader, mistake):
     current = term == s.term
     idle = leader.steps == 0 or (term, leader.steps) in s.acks
     value = s.parent if current else leader.sent_value or 0  # A deposed leader's store is out of date.
-    if current and s.split:
+    if leader.phase == "split":
         yield s._replace(sent=s.sent | {("activate",)})
-    elif leader.phase != "final" and idle and leader.sent_value != value:
+    elif idle and leader.sent_value != value:
         yield become(steps=leader.steps + 1, sent_value=value)._replace(sent=s.sent | {(term, leader.steps, value)})
     elif leader.phase == "serving" and idle:
         yield become(phase="stopped")
@@ -46,9 +46,9 @@ def lead(s, term, leader, mistake):
         if mistake == "activates before the split":
             yield s._replace(sent=s.sent | {("activate",)})
         if current:
-            yield s._replace(split=True)
+            yield become(phase="split")._replace(split=True)
             if mistake == "no stop" and s.written < WRITES:
-                yield s._replace(split=True, parent=s.parent + 1, written=s.written + 1)
+                yield become(phase="split")._replace(split=True, parent=s.parent + 1, written=s.written + 1)
 
 
 def receive(s, message, mistake):
