@@ -102,13 +102,14 @@ public final class Caller {
     router.askHome(
         workflow,
         HomeRequest.newBuilder().setReclaim(reclaim.setHeir(router.self()).setNonce(nonce)),
-        response -> {
-          var sends = response.getSends();
-          for (var intent : sends.getIntentsList()) {
-            boolean repeat = intent.getKind() != Intent.Kind.ONCE;
-            send(new Grant(workflow, sends.getTrace(), intent, nonce, repeat));
-          }
-        });
+        owing(
+            response -> {
+              var sends = response.getSends();
+              for (var intent : sends.getIntentsList()) {
+                boolean repeat = intent.getKind() != Intent.Kind.ONCE;
+                send(new Grant(workflow, sends.getTrace(), intent, nonce, repeat));
+              }
+            }));
   }
 
   /** This node's view may be older than the deploy that named the service. */

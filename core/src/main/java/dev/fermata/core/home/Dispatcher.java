@@ -48,9 +48,9 @@ final class Dispatcher implements Duty, CallQueue.Listener {
   private static final long FORGET_SERVICE_MILLIS = 60_000;
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
-  /** Calls that a workflow waits for go first. */
-  private static final List<Section> BY_PRIORITY =
-      List.of(Section.RETRY, Section.HELD, Section.DETACHED_NEW, Section.DETACHED_RETRY);
+  /** These take turns at what the held calls leave, so that no backlog starves another section. */
+  private static final List<Section> BUDGETED =
+      List.of(Section.RETRY, Section.DETACHED_NEW, Section.DETACHED_RETRY);
 
   private record Offer(Section section, long madeAt) {}
 
@@ -64,6 +64,9 @@ final class Dispatcher implements Duty, CallQueue.Listener {
 
     /** New calls that were let through, and that the log has yet to apply. */
     int admitted;
+
+    /** Which of {@link #BUDGETED} is served first. */
+    int turn;
 
     long usedAt = loop.millis();
     boolean warnedOfAddress;
@@ -93,12 +96,10 @@ final class Dispatcher implements Duty, CallQueue.Listener {
     }
 
     boolean hasQueued() {
-      for (var section : BY_PRIORITY) {
-        if (count(section) > 0) {
-          return true;
-        }
-      }
-      return false;
+      return count(Section.HELD) > 0
+          || count(Section.RETRY) > 0
+          || count(Section.DETACHED_NEW) > 0
+          || count(Section.DETACHED_RETRY) > 0;
     }
   }
 
@@ -138,8 +139,7 @@ final class Dispatcher implements Duty, CallQueue.Listener {
     for (var intent : append.getProgress().getIntentsList()) {
       if (isCall(intent)) {
         var service = service(intent.getService());
-        long ahead = service.count(Section.HELD) - service.offered(Section.HELD);
-        boolean full = service.health.isDown() || service.room() <= ahead;
+        boolean full = !hasRoomForNewCall(service, append);
         // Without an address the call fails at once, which tells its author more than a wait.
         if (full && router.view().containsServices(service.name)) {
           held.add(intent.getCall());
@@ -158,6 +158,16 @@ final class Dispatcher implements Duty, CallQueue.Listener {
         service(intent.getService()).admitted--;
       }
     }
+  }
+
+  /**
+   * While a service is down, a new append now and then is a probe, and passes the calls that wait.
+   */
+  private boolean hasRoomForNewCall(Service service, Append append) {
+    if (service.health.isDown()) {
+      return service.room() > 0 && service.health.admitsProbe(append.getNonce(), loop.millis());
+    }
+    return service.room() > service.count(Section.HELD) - service.offered(Section.HELD);
   }
 
   /** Whether a call waits for shard time to pass. */
@@ -322,7 +332,7 @@ final class Dispatcher implements Duty, CallQueue.Listener {
     var wakes = new LinkedHashMap<String, Wake.Builder>();
     for (var service : services.values()) {
       if (service.hasQueued() && hasAddress(service)) {
-        BY_PRIORITY.forEach(section -> offer(service, section, wakes));
+        offer(service, wakes);
       }
     }
     wakes.forEach((id, wake) -> crew.send(crew.workerFor(id), wake.setWorkflow(id)));
@@ -339,6 +349,18 @@ final class Dispatcher implements Duty, CallQueue.Listener {
     }
     service.warnedOfAddress = !known;
     return known;
+  }
+
+  private void offer(Service service, Map<String, Wake.Builder> wakes) {
+    offer(service, Section.HELD, wakes);
+    int first = service.turn;
+    for (int i = first; i < first + BUDGETED.size(); i++) {
+      int before = service.offers.size();
+      offer(service, BUDGETED.get(i % BUDGETED.size()), wakes);
+      if (service.offers.size() > before) {
+        service.turn = (i + 1) % BUDGETED.size();
+      }
+    }
   }
 
   private void offer(Service service, Section section, Map<String, Wake.Builder> wakes) {

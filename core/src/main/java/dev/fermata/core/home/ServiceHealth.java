@@ -29,6 +29,8 @@ final class ServiceHealth {
   private int failuresInARow;
   private long failingSince;
   private boolean down;
+  private long nextProbeAt = Long.MIN_VALUE;
+  private long probe;
 
   ServiceHealth(long now) {
     refilledAt = now;
@@ -60,6 +62,18 @@ final class ServiceHealth {
       tokens = 0;
       refilledAt = now;
     }
+  }
+
+  /**
+   * Whether the new calls of the append with this nonce may try a service that is down. The calls
+   * that wait may be the very ones that always fail, so they alone could never show that it is up.
+   */
+  boolean admitsProbe(long nonce, long now) {
+    if (now >= nextProbeAt) {
+      nextProbeAt = now + MILLIS_PER_TOKEN;
+      probe = nonce;
+    }
+    return probe == nonce;
   }
 
   /** How many queued calls of this kind may be sent now. */

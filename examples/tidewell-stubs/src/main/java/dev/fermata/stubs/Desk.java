@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import dev.fermata.http.Request;
+import dev.fermata.http.Response;
 import dev.fermata.stubs.Behaviour.Delivery;
 import dev.fermata.stubs.Visit.Fate;
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +25,7 @@ final class Desk {
   private static final AsciiString TOKEN = AsciiString.cached("fermata-reply-token");
 
   private final Service service;
+  private final Manners manners;
   private final Callbacks callbacks;
   private final Tally tally;
   private final Witness witness;
@@ -31,8 +35,9 @@ final class Desk {
 
   private volatile Behaviour behaviour = Behaviour.PROMPT;
 
-  Desk(Service service, Callbacks callbacks, Tally tally, Witness witness) {
+  Desk(Service service, Manners manners, Callbacks callbacks, Tally tally, Witness witness) {
     this.service = service;
+    this.manners = manners;
     this.callbacks = callbacks;
     this.tally = tally;
     this.witness = witness;
@@ -62,6 +67,7 @@ final class Desk {
     var asked = JSON.readTree(body);
     var subject = asked.path(service == Service.AUDITOR ? "round" : "supplier").asText();
     var fate = fate(subject, now);
+    long value = service == Service.SUPPLIER ? price(asked) : happens(now.denialRate()) ? 0 : 1;
     return new Visit(
         service,
         header(request, WORKFLOW),
@@ -75,12 +81,18 @@ final class Desk {
         service == Service.AUDITOR
             ? asked.path("digest").asText()
             : Long.toString(refs.incrementAndGet(), Character.MAX_RADIX),
-        service == Service.SUPPLIER ? price(asked) : happens(now.denialRate()) ? 0 : 1);
+        fate == Fate.THROTTLED ? 1_000L * Manners.RETRY_AFTER_SECONDS : value);
   }
 
   private Fate fate(String subject, Behaviour now) {
     if (subject.equals(now.silentSupplier())) {
       return Fate.IGNORED;
+    }
+    if (subject.equals(manners.downSupplier())) {
+      return Fate.FAILED;
+    }
+    if (happens(manners.throttleRate())) {
+      return Fate.THROTTLED;
     }
     if (happens(now.dropRate())) {
       return Fate.DROPPED;
@@ -103,11 +115,17 @@ final class Desk {
     }
   }
 
-  private static void respond(Request request, Visit visit, Behaviour now) {
+  private void respond(Request request, Visit visit, Behaviour now) {
     switch (visit.fate()) {
-      case ANSWERED -> Counter.respond(request, 200, visit.answer(now.termsBytes()));
+      case ANSWERED ->
+          Counter.respond(request, manners.successStatus(), visit.answer(now.termsBytes()));
       case DEFERRED -> Counter.respond(request, 202, "");
-      case FAILED -> Counter.respond(request, 500, "");
+      case FAILED -> Counter.respond(request, manners.failureStatus(), "");
+      case THROTTLED -> {
+        var wait =
+            new Response.Header("retry-after", Integer.toString(Manners.RETRY_AFTER_SECONDS));
+        request.respond(new Response(429, "text/plain", List.of(wait), ByteString.EMPTY));
+      }
       case DROPPED -> request.hangUp();
       case IGNORED -> {}
     }

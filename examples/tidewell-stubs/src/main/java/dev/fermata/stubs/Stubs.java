@@ -9,6 +9,7 @@ import dev.fermata.stubs.http.AnyNode;
 import dev.fermata.stubs.http.Dialect;
 import dev.fermata.stubs.http.Pass;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.internal.VertxInternal;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * All four services behind one port, over HTTP/1.1 and HTTP/2. They are steered by this class's
@@ -41,20 +43,24 @@ public final class Stubs implements AutoCloseable {
 
   private final VertxInternal vertx;
   private final Callbacks callbacks;
+  private final Witness witness;
   private final Tally tally = new Tally();
   private final Map<String, Desk> desks = new HashMap<>();
   private final String host;
+  private final int loops;
   private volatile int port;
 
   private Stubs(
       String host, int loops, List<URI> nodes, Dialect dialect, Pass pass, Witness witness) {
     this.host = host;
+    this.loops = loops;
+    this.witness = witness;
     this.vertx =
         (VertxInternal)
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
     this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes, dialect, pass), witness);
     for (var service : Service.values()) {
-      desks.put(path(service), new Desk(service, callbacks, tally, witness));
+      desks.put(path(service), new Desk(service, Manners.POLITE, callbacks, tally, witness));
     }
   }
 
@@ -80,7 +86,7 @@ public final class Stubs implements AutoCloseable {
       Witness witness) {
     var stubs = new Stubs(host, loops, nodes, dialect, pass, witness);
     try {
-      stubs.listen(port, loops);
+      stubs.listen(port);
       return stubs;
     } catch (IOException e) {
       stubs.close();
@@ -123,6 +129,27 @@ public final class Stubs implements AutoCloseable {
     Objects.requireNonNull(desks.get(path(service))).behave(behaviour);
   }
 
+  /**
+   * Opens a second supplier service on a port of its own, with TLS, and returns its base URL.
+   *
+   * @param connections how many it keeps open. It closes any further one at once
+   */
+  public URI openSupplier(
+      Behaviour behaviour, Manners manners, Supplier<SslHandler> tls, int connections)
+      throws IOException {
+    var desk = new Desk(Service.SUPPLIER, manners, callbacks, tally, witness);
+    desk.behave(behaviour);
+    var servers = new ArrayList<Server>();
+    while (servers.size() < loops) {
+      var loop = vertx.nettyEventLoopGroup().next();
+      var limits = Server.Limits.lenient(Math.ceilDiv(connections, loops));
+      servers.add(new Server(Turns.on(loop), new Counter(loop, desk::serve), tls, limits));
+    }
+    var address =
+        Port.open(vertx.acceptorEventLoopGroup().next(), new InetSocketAddress(host, 0), servers);
+    return URI.create("https://" + host + ":" + address.getPort() + "/supplier");
+  }
+
   /** Posts these of the held answers, all at once, and returns how many there are. */
   public int release(Predicate<Visit> which) {
     return callbacks.release(which);
@@ -151,7 +178,7 @@ public final class Stubs implements AutoCloseable {
     return "/" + service.label() + "/" + service.operation();
   }
 
-  private void listen(int wanted, int loops) throws IOException {
+  private void listen(int wanted) throws IOException {
     var servers = new ArrayList<Server>();
     while (servers.size() < loops) {
       var loop = vertx.nettyEventLoopGroup().next();

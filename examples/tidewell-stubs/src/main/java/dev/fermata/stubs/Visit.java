@@ -33,6 +33,8 @@ public record Visit(
     ANSWERED,
     DEFERRED,
     FAILED,
+    /** Its value is the milliseconds of its {@code Retry-After}. */
+    THROTTLED,
     DROPPED,
     IGNORED
   }

@@ -24,6 +24,11 @@ public interface Model {
     return false;
   }
 
+  /** Whether no branch waits for this call, so that it is retried even after the workflow's end. */
+  default boolean isDetached(Call call) {
+    return followsCommit(call);
+  }
+
   /** The operations that a commit of this workflow promises to call. */
   default List<String> promises() {
     return List.of();

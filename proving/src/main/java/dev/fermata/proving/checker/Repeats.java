@@ -27,7 +27,7 @@ record Repeats(Faults faults, long inFlightMicros) {
   private void judge(Case ended, Model model, Call earlier, Call repeat, int failures) {
     // An operator may resend an after-commit call that has failed.
     boolean mayRetry =
-        model.followsCommit(repeat)
+        model.isDetached(repeat)
             ? earlier.handling().isRetriable() || earlier.handling() == Handling.REJECTED
             : earlier.handling().isRetriable() && failures < model.attempts(ended);
     if (model.isOnce(ended, repeat)) {
@@ -68,7 +68,7 @@ record Repeats(Faults faults, long inFlightMicros) {
    * A send that was decided in time may arrive a little late, or very late from a frozen worker.
    */
   private boolean wasDecidedAfterRecording(Case ended, Model model, Call repeat) {
-    long closedBy = model.followsCommit(repeat) ? repeat.arrivedAt() : ended.outcome().seenAt();
+    long closedBy = model.isDetached(repeat) ? repeat.arrivedAt() : ended.outcome().seenAt();
     long recordedBy = ended.confirmedAt(repeat).orElse(closedBy);
     long lastArrival = recordedBy + inFlightMicros;
     return repeat.arrivedAt() > lastArrival

@@ -17,7 +17,7 @@ public enum Rule {
   FETCHED_ONCE,
   /** No retry comes sooner than {@code Retry-After} allows. */
   RETRY_AFTER,
-  /** Each call that a commit has promised is taken by its service. */
+  /** Each call that a commit has promised, and each notice that is owed, reaches its service. */
   DELIVERED,
   /** A result follows from the input and from what the outside services answered. */
   TRUE_RESULT,

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -77,6 +78,14 @@ public final class Rig implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       scratch.close();
       throw e;
+    }
+  }
+
+  /** Deploys a program beside the first, or the first again with other addresses and limits. */
+  public void deploy(Example program, Map<String, String> services, Map<String, Integer> limits)
+      throws IOException {
+    try (var client = Client.of(urls.stream().map(URI::toString).toList(), credentials)) {
+      client.admin().deploy(program.jar(), services, limits, Set.of());
     }
   }
 

@@ -31,7 +31,9 @@ public final class Scenarios implements Iterable<String> {
               entry("outside-faults", new OutsideFaults()),
               entry("overload", new Overload()),
               entry("stall", new Stall()),
-              Map.entry("soak", new Soak())));
+              entry("unfriendly-suppliers", new UnfriendlySuppliers()),
+              entry("service-outage", new ServiceOutage()),
+              entry("soak", new Soak())));
 
   public static Scenario named(String name) {
     var scenario = ALL.get(name);

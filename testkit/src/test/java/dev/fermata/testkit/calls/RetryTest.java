@@ -92,11 +92,31 @@ class RetryTest {
       cluster.start("late" + n, "ask", 0);
     }
     cluster.pass(ofSeconds(5));
-    assertThat(cluster.arrivals).hasSizeBetween(15, 25);
+    assertThat(cluster.arrivals).as("probes").hasSizeBetween(15, 30);
 
     cluster.service = _ -> status(200);
     cluster.pass(ofSeconds(1));
     assertThat(cluster.status("late99").hasEnding()).isTrue();
+  }
+
+  /** Tidewell's suppliers all share one service. */
+  @Test
+  void callsThatKeepFailingDoNotHoldUpOthersOfTheirService() {
+    cluster.service = post -> status(post.workflow().startsWith("doomed") ? 503 : 200);
+    for (int n = 0; n < 1_000; n++) {
+      cluster.start("doomed" + n, "ship", 1_000);
+      cluster.scheduler.runFor(20);
+    }
+    for (int n = 0; n < 10; n++) {
+      cluster.pass(ofSeconds(10));
+      cluster.start("asks" + n, "ask", 0);
+      cluster.scheduler.runFor(50);
+      assertThat(cluster.status("asks" + n).hasEnding()).isTrue();
+
+      cluster.start("orders" + n, "order", 0);
+      cluster.pass(ofSeconds(2));
+      assertThat(cluster.status("orders" + n).hasAfterCommit()).isFalse();
+    }
   }
 
   @ParameterizedTest(name = "a 202 that takes {0} ms")

@@ -96,6 +96,7 @@ final class Catalogue {
                 one(this::transaction),
                 () -> List.of(declaration(), transfer(), transaction()),
                 one(() -> new Item("inspect", new Accounts.Inspection(keys))),
+                one(() -> new Item("plead", new Errands.Plea(dice.scale(5, 1_000)))),
                 one(() -> new Item("doze", new Errands.Nap(dice.scale(1, 4_000)))),
                 one(() -> new Item("promise", new Errands.Promise(key(), dice.chance(0.2)))))));
     this.kinds = kinds;

@@ -2,6 +2,7 @@ package dev.fermata.proving.simulation.load;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.lane.Admin;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Histories;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,6 +62,7 @@ public final class Clientele {
   private final Catalogue catalogue;
   private final Repairs repairs;
   private final double cancelRate;
+  private final Map<String, Integer> limits;
   private final List<Order> orders = new ArrayList<>();
   private final List<Order> children = new ArrayList<>();
 
@@ -78,6 +81,7 @@ public final class Clientele {
     this.services = services;
     this.dice = Dice.of(world);
     this.catalogue = catalogue;
+    this.limits = dice.chance(0.3) ? new TreeMap<>(Map.of("supplier", 6, "oracle", 6)) : Map.of();
     this.cancelRate = dice.pick(List.of(0.0, 0.05, 0.2));
     this.repairs = new Repairs(world, clients);
     services.replyThrough(clients);
@@ -172,7 +176,10 @@ public final class Clientele {
 
   private void deploy(ByteString jar, Map<String, String> addresses) {
     clients.<Admin.Deployed>demand(
-        "a deploy", (lane, then) -> lane.admin().deploy(jar, addresses, then), _ -> {});
+        "a deploy",
+        (lane, then) ->
+            lane.admin().deploy(jar, new ServiceSettings(addresses, limits, limits.keySet()), then),
+        _ -> {});
   }
 
   private void arrive() {

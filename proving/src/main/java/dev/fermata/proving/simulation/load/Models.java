@@ -35,6 +35,7 @@ public final class Models {
     models.put("inspect", committed(Models::inspect));
     models.put("declare", new Declarations());
     models.put("doze", committed(Models::doze));
+    models.put("plead", new Pleas());
     models.put("promise", new Promises());
     models.put(Repairs.TYPE, committed(Models::apply));
     models.put("note", committed(Models::note));
@@ -196,6 +197,44 @@ public final class Models {
           Rule.TRUE_RESULT, "it did not sleep %d µs from %s to %s", micros, before, after);
     }
     return Dealings.NONE;
+  }
+
+  /** A service is told of a cancellation if, and only if, it accepted a call that was given up. */
+  private static final class Pleas implements Model {
+    @Override
+    public Dealings judge(Case ended) {
+      if (!ended.outcome().committed()) {
+        return ended.abortedWithoutReason();
+      }
+      boolean timedOut = result(ended, Errands.Pleaded.class).timedOut();
+      var accepted =
+          ended.calls("keyed").stream()
+              .filter(call -> call.handling() == Event.Handling.DEFERRED)
+              .toList();
+      var notices = ended.calls("withdraw");
+      for (var notice : notices) {
+        if (!timedOut || accepted.stream().noneMatch(call -> call.key().equals(notice.key()))) {
+          ended.violates(
+              Rule.DELIVERED, "no call of that key was given up after a 202: %s", notice);
+        }
+      }
+      // A 202 is lost with its sender, and one that comes after the end may find the journal
+      // purged.
+      boolean recorded =
+          !ended.wasDisturbed()
+              && accepted.stream().anyMatch(call -> call.answeredAt() < ended.outcome().seenAt());
+      if (timedOut
+          && recorded
+          && notices.stream().noneMatch(it -> it.handling() == Event.Handling.ANSWERED)) {
+        ended.violates(Rule.DELIVERED, "it gave up %s, and never said so", accepted);
+      }
+      return Dealings.NONE;
+    }
+
+    @Override
+    public boolean isDetached(Event.Call call) {
+      return call.operation().equals("withdraw");
+    }
   }
 
   private static final class Promises implements Model {

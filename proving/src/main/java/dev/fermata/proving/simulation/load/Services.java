@@ -144,6 +144,11 @@ public final class Services {
     if (subject.equals(MUTE)) {
       return Event.Handling.IGNORED;
     }
+    if (operation.equals("withdraw")) {
+      world.reach(Path.CANCELLATION_NOTICE);
+      return dice.pick(
+          List.of(Event.Handling.ANSWERED, Event.Handling.FAILED, Event.Handling.DROPPED));
+    }
     if (isOut(operation)) {
       return dice.chance(0.8) ? Event.Handling.FAILED : dice.pick(FAILURES);
     }

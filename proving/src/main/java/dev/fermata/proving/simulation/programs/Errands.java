@@ -1,5 +1,6 @@
 package dev.fermata.proving.simulation.programs;
 
+import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
@@ -14,6 +15,10 @@ public final class Errands {
   public record Promise(String key, boolean regretted) {}
 
   public record Promised(String child) {}
+
+  public record Plea(long patienceMillis) {}
+
+  public record Pleaded(boolean timedOut) {}
 
   public record Note(String key, String parent) {}
 
@@ -45,5 +50,18 @@ public final class Errands {
   public static Note note(Flow flow, Note note) {
     flow.put(NOTES.at(note.key()), note);
     return note;
+  }
+
+  /** Asks, and has the oracle told if it stops waiting. */
+  @Workflow
+  public static Pleaded plead(Flow flow, Plea plea) {
+    try {
+      flow.call(
+          Oracle.ASK.within(Duration.ofMillis(plea.patienceMillis())).onCancel("withdraw"),
+          new Oracle.Question("", ""));
+      return new Pleaded(false);
+    } catch (CallFailed e) {
+      return new Pleaded(e.kind() == CallFailed.Kind.TIMED_OUT);
+    }
   }
 }

@@ -68,6 +68,7 @@ final class Landmarks {
   private void append(Append append) {
     when(append.hasAttempt(), Path.ATTEMPT);
     when(append.hasPaused(), Path.PAUSED_ON_FAILURE);
+    when(append.getHeldCallsCount() > 0, Path.HELD_CALL);
     when(append.hasBlocked(), Path.BLOCKED_TAKE);
     when(append.getProgress().getIntentsCount() > 0, Path.INTENT);
     when(append.getProgress().hasCheckpoint(), Path.CHECKPOINT);

@@ -3,6 +3,7 @@ package dev.fermata.examples.classics.probes;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Omittable;
+import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.Optional;
@@ -72,5 +73,11 @@ public final class Waiting {
     flow.put(MAIL.at(request.box()), letter);
     flow.callAfterCommit(Gate.APPROVE, Gate.knock(flow));
     return letter;
+  }
+
+  /** Does nothing but report to the auditor, once it has committed. */
+  @Workflow
+  public static void report(Flow flow, Letter letter) {
+    flow.callAfterCommit(Operation.of("auditor", "report", Received.class), letter);
   }
 }
