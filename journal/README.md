@@ -32,6 +32,7 @@ that was busy with other work; the pages say which.
 | [Resharding](resharding.md) | Splitting a shard while it serves |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |
 | [Runaway programs](runaway-programs.md) | Stopping a user's code: a pool, hand-off, or the JVM's tool interface |
+| [Libraries and logging](libraries.md) | Vetting what is reachable, traps for the rest, and lines that a replay does not repeat |
 | [Threads and lanes](threads-and-lanes.md) | What a node is made of |
 
 | Speed and scale | |

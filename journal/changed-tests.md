@@ -57,3 +57,5 @@ version was never committed, the one that stands was judged against the design a
 | `bench death-at-peak` and `bench soak` | One also reports each death's waits; the other keeps the flags that it is given. | **The same.** The targets are judged over the same purchases, with the same limits and retentions. |
 | The checker's `MAJORITY` | No test had failed. It also counts the shards that a commit only observed. | **Stricter**, and only gained a condition. The same 300 seeds pass. |
 | `PreludeTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Right, and as strict.** What is really kept survives any number of collections, so a leak still fails, and the same three classes must be gone. The first version also demanded that no compiler be at work. |
+| `TestClusterTest.aProgramThatDragsInLibrariesIsRefusedBriefly` | It expected a refusal of JUnit's old class files. Code that no workflow reaches is now ignored, so it expects the workflow to run. | Not yet checked |
+| `RefusalTest`, static arrays and collections | Three samples only declared one, which is now a lookup table. They now change it, and four more samples leak or change one. | Not yet checked |

@@ -63,10 +63,14 @@ class RefusalTest {
       textBlock =
           """
           static long counter = 5;                                    | Make it final
-          static final List<Long> SEEN = new ArrayList<>();           | SEEN holds a java.util.ArrayList
-          static final int[] TABLE = {1};                             | TABLE holds a int[]
+          static final List<Long> SEEN = new ArrayList<>(); static void see() { SEEN.add(1L); } | SEEN holds a java.util.ArrayList
+          static final int[] TABLE = {1}; static void set() { var t = TABLE; t[0]++; } | TABLE holds a int[]
+          static final int[] TABLE = {1}; static Object leak() { return TABLE; } | TABLE holds a int[]
+          static final int[][] ROWS = {{1}}; static void set() { ROWS[0][0] = 2; } | ROWS holds a int[][]
+          static final Set<Long> KEYS = new TreeSet<>(); static void cut() { KEYS.iterator().remove(); } | KEYS holds
+          static final Map<Long, Object> DEEP = new HashMap<>(Map.of(1L, new int[1])); | DEEP holds a int[]
           static final Object DEEP = Map.of(1, List.of(new StringBuilder())); | java.lang.StringBuilder
-          static final Object VIEW = Collections.unmodifiableSet(new TreeSet<>()); | java.util.TreeSet
+          static final Set<Long> S = new TreeSet<>(), VIEW = Collections.unmodifiableSet(S); static void add() { S.add(1L); } | java.util.TreeSet
           enum Tally { ONE; int count; }                              | ONE holds a Sample$Tally
           static final int BROKEN = Integer.parseInt("x");            | NumberFormatException
           static { for (int i = 1; i != 0; i += 2) {} }               | endless loop

@@ -39,6 +39,11 @@ public final class SoloCluster {
     return logs.getLast();
   }
 
+  /** Shows every command to the observer as it is proposed. */
+  public void onProposal(Consumer<Object> observer) {
+    logs.forEach(each -> each.onProposal(observer));
+  }
+
   public Scheduler scheduler() {
     return scheduler;
   }

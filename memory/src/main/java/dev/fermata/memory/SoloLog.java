@@ -18,6 +18,7 @@ final class SoloLog<C, R> implements Log<C, R> {
 
   private final String node;
   private final Loop loop;
+  private final Consumer<Object> observer;
   private final BiFunction<Log<C, R>, Store, Machine<C, R>> machines;
   private final Store store = new MemoryStore();
   private Machine<C, R> machine;
@@ -27,7 +28,12 @@ final class SoloLog<C, R> implements Log<C, R> {
   private long appliedAtMillis;
   private boolean saveIsDue;
 
-  SoloLog(String node, Loop loop, BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+  SoloLog(
+      String node,
+      Loop loop,
+      BiFunction<Log<C, R>, Store, Machine<C, R>> machines,
+      Consumer<Object> observer) {
+    this.observer = observer;
     this.node = node;
     this.loop = loop;
     this.machines = machines;
@@ -61,6 +67,7 @@ final class SoloLog<C, R> implements Log<C, R> {
   @Override
   public void propose(C command, Consumer<R> applied) {
     invariant(leading, "only a leader may propose");
+    observer.accept(command);
     inThisTerm(
         () -> {
           appliedIndex++;

@@ -12,16 +12,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Groups of one replica each, which lead at once and commit without a disk. */
 public final class SoloLogs implements Logs {
   private final String node;
   private final Loop loop;
+  private Consumer<Object> observer = _ -> {};
   private final Map<Integer, SoloLog<?, ?>> groups = new TreeMap<>();
 
   public SoloLogs(String node, Loop loop) {
     this.node = node;
     this.loop = loop;
+  }
+
+  void onProposal(Consumer<Object> newObserver) {
+    observer = newObserver;
   }
 
   /** A failover: every machine is built anew from its store, and open proposals are lost. */
@@ -39,7 +45,7 @@ public final class SoloLogs implements Logs {
       boolean founding,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
-    var log = new SoloLog<>(node, loop, machines);
+    var log = new SoloLog<>(node, loop, machines, command -> observer.accept(command));
     groups.put(group, log);
     return log;
   }

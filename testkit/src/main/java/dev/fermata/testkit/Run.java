@@ -151,6 +151,12 @@ public final class Run {
     return this;
   }
 
+  /** The last 20 lines that it has logged, each after its level: "INFO shipped". */
+  public List<String> log() {
+    Dossier dossier = cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+    return dossier.log().stream().map(line -> line.getLevel() + " " + line.getText()).toList();
+  }
+
   /** Its journal so far, for a later version of the code to be replayed against. */
   public Recording recording() {
     return new Recording(cluster.done(then -> cluster.lane().inspector().export(id, then)));

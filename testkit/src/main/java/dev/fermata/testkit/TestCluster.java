@@ -44,7 +44,7 @@ public final class TestCluster {
   private ByteString jar;
   private final Services services = new Services();
   private final SoloCluster cluster = new SoloCluster(SEED, SHARDS, _ -> services);
-  private final SkippedTime time = new SkippedTime(cluster.scheduler());
+  private final SkippedTime time = new SkippedTime(cluster);
   private int deployedServices = -1;
   private int ids;
 
@@ -60,13 +60,13 @@ public final class TestCluster {
       return jar;
     } catch (Program.Refused refused) {
       throw new AssertionError(
-          "The program is refused. It is all that its classes use, so keep the test out of them.\n"
+          "The program is refused.\n"
               + refused.getMessage(),
           refused);
     }
   }
 
-  /** Deploys these classes with all that they use, which must not include the test itself. */
+  /** Deploys these classes with all that they use. */
   public static TestCluster of(Class<?>... workflows) {
     return new TestCluster(List.of(workflows), program -> program);
   }

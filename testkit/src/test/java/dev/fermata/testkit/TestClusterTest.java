@@ -5,7 +5,6 @@ import static dev.fermata.testkit.Tickets.AUTHORIZE;
 import static dev.fermata.testkit.Tickets.SEATS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.fermata.testkit.Diary.Slot;
@@ -95,9 +94,10 @@ class TestClusterTest {
   }
 
   @Test
-  void aProgramThatDragsInLibrariesIsRefusedBriefly() {
-    var refusal = catchThrowable(() -> TestCluster.of(TestClusterTest.class));
+  void aProgramMayDragInLibrariesThatNoWorkflowReaches() {
+    var cluster = TestCluster.of(TestClusterTest.class);
+    cluster.put(SLOTS.at("free"), SLOT);
 
-    assertThat(refusal.getMessage()).contains("keep the test out", "before 17").hasLineCount(2);
+    assertEquals(LocalDate.of(2027, 3, 1), cluster.start("dayAfter", SLOT).result(LocalDate.class));
   }
 }

@@ -61,6 +61,9 @@ public final class WorkflowText {
             text.length() > MOST_JSON_CHARS ? text.substring(0, MOST_JSON_CHARS) + "..." : text);
       }
     }
+    for (var line : workflow.path("log")) {
+      facts.add("log", line.path("level").asText() + " " + line.path("text").asText());
+    }
     if (workflow.has("paused")) {
       facts.add("paused", workflow.at("/paused/detail"));
       facts.add("", "It waits for 'fermata migrate', 'fermata resume' or 'fermata cancel'.");

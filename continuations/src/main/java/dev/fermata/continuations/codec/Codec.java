@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codec {
   /** Raise this with any change to the format, the shapes, or the frames that the loader makes. */
-  private static final byte VERSION = 3;
+  private static final byte VERSION = 4;
 
   private static final int HASH_BYTES = 16;
   private static final int HEADER_BYTES = 1 + HASH_BYTES + Integer.BYTES;
@@ -48,8 +48,8 @@ public final class Codec {
    *
    * @return the type of something in it that could change, which makes it no constant
    */
-  public Optional<Class<?>> addConstant(Object constant) {
-    return constants.add(constant);
+  public Optional<Class<?>> addConstant(Object constant, ConstantRules rules) {
+    return constants.add(constant, rules);
   }
 
   public byte[] save(@Nullable Object root, HostObjects host) {

@@ -1,6 +1,7 @@
 package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
+import dev.fermata.continuations.library.Derived;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -8,15 +9,16 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,28 +56,74 @@ final class Constants {
         .forEach(this::number);
   }
 
+  /** An object, and what the way to it from a static field permits. */
+  private record Visit(Object value, int readOnlyLevels, boolean inLibrary) {}
+
   /** Adds a constant and all that it holds; returns the type of the first that could change. */
-  Optional<Class<?>> add(Object constant) {
-    var pending = new ArrayDeque<>(List.of(constant));
-    for (Object value; (value = pending.poll()) != null; ) {
-      if (Leaves.isCached(value) || numbers.containsKey(value)) {
+  Optional<Class<?>> add(Object constant, ConstantRules rules) {
+    var seen = new IdentityHashMap<Object, Visit>();
+    var pending = new ArrayDeque<Visit>();
+    pending.add(new Visit(constant, rules.readOnlyLevels(), rules.ofLibrary()));
+    for (Visit visit; (visit = pending.poll()) != null; ) {
+      Object value = visit.value;
+      var earlier = seen.get(value);
+      if (Leaves.isCached(value) || (earlier != null && !isStricter(visit, earlier))) {
         continue;
       }
-      if (!Leaves.isScalar(value) && !shapes.isHosts(value.getClass())) {
-        Shape shape = shapes.of(value.getClass());
-        if (shape.kind() == Kind.MUTABLE) {
-          return Optional.of(value.getClass());
-        }
-        if (shape.kind() != Kind.VALUE) {
-          Stream.of(shape.head().apply(value), shape.body().apply(value))
-              .flatMap(parts -> Arrays.stream(parts.values()))
-              .filter(Objects::nonNull)
-              .forEach(pending::add);
-        }
+      seen.put(value, visit);
+      if (!Leaves.isScalar(value)
+          && !shapes.isHosts(value.getClass())
+          && !descend(visit, rules, pending)) {
+        return Optional.of(value.getClass());
       }
-      number(value);
+      if (!numbers.containsKey(value)) {
+        number(value);
+      }
     }
     return Optional.empty();
+  }
+
+  private static boolean isStricter(Visit visit, Visit earlier) {
+    return !visit.inLibrary && (earlier.inLibrary || visit.readOnlyLevels < earlier.readOnlyLevels);
+  }
+
+  /** Queues the object's parts, unless it may not be a constant. */
+  private boolean descend(Visit visit, ConstantRules rules, Queue<Visit> pending) {
+    Object value = visit.value;
+    Class<?> type = value.getClass();
+    Shape shape = shapes.of(type);
+    boolean jdk = type.isArray() || Shapes.isJdk(type);
+    boolean library = rules.isLibrary().test(type) || (visit.inLibrary && !shapes.isProgram(type));
+    if (shape.kind() == Kind.MUTABLE) {
+      if (library) {
+        rules.guard().accept(value);
+      } else if (!jdk || visit.readOnlyLevels == 0 || !isContainer(value)) {
+        return false;
+      }
+    }
+    if (shape.kind() == Kind.VALUE || (type.isArray() && type.componentType().isPrimitive())) {
+      return true;
+    }
+    int levels = Derived.isUnmodifiableView(value) ? 1 : Math.max(0, visit.readOnlyLevels - 1);
+    if (Derived.isDerived(type) && visit.readOnlyLevels > 0) {
+      levels = visit.readOnlyLevels; // Such as Arrays.asList.
+    }
+    try {
+      for (var parts : List.of(shape.head().apply(value), shape.body().apply(value))) {
+        for (Object part : parts.values()) {
+          if (part != null) {
+            pending.add(new Visit(part, levels, library));
+          }
+        }
+      }
+      return true;
+    } catch (Shape.Unfit _) {
+      return library; // What it holds is then saved by value.
+    }
+  }
+
+  private static boolean isContainer(Object value) {
+    return value.getClass().isArray() || value instanceof Collection || value instanceof Map;
   }
 
   @Nullable Integer numberOf(Object value) {

@@ -14,10 +14,12 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** Shapes that reflection finds: those of arrays, enums, exceptions and classes outside the JDK. */
@@ -62,12 +64,27 @@ final class ObjectShapes {
         Arrays.stream(fields)
             .map(Field::getType)
             .allMatch(t -> t.isPrimitive() || t == String.class);
+    if (SimpleImmutableEntry.class.isAssignableFrom(type)) {
+      return ofEntry(type, fields, immutable ? HOLDER : MUTABLE);
+    }
     var blank = bypassing(type, Object.class);
     return Shape.filled(
         type,
         !immutable ? MUTABLE : flat ? FLAT : HOLDER,
         _ -> Parts.NONE,
         _ -> type.cast(reflect(blank::newInstance)),
+        object -> read(fields, object),
+        (object, parts) -> write(fields, object, parts));
+  }
+
+  /** Guava's map entries extend the JDK's, whose key and value only its constructor can set. */
+  private static <T> Shape ofEntry(Class<T> type, Field[] fields, Shape.Kind kind) {
+    var withBoth = bypassing(type, SimpleImmutableEntry.class, Object.class, Object.class);
+    return Shape.filled(
+        type,
+        kind,
+        entry -> Parts.of(((Entry<?, ?>) entry).getKey(), ((Entry<?, ?>) entry).getValue()),
+        head -> type.cast(reflect(() -> withBoth.newInstance(head.values()))),
         object -> read(fields, object),
         (object, parts) -> write(fields, object, parts));
   }

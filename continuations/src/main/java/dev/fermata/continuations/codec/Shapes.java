@@ -13,6 +13,7 @@ import dev.fermata.continuations.library.QueueCursor;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Entry;
 import java.lang.reflect.Method;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -73,6 +74,10 @@ final class Shapes {
     return loader == null || loader == ClassLoader.getPlatformClassLoader();
   }
 
+  boolean isProgram(Class<?> type) {
+    return !type.isArray() && type.getClassLoader() == program;
+  }
+
   /** Whether the host has a say in how objects of this class are saved and copied. */
   boolean isHosts(Class<?> type) {
     return type.getClassLoader() != program
@@ -112,6 +117,9 @@ final class Shapes {
     }
     if (Enum.class.isAssignableFrom(type)) {
       return ObjectShapes.ofEnum(type.isEnum() ? type : type.getSuperclass());
+    }
+    if (Charset.class.isAssignableFrom(type)) {
+      return of(Charset.class);
     }
     if (Derived.isDerived(type)) {
       return CollectionShapes.DERIVED;

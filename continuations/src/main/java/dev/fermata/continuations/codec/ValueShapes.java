@@ -6,9 +6,13 @@ import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
 import static dev.fermata.continuations.codec.Shape.built;
 
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.ProgramLogger;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -24,8 +28,12 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.WeekFields;
+import java.util.Base64;
 import java.util.BitSet;
+import java.util.Currency;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -33,8 +41,13 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The shapes of the JDK's savable types, other than collections and exceptions. */
 final class ValueShapes {
@@ -75,6 +88,14 @@ final class ValueShapes {
         p -> OptionalDouble.of(p.<Double>get(0)));
 
     text(UUID.class, UUID::fromString);
+    text(URI.class, URI::create);
+    text(Currency.class, Currency::getInstance);
+    text(Charset.class, Charset::forName);
+    value(ProgramLogger.class, log -> Parts.of(log.getName()), p -> new ProgramLogger(p.get(0)));
+    value(
+        WeekFields.class,
+        week -> Parts.of(week.getFirstDayOfWeek().getValue(), week.getMinimalDaysInFirstWeek()),
+        p -> WeekFields.of(DayOfWeek.of(p.<Integer>get(0)), p.<Integer>get(1)));
     text(MathContext.class, MathContext::new);
     text(Period.class, Period::parse);
     text(LocalDate.class, LocalDate::parse);
@@ -88,7 +109,20 @@ final class ValueShapes {
     BY_TYPE.put(
         ZoneId.of("UTC").getClass(),
         built(ZoneId.class, VALUE, zone -> Parts.of(zone.getId()), p -> ZoneId.of(p.get(0))));
-    BY_TYPE.put(DateTimeFormatter.class, Shape.unsavable(DateTimeFormatter.class, VALUE));
+    Stream.of(DateTimeFormatter.class, HexFormat.class, Base64.Encoder.class, Base64.Decoder.class)
+        .forEach(type -> BY_TYPE.put(type, Shape.unsavable(type, VALUE)));
+    add(
+        AtomicInteger.class,
+        MUTABLE,
+        n -> Parts.of(n.get()),
+        p -> new AtomicInteger(p.<Integer>get(0)));
+    add(AtomicLong.class, MUTABLE, n -> Parts.of(n.get()), p -> new AtomicLong(p.<Long>get(0)));
+    add(
+        AtomicBoolean.class,
+        MUTABLE,
+        b -> Parts.of(b.get()),
+        p -> new AtomicBoolean(p.<Boolean>get(0)));
+    BY_TYPE.put(AtomicReference.class, atomicReference());
 
     add(
         Optional.class,
@@ -108,6 +142,17 @@ final class ValueShapes {
   }
 
   private ValueShapes() {}
+
+  @SuppressWarnings("unchecked")
+  private static Shape atomicReference() {
+    return Shape.filled(
+        AtomicReference.class,
+        MUTABLE,
+        _ -> Parts.NONE,
+        _ -> new AtomicReference<>(),
+        box -> new Parts(new Object[] {box.get()}),
+        (box, parts) -> box.set(parts.get(0)));
+  }
 
   /** A pattern tells the flags that are in force at its end, and not those that it began with. */
   private static Parts regexParts(Pattern regex) {

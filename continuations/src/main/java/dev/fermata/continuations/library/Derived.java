@@ -53,6 +53,12 @@ public final class Derived implements InvocationHandler {
     return Proxy.isProxyClass(type) && type.getClassLoader() == Derived.class.getClassLoader();
   }
 
+  public static boolean isUnmodifiableView(Object value) {
+    return isDerived(value.getClass())
+        && Proxy.getInvocationHandler(value) instanceof Derived derived
+        && derived.recipe.method().getName().startsWith("unmodifiable");
+  }
+
   /** The recipe's name, followed by the operands that would make this value again. */
   public static @Nullable Object[] partsOf(Object value) {
     var derived = (Derived) Proxy.getInvocationHandler(value);

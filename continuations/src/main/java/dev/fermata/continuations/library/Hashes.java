@@ -46,13 +46,21 @@ public final class Hashes {
       case String text -> text.hashCode();
       case Enum<?> constant -> constant.name().hashCode();
       case Object _ when BY_IDENTITY.get(value.getClass()) -> ofIdentity(value);
-      case Object _ when Ordered.isProgramMade(value) -> value.hashCode();
+      case Object _ when Ordered.overrides(value, Ordered.OWN_HASH) -> value.hashCode();
+      default -> ofContents(value);
+    };
+  }
+
+  /** For a value whose {@code hashCode} is the JDK's, which would use its elements' identities. */
+  public static int ofContents(Object value) {
+    return switch (value) {
       case List<?> list -> hash(list.toArray());
       case Set<?> set -> set.stream().mapToInt(Hashes::hashCode).sum();
       case Map<?, ?> map -> hashCode(map.entrySet());
       case Map.Entry<?, ?> entry -> hashCode(entry.getKey()) ^ hashCode(entry.getValue());
       case Optional<?> optional -> hashCode(optional.orElse(null));
       case Object _ when Derived.isDerived(value.getClass()) -> 0;
+      case Object _ when Ordered.isProgramMade(value) -> ofIdentity(value);
       default -> value.hashCode();
     };
   }

@@ -25,11 +25,14 @@ import java.util.stream.Stream;
 
 /** Collections that keep insertion order, where the JDK's would go by hash, and their iterators. */
 public final class Ordered {
+  static final ClassValue<Boolean> OWN_HASH = declaresOwn("hashCode");
+  private static final ClassValue<Boolean> OWN_ITERATOR = declaresOwn("iterator");
+
   private Ordered() {}
 
   @StandsIn(Iterable.class)
   public static <E> Iterator<E> iterator(Iterable<E> source) {
-    if (!(source instanceof Collection<E> collection) || isProgramMade(source)) {
+    if (!(source instanceof Collection<E> collection) || overrides(source, OWN_ITERATOR)) {
       return source.iterator();
     }
     return switch (collection) {
@@ -150,6 +153,24 @@ public final class Ordered {
   public static <T, V> Collector<T, ?, Map<Boolean, V>> partitioningBy(
       Predicate<T> test, Collector<T, ?, V> group) {
     return collectingAndThen(Collectors.partitioningBy(test, group), LinkedHashMap::new);
+  }
+
+  /** Whether it is a program's object, and does not inherit this method from the JDK. */
+  static boolean overrides(Object object, ClassValue<Boolean> method) {
+    return isProgramMade(object) && method.get(object.getClass());
+  }
+
+  private static ClassValue<Boolean> declaresOwn(String method) {
+    return new ClassValue<>() {
+      @Override
+      protected Boolean computeValue(Class<?> type) {
+        try {
+          return type.getMethod(method).getDeclaringClass().getClassLoader() != null;
+        } catch (NoSuchMethodException e) {
+          throw new LinkageError(type + " has no " + method, e);
+        }
+      }
+    };
   }
 
   /** A program's own object needs no stand-in, since its fields can be saved. */

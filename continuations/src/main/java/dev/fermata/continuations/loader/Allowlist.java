@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** The part of the JDK that gives the same result everywhere, and advice about the rest. */
 final class Allowlist {
@@ -19,46 +20,93 @@ final class Allowlist {
   private static final String ROOM = "Ask for its length: spare room is not saved.";
 
   private static final Pattern RESERVED =
-      Pattern.compile("(java|javax|jdk|sun|com/sun|dev/fermata/continuations)/.*");
+      Pattern.compile("(java|javax|jdk|sun|com/sun|org/slf4j|dev/fermata/continuations)/.*");
 
   private static final Pattern ALLOWED =
       Pattern.compile(
           """
           java/lang/(Object|Record|Enum|Class|String|StringBuilder|CharSequence|Appendable|System
             |Boolean|Byte|Short|Character|Integer|Long|Float|Double|Number|Void|Math|StrictMath
+            |StringBuffer|StackTraceElement|System\\$Logger.*|Character\\$\\w+|reflect/Array
             |Comparable|Iterable|Runnable|AutoCloseable|Cloneable|annotation/\\w+)
-          |java/io/(Serializable|Closeable)
+          |java/io/(Serializable|Closeable|String(Reader|Writer)|ByteArray(In|Out)putStream)
+          |java/nio/(Buffer|ByteBuffer|ByteOrder|CharBuffer)
+          |java/net/(URI|URLEncoder|URLDecoder)
+          |java/security/(MessageDigest|Key)|javax/crypto/(Mac|SecretKey|spec/SecretKeySpec)
+          |java/util/zip/(CRC32C?|Adler32|Checksum)
+          |java/text/(Format|NumberFormat.*|DecimalFormat(Symbols)?|MessageFormat|ParsePosition
+            |Normalizer.*|Collator|CollationKey)
+          |org/slf4j/(Logger|LoggerFactory|event/Level|spi/LoggingEventBuilder)
           |java/nio/charset/(Charset|StandardCharsets)
           |java/math/\\w+
           |java/time/(?!Clock|InstantSource)\\w+
-          |java/time/temporal/(?!WeekFields)\\w+
+          |java/time/temporal/\\w+
           |java/time/chrono/Chrono(Local|Zoned|Period)\\w*
-          |java/time/format/DateTimeFormatter
+          |java/time/format/(DateTimeFormatter(Builder)?|(Format|Text|Sign|Resolver)Style)
+          |java/time/zone/(ZoneRules|ZoneOffsetTransition)
           |java/util/((Sequenced)?(Collection|Set|Map)|(Sorted|Navigable|Tree|Enum|Hash|LinkedHash)(Set|Map)
             |(Array|Linked)?List|(Priority)?Queue|(Array)?Deque|Stack|BitSet|RandomAccess
             |Map\\$Entry|AbstractMap\\$Simple\\w+|(List)?Iterator|PrimitiveIterator.*
             |Arrays|Collections|Objects|Comparator|Optional\\w*|\\w+SummaryStatistics
-            |StringJoiner|UUID|Locale|HexFormat|Base64.*|concurrent/Callable)
+            |StringJoiner|UUID|Locale|HexFormat|Base64.*|Currency|StringTokenizer|Enumeration
+            |Abstract(Collection|(Sequential)?List|Set|Map|Queue)|Spliterator.*
+            |concurrent/(Callable|TimeUnit|atomic/Atomic(Integer|Long|Boolean|Reference)))
           |java/util/(function|regex)/\\w+
-          |java/util/stream/(?!StreamSupport).+
+          |java/util/stream/.+
           """,
           Pattern.COMMENTS);
+
+  private static final Pattern DEFAULT_LOCALE =
+      Pattern.compile(
+          """
+          java/text/\\w+\\.(get\\w*Instance|<init>)\\(\\).*
+          |java/text/MessageFormat\\.<init>\\(Ljava/lang/String;\\)V
+          |java/util/Currency\\.get(Symbol|DisplayName)\\(\\).*
+          """,
+          Pattern.COMMENTS);
+
+  /** Reading the JAR's own resources, finding a provider, and filling tables. */
+  private static final Pattern WHILE_LOADING =
+      Pattern.compile(
+          """
+          java/lang/(Class|ClassLoader|reflect/Constructor)\\.\\w+|java/lang/System\\.(getProperty|currentTimeMillis)
+          |java/lang/ThreadLocal\\.withInitial
+          |java/io/(InputStream|Reader|InputStreamReader|Buffered(Reader|InputStream))\\..*
+          |java/net/URL\\.openStream|java/util/concurrent/Concurrent\\w*Map\\..*
+          """,
+          Pattern.COMMENTS);
+
+  private static final Pattern IN_LIBRARY =
+      Pattern.compile(
+          "java/util/concurrent/Concurrent\\w*Map\\.(get|getOrDefault|containsKey|size|isEmpty)");
 
   /** Classes of which only a few members are allowed. */
   private static final Map<String, Set<String>> ONLY =
       Map.of(
-          "java/lang/System", Set.of("arraycopy"),
+          "java/lang/System",
+          Set.of("arraycopy", "lineSeparator", "getLogger"),
+          "org/slf4j/LoggerFactory",
+          Set.of("getLogger"),
           "java/lang/Class",
-              Set.of(
-                  "getName",
-                  "getSimpleName",
-                  "isInstance",
-                  "cast",
-                  "getEnumConstants",
-                  "equals",
-                  "hashCode",
-                  "toString",
-                  "desiredAssertionStatus"));
+          Set.of(
+              "getName",
+              "getSimpleName",
+              "isInstance",
+              "isAssignableFrom",
+              "isArray",
+              "isEnum",
+              "isInterface",
+              "isPrimitive",
+              "getComponentType",
+              "getCanonicalName",
+              "getTypeName",
+              "getSuperclass",
+              "cast",
+              "getEnumConstants",
+              "equals",
+              "hashCode",
+              "toString",
+              "desiredAssertionStatus"));
 
   /** Members refused by name, or by {@code Class.name}, though their class is allowed. */
   private static final Map<String, String> REFUSED = new HashMap<>();
@@ -91,6 +139,9 @@ final class Allowlist {
     refuse(MACHINE, "systemDefault getDefault setDefault defaultCharset getAvailableZoneIds");
     refuse(MACHINE, "Integer.getInteger Long.getLong Boolean.getBoolean availableCharsets");
     refuse(MACHINE, "ofLocalizedPattern getParsedString getErrorIndex");
+    refuse(MACHINE, "nativeOrder allocateDirect getAvailableCurrencies getAvailableLocales");
+    refuse(CLOCK, "TimeUnit.sleep timedWait timedJoin");
+    refuse(ROOM, "StringBuffer.capacity");
     refuse(ROOM, "BitSet.size StringBuilder.capacity Stack.capacity");
   }
 
@@ -122,7 +173,26 @@ final class Allowlist {
     if (name.equals("java/util/LinkedHashMap") && descriptor.equals("(IFZ)V")) {
       return Optional.of("Access order cannot be saved: remove a key and put it again.");
     }
+    if (DEFAULT_LOCALE.matcher(name + "." + member + descriptor).matches()) {
+      return Optional.of("It would use the machine's locale: name one.");
+    }
+    if (member.equals("getLogger") && descriptor.contains("ResourceBundle")) {
+      return Optional.of("Leave the resource bundle out.");
+    }
+    if (name.equals("java/util/stream/StreamSupport") && descriptor.contains("Supplier")) {
+      return Optional.of(THREADS);
+    }
     return against(owner);
+  }
+
+  /** Whether a library's static initializer may make this call, which no workflow may. */
+  static boolean allowsWhileLoading(MethodInsnNode call) {
+    return WHILE_LOADING.matcher(call.owner + "." + call.name).matches();
+  }
+
+  /** Whether a library may make this call at any time. It reads a table that loading has filled. */
+  static boolean allowsInLibrary(MethodInsnNode call) {
+    return IN_LIBRARY.matcher(call.owner + "." + call.name).matches();
   }
 
   private static String adviceOn(String name) {

@@ -34,6 +34,9 @@ public final class ClassFiles {
 
   private final SortedMap<String, byte[]> files = new TreeMap<>();
 
+  /** The other files, which a library may read while it initializes. */
+  private final SortedMap<String, byte[]> resources = new TreeMap<>();
+
   private ClassFiles() {}
 
   /** Takes class files by class name, spelled with dots or with slashes. */
@@ -44,7 +47,7 @@ public final class ClassFiles {
   }
 
   /**
-   * Unpacks a JAR, ignoring all but its classes.
+   * Unpacks a JAR.
    *
    * @throws ProgramRefusedException if it is damaged, too large or without classes
    */
@@ -84,8 +87,10 @@ public final class ClassFiles {
   public byte[] toJar() {
     var jar = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(jar)) {
-      for (var file : files.entrySet()) {
-        var entry = new ZipEntry(file.getKey() + SUFFIX);
+      var all = new TreeMap<>(resources);
+      files.forEach((name, bytes) -> all.put(name + SUFFIX, bytes));
+      for (var file : all.entrySet()) {
+        var entry = new ZipEntry(file.getKey());
         entry.setTimeLocal(LocalDateTime.of(2000, 1, 1, 0, 0));
         zip.putNextEntry(entry);
         zip.write(file.getValue());
@@ -116,7 +121,14 @@ public final class ClassFiles {
     return files;
   }
 
+  Map<String, byte[]> resources() {
+    return resources;
+  }
+
   private void add(String path, byte[] bytes) {
+    if (!path.endsWith(SUFFIX)) {
+      resources.put(path, bytes);
+    }
     boolean isClass =
         path.endsWith(SUFFIX) && !path.startsWith("META-INF/") && !path.endsWith("-info" + SUFFIX);
     if (isClass && files.put(path.substring(0, path.length() - SUFFIX.length()), bytes) != null) {
@@ -132,6 +144,17 @@ public final class ClassFiles {
           public String map(String name) {
             pending.add(name);
             return name;
+          }
+
+          @Override
+          public Object mapValue(Object value) {
+            if (value instanceof String text && text.matches("/?([\\w-]+/)+[\\w-]+\\.\\w+")) {
+              collectResource(text.substring(text.startsWith("/") ? 1 : 0), root.getClassLoader());
+            } else if (value instanceof String text
+                && text.matches("([a-z]\\w*\\.)+[A-Z][\\w$]*")) {
+              pending.add(text.replace('.', '/'));
+            }
+            return super.mapValue(value);
           }
         };
     for (String name = Type.getInternalName(root); name != null; name = pending.poll()) {
@@ -150,6 +173,16 @@ public final class ClassFiles {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+  }
+
+  private void collectResource(String path, ClassLoader loader) {
+    try (var in = path.endsWith(SUFFIX) ? null : loader.getResourceAsStream(path)) {
+      if (in != null) {
+        resources.put(path, in.readAllBytes());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

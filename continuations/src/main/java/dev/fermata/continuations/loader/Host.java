@@ -1,8 +1,10 @@
 package dev.fermata.continuations.loader;
 
+import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the host offers to programs. Host code is never rewritten.
@@ -12,17 +14,27 @@ import java.util.function.Predicate;
  * @param waits picks the methods of those packages that may suspend. A program cannot implement
  *     such a method, nor call it beneath a stream or another callback. Each call renews the
  *     program's budget, so the host must bound how many there are.
+ * @param entryPoints the annotation of the methods at which a program starts. Only what they can
+ *     reach is loaded. If null, all classes are, and none counts as a library's
  * @param debugging whether a frame keeps even the locals that it will not read again. A debugger
  *     can show none of a frame's variables unless it can read them all
  */
 public record Host(
-    ClassLoader classLoader, Set<String> packages, Predicate<Method> waits, boolean debugging) {
+    ClassLoader classLoader,
+    Set<String> packages,
+    Predicate<Method> waits,
+    @Nullable Class<? extends Annotation> entryPoints,
+    boolean debugging) {
   public Host(ClassLoader classLoader, Set<String> packages, Predicate<Method> waits) {
-    this(classLoader, packages, waits, false);
+    this(classLoader, packages, waits, null, false);
+  }
+
+  public Host startingAt(Class<? extends Annotation> annotation) {
+    return new Host(classLoader, packages, waits, annotation, debugging);
   }
 
   public Host forDebugging() {
-    return new Host(classLoader, packages, waits, true);
+    return new Host(classLoader, packages, waits, entryPoints, true);
   }
 
   /** Whether a program may use the class with this internal name. */

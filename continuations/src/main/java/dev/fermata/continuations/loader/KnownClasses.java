@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -28,10 +30,26 @@ final class KnownClasses {
   final Map<String, ClassNode> own = new TreeMap<>();
 
   private final Host host;
+  private final Set<String> authors = new HashSet<>();
   private final Map<String, Optional<Class<?>>> outside = new HashMap<>();
 
   KnownClasses(Host host) {
     this.host = host;
+  }
+
+  /** The author's code is whatever shares the first two parts of a package with an entry point. */
+  void addAuthor(String entryClass) {
+    authors.add(organizationOf(entryClass));
+  }
+
+  boolean isLibrary(String name) {
+    return !authors.isEmpty() && !authors.contains(organizationOf(name));
+  }
+
+  private static String organizationOf(String name) {
+    int first = name.indexOf('/');
+    int second = name.indexOf('/', first + 1);
+    return name.substring(0, Math.max(0, second < 0 ? first : second));
   }
 
   /** The JDK's or the host's class of this name. */
@@ -99,8 +117,21 @@ final class KnownClasses {
     return lineage(call.owner).stream().flatMap(type -> jdk(type).stream()).toList();
   }
 
+  /** Its bytes, with new stack maps. */
+  byte[] write(ClassNode type) {
+    var writer =
+        new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
+          @Override
+          protected String getCommonSuperClass(String first, String second) {
+            return commonSuperclass(first, second);
+          }
+        };
+    type.accept(writer);
+    return writer.toByteArray();
+  }
+
   /** For the verifier, to which an interface is as good as {@code Object}. */
-  String commonSuperclass(String first, String second) {
+  private String commonSuperclass(String first, String second) {
     List<String> ofSecond = superclasses(second);
     return superclasses(first).stream().filter(ofSecond::contains).findFirst().orElse(OBJECT);
   }
@@ -124,7 +155,9 @@ final class KnownClasses {
   private Optional<Class<?>> find(String name) {
     try {
       ClassLoader loader =
-          host.offers(name) ? host.classLoader() : ClassLoader.getPlatformClassLoader();
+          host.offers(name) || name.startsWith("org/slf4j/")
+              ? host.classLoader()
+              : ClassLoader.getPlatformClassLoader();
       return Optional.of(Class.forName(Code.readable(name), false, loader));
     } catch (ClassNotFoundException | LinkageError e) {
       return Optional.empty();

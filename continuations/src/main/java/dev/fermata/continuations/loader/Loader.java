@@ -1,8 +1,7 @@
 package dev.fermata.continuations.loader;
 
-import static org.objectweb.asm.Opcodes.V17;
-
 import dev.fermata.continuations.codec.Codec;
+import dev.fermata.continuations.codec.ConstantRules;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
@@ -10,18 +9,21 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -30,8 +32,6 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
 /** Takes one program through every pass. A stage that finds problems reports all of its own. */
 public final class Loader {
   private static final int MAX_PROBLEMS = 100;
-  private static final String TOO_OLD = "is for a Java before 17, and others may be too";
-  private static final String REBUILD = "Compile it again with javac, for Java 17 to 25.";
 
   private final Host host;
   private final KnownClasses known;
@@ -40,7 +40,11 @@ public final class Loader {
   private final List<Location> waitLocations = new ArrayList<>();
   private final List<Class<?>> classes = new ArrayList<>();
   private final List<HostCall> hostCalls = new ArrayList<>();
-  private final ClassLoader classLoader;
+  private final LookupTables tables;
+  private final ProgramClassLoader classLoader;
+
+  /** The first line at which the author's code uses each class of a library. */
+  private final Map<String, Location> libraryUses = new HashMap<>();
 
   private interface Pass {
     void apply(ClassNode type) throws AnalyzerException, ClassNotFoundException;
@@ -54,17 +58,29 @@ public final class Loader {
   public Loader(ClassFiles files, Host host) {
     this.host = host;
     known = new KnownClasses(host);
-    files.byName().forEach(this::parse);
+    tables = new LookupTables(known);
+    var parser = new ClassParser(known, host, this::report);
+    var reachability = new Reachability(known, name -> parseIfPacked(name, files, parser));
+    read(files, parser, reachability);
+    stopIfRefused();
+    eachClass(parser::addFrames);
     stopIfRefused();
 
-    eachClass(type -> Lambdas.desugar(known, type));
-    stopIfRefused();
     var asWritten = new WaysToWait(known);
-    eachClass(type -> new Vetter(known, type, this::report).check());
-    eachClass(type -> asWritten.check(type, this::report));
+    var libraries = new LibraryChecks(known);
+    var certainTraps = new CertainTraps(known, libraries.traps(), reachability::instancesOf);
+    eachOfLibraries(libraries::findTraps);
+    eachOfAuthor(type -> new Vetter(known, type, this::report).check());
+    eachOfAuthor(type -> asWritten.check(type, this::report));
+    eachOfAuthor(type -> certainTraps.check(type, this::report));
     stopIfRefused();
 
     eachClass(this::takeNotes);
+    eachClass(tables::scan);
+    eachOfLibraries(libraries::rewriteLibrary);
+    if (known.own.keySet().stream().anyMatch(known::isLibrary)) {
+      eachClass(libraries::guardConstants);
+    }
     eachClass(type -> type.methods.forEach(method -> new AllocationChecks(method).apply()));
     eachClass(new Substitutions(known)::apply);
     var waits = new WaysToWait(known);
@@ -72,9 +88,53 @@ public final class Loader {
     eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, waits)));
     stopIfRefused();
 
-    classLoader = new ProgramClassLoader(rewritten, host.classLoader());
-    eachClass(this::initialize);
+    classLoader = new ProgramClassLoader(rewritten, files.resources(), host.classLoader());
+    eachOfLibraries(this::initializeLibrary);
     stopIfRefused();
+    eachOfAuthor(this::initialize);
+    stopIfRefused();
+  }
+
+  /** Parses what the entry points can reach, or everything if the host has no such notion. */
+  private void read(ClassFiles files, ClassParser parser, Reachability reachability) {
+    if (host.entryPoints() == null) {
+      files.byName().forEach(parser::parse);
+      stopIfRefused();
+      eachClass(type -> Lambdas.desugar(known, type));
+      return;
+    }
+    var annotation = Type.getDescriptor(host.entryPoints());
+    var entries =
+        files.byName().entrySet().stream()
+            .filter(file -> ClassParser.hasAnnotatedMethod(file.getValue(), annotation))
+            .map(Map.Entry::getKey)
+            .toList();
+    entries.forEach(known::addAuthor);
+    entries.forEach(name -> parseIfPacked(name, files, parser));
+    eachClass(
+        type ->
+            List.copyOf(type.methods).stream()
+                .filter(method -> ClassParser.isAnnotated(method, annotation))
+                .forEach(method -> reachability.enter(type, method)));
+    reachability.prune();
+  }
+
+  /** A copy of a class that the runtime provides, such as SLF4J's, is ignored. */
+  private void parseIfPacked(String name, ClassFiles files, ClassParser parser) {
+    byte[] bytes = files.byName().get(name);
+    if (bytes == null
+        || known.own.containsKey(name)
+        || Allowlist.isReserved(name)
+        || host.offers(name)) {
+      return;
+    }
+    var type = parser.parse(name, bytes);
+    if (type != null) {
+      if (type.nestHostClass != null) {
+        parseIfPacked(type.nestHostClass, files, parser); // Its lambdas join that nest.
+      }
+      apply(it -> Lambdas.desugar(known, it), type);
+    }
   }
 
   public ClassLoader classLoader() {
@@ -102,7 +162,8 @@ public final class Loader {
    * @throws ProgramRefusedException if a static field leads to something that can change
    */
   public void declareConstants(Codec codec) {
-    literals.forEach(literal -> codec.addConstant(literal.intern()));
+    literals.forEach(literal -> codec.addConstant(literal.intern(), ConstantRules.STRICT));
+    Set<Object> guarded = Collections.newSetFromMap(new IdentityHashMap<>());
     eachClass(
         type -> {
           Field[] fields =
@@ -111,24 +172,34 @@ public final class Loader {
               // The synthetic ones are javac's private tables for enums, which never change.
               .filter(field -> Modifier.isStatic(field.getModifiers()) && !field.isSynthetic())
               .sorted(Comparator.comparing(Field::getName))
-              .forEach(field -> declareConstant(codec, type, field));
+              .forEach(field -> declareConstant(codec, type, field, guarded));
         });
     stopIfRefused();
+    classLoader.finishLoading(guarded);
   }
 
-  private void declareConstant(Codec codec, ClassNode owner, Field field) {
+  private void declareConstant(Codec codec, ClassNode owner, Field field, Set<Object> guarded) {
     Object value = valueOf(field);
     if (value == null || field.getType().isPrimitive()) {
       return;
     }
-    Frames.metered(() -> codec.addConstant(value))
+    var rules =
+        new ConstantRules(
+            tables.readOnlyLevels(owner.name, field.getName(), Type.getDescriptor(field.getType())),
+            known.isLibrary(owner.name),
+            type ->
+                !type.isArray()
+                    && type.getClassLoader() == classLoader
+                    && known.isLibrary(Type.getInternalName(type)),
+            guarded::add);
+    Frames.metered(() -> codec.addConstant(value, rules))
         .map(
             mutable ->
                 new Problem(
                     Vetter.locationOf(owner, field.getName()),
                     "the constant %s holds a %s, which can change"
                         .formatted(field.getName(), mutable.getTypeName()),
-                    "Use List.of, Map.of, records and final fields, or make it in a method."))
+                    "Use List.of, Map.of, records and final fields, only read it, or make it in a method."))
         .ifPresent(this::report);
   }
 
@@ -141,33 +212,6 @@ public final class Loader {
     }
   }
 
-  private void parse(String name, byte[] bytes) {
-    var file = new Location(name + ".class", 0);
-    var type = new ClassNode();
-    try {
-      new ClassReader(bytes).accept(type, ClassReader.EXPAND_FRAMES);
-    } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
-      // A made-up length in a class file has ASM ask for an array of that length.
-      report(new Problem(file, "is not a class file that can be read", REBUILD));
-      return;
-    }
-    if (!name.equals(type.name) || type.superName == null) {
-      report(new Problem(file, "holds another class", REBUILD));
-    } else if ((type.version & 0xFFFF) < V17) {
-      // Such classes come by the hundred, as a library.
-      problems.putIfAbsent(
-          TOO_OLD, new Problem(file, TOO_OLD, REBUILD + " A library is best left out."));
-    } else if (Allowlist.isReserved(name) || host.offers(name)) {
-      report(
-          new Problem(
-              file,
-              "is in a package that belongs to the JDK or the runtime",
-              "Leave it out of the JAR (a provided dependency), or move it to your own package."));
-    } else {
-      known.own.put(name, type);
-    }
-  }
-
   private void takeNotes(ClassNode type) {
     for (MethodNode method : type.methods) {
       for (var instruction : method.instructions) {
@@ -175,6 +219,10 @@ public final class Loader {
           literals.add(literal);
         } else if (instruction instanceof MethodInsnNode call && host.offers(call.owner)) {
           hostCalls.add(HostCall.of(type, call));
+        } else if (!known.isLibrary(type.name) && instruction instanceof MethodInsnNode call) {
+          libraryUses.computeIfAbsent(call.owner, _ -> Code.locationOf(type, call));
+        } else if (!known.isLibrary(type.name) && instruction instanceof FieldInsnNode field) {
+          libraryUses.computeIfAbsent(field.owner, _ -> Code.locationOf(type, field));
         }
       }
     }
@@ -192,15 +240,7 @@ public final class Loader {
         meter.apply();
       }
     }
-    var writer =
-        new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
-          @Override
-          protected String getCommonSuperClass(String first, String second) {
-            return known.commonSuperclass(first, second);
-          }
-        };
-    type.accept(writer);
-    return writer.toByteArray();
+    return known.write(type);
   }
 
   /** Now rather than on first use, so that no initializer ever runs in the middle of a rewind. */
@@ -218,22 +258,57 @@ public final class Loader {
             }));
   }
 
-  /** The input may be any bytes at all, so whatever a pass throws is the class's fault. */
-  private void eachClass(Pass pass) {
-    for (ClassNode type : List.copyOf(known.own.values())) {
-      try {
-        pass.apply(type);
-      } catch (MethodTooLargeException e) {
-        report(type, "the method " + e.getMethodName() + " is too large", "Split it up.");
-      } catch (ExceptionInInitializerError e) {
-        Throwable cause = e.getCause() == null ? e : e.getCause();
-        report(new Problem(Location.of(cause), "a static initializer threw " + cause, "Fix that."));
-      } catch (Halt e) {
-        report(type, "a static initializer was stopped", String.valueOf(e.getMessage()));
-      } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
-        String reason = e.toString().lines().findFirst().orElse("");
-        report(type, Code.readable(type.name) + " cannot be loaded (" + reason + ")", REBUILD);
+  /** A class that fails is left out. That matters only if a workflow uses it, which then halts. */
+  private void initializeLibrary(ClassNode type) {
+    try {
+      initialize(type);
+    } catch (Halt | LinkageError | AssertionError failure) {
+      known.own.remove(type.name);
+      var use = libraryUses.get(type.name);
+      if (use != null) {
+        var cause = failure.getCause() == null ? failure : failure.getCause();
+        report(
+            new Problem(
+                use,
+                Code.readable(type.name) + " cannot be initialized",
+                cause instanceof Halt ? "In " + cause.getMessage() : cause + "."));
       }
+    }
+  }
+
+  private void eachOfAuthor(Pass pass) {
+    List.copyOf(known.own.values()).stream()
+        .filter(type -> !known.isLibrary(type.name))
+        .forEach(type -> apply(pass, type));
+  }
+
+  private void eachOfLibraries(Pass pass) {
+    List.copyOf(known.own.values()).stream()
+        .filter(type -> known.isLibrary(type.name))
+        .forEach(type -> apply(pass, type));
+  }
+
+  private void eachClass(Pass pass) {
+    List.copyOf(known.own.values()).forEach(type -> apply(pass, type));
+  }
+
+  /** The input may be any bytes at all, so whatever a pass throws is the class's fault. */
+  private void apply(Pass pass, ClassNode type) {
+    try {
+      pass.apply(type);
+    } catch (MethodTooLargeException e) {
+      report(type, "the method " + e.getMethodName() + " is too large", "Split it up.");
+    } catch (ExceptionInInitializerError e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      report(new Problem(Location.of(cause), "a static initializer threw " + cause, "Fix that."));
+    } catch (Halt e) {
+      report(type, "a static initializer was stopped", String.valueOf(e.getMessage()));
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      String reason = e.toString().lines().findFirst().orElse("");
+      report(
+          type,
+          Code.readable(type.name) + " cannot be loaded (" + reason + ")",
+          ClassParser.REBUILD);
     }
   }
 

@@ -142,7 +142,7 @@ final class Meter {
             && !(call.name.equals("<init>") && call.owner.matches("java/lang/(Object|Record)")));
   }
 
-  private static Stream<LabelNode> targetsOf(AbstractInsnNode instruction) {
+  static Stream<LabelNode> targetsOf(AbstractInsnNode instruction) {
     return switch (instruction) {
       case JumpInsnNode jump -> Stream.of(jump.label);
       case TableSwitchInsnNode table -> Stream.concat(table.labels.stream(), Stream.of(table.dflt));

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.GETFIELD;
@@ -25,6 +26,8 @@ import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Hashes;
 import dev.fermata.continuations.library.Linker;
 import dev.fermata.continuations.library.Ordered;
+import dev.fermata.continuations.library.Portable;
+import dev.fermata.continuations.library.ProgramLogger;
 import dev.fermata.continuations.library.Recipe;
 import dev.fermata.continuations.library.StandsIn;
 import dev.fermata.continuations.library.Text;
@@ -34,6 +37,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +63,14 @@ import org.objectweb.asm.tree.VarInsnNode;
  */
 final class Substitutions {
   private static final List<Method> STAND_INS =
-      Stream.of(Ordered.class, Hashes.class, Text.class, Allocations.class)
+      Stream.of(
+              Ordered.class,
+              Hashes.class,
+              Text.class,
+              Allocations.class,
+              Portable.class,
+              ProgramLogger.class,
+              ProgramLogger.OfSystem.class)
           .flatMap(type -> Arrays.stream(type.getMethods()))
           .filter(method -> method.isAnnotationPresent(StandsIn.class))
           .toList();
@@ -81,6 +92,9 @@ final class Substitutions {
   private static final Set<String> PRINTING =
       Set.of("toString", "deepToString", "getMessage", "format", "formatted");
 
+  private static final String DECIMAL_FORMAT_IN_DEFAULT_LOCALE =
+      "java/text/DecimalFormat<init>(Ljava/lang/String;)V";
+
   private final KnownClasses known;
 
   Substitutions(KnownClasses known) {
@@ -100,6 +114,12 @@ final class Substitutions {
           .filter(field -> (field.access & ACC_STATIC) == 0)
           .forEach(field -> field.access &= ~ACC_FINAL);
     }
+    if (owner.superName.matches("java/util/Abstract(Sequential)?List")) {
+      // It hides the JDK's, which no checkpoint could hold.
+      if (owner.fields.stream().noneMatch(field -> field.name.equals("modCount"))) {
+        owner.visitField(ACC_PUBLIC | ACC_TRANSIENT, "modCount", "I", null, null);
+      }
+    }
     addToString(owner);
   }
 
@@ -107,6 +127,11 @@ final class Substitutions {
     switch (instruction) {
       case TypeInsnNode type when type.getOpcode() == NEW ->
           type.desc = LINKED.getOrDefault(type.desc, type.desc);
+      case MethodInsnNode call
+          when (call.owner + call.name + call.desc).equals(DECIMAL_FORMAT_IN_DEFAULT_LOCALE) -> {
+        code.insertBefore(call, call(Portable.class, "rootSymbols"));
+        call.desc = "(Ljava/lang/String;Ljava/text/DecimalFormatSymbols;)V";
+      }
       case MethodInsnNode call when call.name.equals("<init>") ->
           call.owner = LINKED.getOrDefault(call.owner, call.owner);
       case MethodInsnNode call when call.owner.equals("java/lang/Math") ->
@@ -134,7 +159,7 @@ final class Substitutions {
         && call.getOpcode() != INVOKESTATIC) {
       return call.getOpcode() != INVOKESPECIAL
           ? Optional.of(call(Hashes.class, "of", Object.class))
-          : targets.stream().findFirst().map(_ -> call(Hashes.class, "ofIdentity", Object.class));
+          : targets.stream().findFirst().map(Substitutions::inheritedHash);
     }
     if (call.getOpcode() == INVOKESPECIAL) {
       return Optional.empty(); // A stand-in would dispatch to the override again.
@@ -146,6 +171,12 @@ final class Substitutions {
           call.desc.equals(of.desc) ? of : link(call, "gather", MethodHandle.class, handle(of)));
     }
     return standIn(call, targets).or(() -> recipe(call, targets));
+  }
+
+  private static AbstractInsnNode inheritedHash(Class<?> base) {
+    boolean collection =
+        Collection.class.isAssignableFrom(base) || Map.class.isAssignableFrom(base);
+    return call(Hashes.class, collection ? "ofContents" : "ofIdentity", Object.class);
   }
 
   private static Optional<AbstractInsnNode> standIn(MethodInsnNode call, List<Class<?>> targets) {

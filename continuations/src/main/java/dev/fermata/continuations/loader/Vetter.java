@@ -8,6 +8,12 @@ import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 
 import dev.fermata.continuations.runtime.Location;
+import java.util.AbstractCollection;
+import java.util.AbstractList;
+import java.util.AbstractMap;
+import java.util.AbstractQueue;
+import java.util.AbstractSequentialList;
+import java.util.AbstractSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +41,22 @@ final class Vetter {
           "java/lang/invoke/StringConcatFactory",
           "java/lang/runtime/ObjectMethods",
           "java/lang/runtime/SwitchBootstraps");
-  private static final Set<Class<?>> BASES = Set.of(Object.class, Record.class, Enum.class);
+
+  /** They have no state that a checkpoint would miss. */
+  private static final Set<Class<?>> BASES =
+      Set.of(
+          Object.class,
+          Record.class,
+          Enum.class,
+          Number.class,
+          AbstractCollection.class,
+          AbstractList.class,
+          AbstractSequentialList.class,
+          AbstractSet.class,
+          AbstractQueue.class,
+          AbstractMap.class,
+          AbstractMap.SimpleImmutableEntry.class);
+
   private static final String ONLY_JAVAC = "Compile the program from Java source with javac.";
   private static final String NO_LOCKS = "Remove it: branches share no memory to lock.";
 
@@ -67,6 +88,22 @@ final class Vetter {
     checkAncestry();
     owner.fields.forEach(this::check);
     owner.methods.forEach(this::check);
+  }
+
+  /** A library may name any class, and hold locks. What counts is what it calls. */
+  void checkInLibrary(AbstractInsnNode instruction) {
+    switch (instruction) {
+      case MethodInsnNode call when Allowlist.allowsInLibrary(call) -> {}
+      case MethodInsnNode call when isSuperConstructor(call) -> checkAncestry();
+      case MethodInsnNode _, FieldInsnNode _, InvokeDynamicInsnNode _ -> check(instruction);
+      default -> {}
+    }
+  }
+
+  private boolean isSuperConstructor(MethodInsnNode call) {
+    return call.name.equals("<init>")
+        && call.owner.equals(owner.superName)
+        && known.outside(call.owner).filter(base -> !isExtensible(base)).isPresent();
   }
 
   private void checkAncestry() {
@@ -161,12 +198,23 @@ final class Vetter {
       return;
     }
     Optional<String> advice =
-        jdkOwners.stream()
+        declaring(jdkOwners, name).stream()
             .flatMap(jdk -> Allowlist.against(jdk, name, descriptor).stream())
             .findFirst()
             .or(() -> adviceOnTypesIn(descriptor));
     String member = name.equals("<init>") ? "" : "." + name;
     advice.ifPresent(instead -> report(readable(named) + member + " is not allowed", instead));
+  }
+
+  /** A library's class may also implement interfaces that have no part in this call. */
+  private static List<Class<?>> declaring(List<Class<?>> owners, String method) {
+    var declaring =
+        owners.stream()
+            .filter(
+                type ->
+                    Arrays.stream(type.getMethods()).anyMatch(it -> it.getName().equals(method)))
+            .toList();
+    return declaring.isEmpty() ? owners.subList(0, 1) : declaring;
   }
 
   private Optional<String> adviceOnTypesIn(String descriptor) {

@@ -1,6 +1,7 @@
 package dev.fermata.continuations.runtime;
 
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class Frames {
   private final @Nullable Frames outer;
 
   private @Nullable Frames inner;
+  private @Nullable BiConsumer<String, String> log;
   private long fuel;
   private long spent;
   private int depth;
@@ -75,6 +77,22 @@ public final class Frames {
   /** Discards this thread's state, after a run was stopped at an arbitrary instruction. */
   public static void reset() {
     CURRENT.remove();
+  }
+
+  /** Where this thread's programs log from now on: a level and a text. Null is nowhere. */
+  public static void logTo(@Nullable BiConsumer<String, String> sink) {
+    current().outermost().log = sink;
+  }
+
+  public void log(String level, String text) {
+    var sink = outermost().log;
+    if (sink != null) {
+      sink.accept(level, text);
+    }
+  }
+
+  private Frames outermost() {
+    return outer == null ? this : outer.outermost();
   }
 
   static Frames open() {

@@ -33,6 +33,9 @@ public final class Formats {
   /** Shards log their splits, and the view has shards without keys. */
   public static final int RESHARDING = 4;
 
+  /** A workflow's record keeps the last lines that its program logged. */
+  public static final int PROGRAM_LOG = 4;
+
   public static final int NEWEST = READ_ONLY_MODE;
 
   private Formats() {}

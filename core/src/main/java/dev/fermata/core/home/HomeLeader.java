@@ -10,6 +10,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.route.Router;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Blocked;
@@ -34,6 +35,7 @@ public final class HomeLeader implements Home.Listener {
   private final Home home;
   private final Office office;
   private final Policy policy;
+  private final Router router;
   private final Loop loop;
   private final Coordinator coordinator;
   private final Scheduler scheduler;
@@ -63,6 +65,7 @@ public final class HomeLeader implements Home.Listener {
     this.home = home;
     this.office = office;
     this.policy = policy;
+    this.router = router;
     this.loop = loop;
     var crew = new Crew(shard, router, loop, policy.runElsewhere());
     coordinator = new Coordinator(shard, term, home.attempts, router, positions, office::propose);
@@ -121,7 +124,7 @@ public final class HomeLeader implements Home.Listener {
     switch (request.getKindCase()) {
       case START -> office.propose(command.setStart(request.getStart()).build(), reply);
       case CHILD -> office.propose(command.setStart(request.getChild()).build(), reply);
-      case APPEND -> append(request.getAppend(), reply);
+      case APPEND -> append(inCurrentFormat(request.getAppend()), reply);
       case INPUT -> inputs.serve(request.getInput(), reply);
       case RECLAIM -> office.propose(command.setReclaim(request.getReclaim()).build(), reply);
       case CANCEL -> office.propose(command.setCancel(request.getCancel()).build(), reply);
@@ -242,6 +245,15 @@ public final class HomeLeader implements Home.Listener {
     if (!attempt.hasPosition()) {
       vitals.conflicted();
     }
+  }
+
+  /** An older replica would not keep the lines, and its record would differ from the others. */
+  private Append inCurrentFormat(Append append) {
+    if (append.getProgress().getLogCount() == 0
+        || Formats.isOn(Formats.PROGRAM_LOG, router.view())) {
+      return append;
+    }
+    return append.toBuilder().setProgress(append.getProgress().toBuilder().clearLog()).build();
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
+import dev.fermata.core.schema.LogLine;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.workflow.Portrait;
@@ -25,6 +26,7 @@ public record Dossier(
     Status status,
     boolean committing,
     List<Incident> incidents,
+    List<LogLine> log,
     List<CallReport> calls,
     List<Deadline> deadlines,
     @Nullable History history,

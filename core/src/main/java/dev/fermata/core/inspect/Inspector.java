@@ -80,6 +80,7 @@ public final class Inspector {
                         found.getStatus(),
                         found.getCommitting(),
                         found.getIncidentsList(),
+                        found.getLogList(),
                         found.getCallsList(),
                         found.getDeadlinesList(),
                         history,

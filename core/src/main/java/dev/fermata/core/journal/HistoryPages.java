@@ -41,7 +41,8 @@ public final class HistoryPages {
         Extracted.newBuilder()
             .setStatus(workflow.status())
             .setCommitting(workflow.attempt() != null)
-            .addAllIncidents(workflow.incidents());
+            .addAllIncidents(workflow.incidents())
+            .addAllLog(workflow.log());
     if (asked.getForMigration() && workflow.hasEnded()) {
       return extracted.build();
     }
@@ -70,7 +71,7 @@ public final class HistoryPages {
 
   private static @Nullable HistoryCursor begin(
       Workflow workflow, long from, long until, History.Builder page) {
-    page.setStart(workflow.start()).setUntil(until);
+    page.setStart(workflow.start()).setUntil(until).setAppended(!workflow.isNew());
     return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
   }
 

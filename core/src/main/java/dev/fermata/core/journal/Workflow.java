@@ -14,6 +14,7 @@ import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.LogLine;
 import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.MigrationFacts;
 import dev.fermata.core.schema.PauseWorkflow;
@@ -38,6 +39,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Workflow {
   private static final int MOST_INCIDENTS = 32;
+
+  /** What the record keeps of a program's log, for the console. The node's log has all of it. */
+  private static final int MAX_LOG_LINES = 20;
+
+  private static final int MAX_LOG_CHARS = 200;
 
   /** Half a SHA-256 tells inputs apart as well, and older records have all of it. */
   private static final int DIGEST_BYTES = 16;
@@ -253,6 +259,7 @@ public final class Workflow {
     if (progress.getIntentsCount() > 0) {
       record.setLastCallAt(journal.length());
     }
+    progress.getLogList().forEach(this::noteLogLine);
     calls.markSeen(append.getSeenList());
     calls.intend(append, time);
     progress.getCancelsList().forEach(call -> calls.cancel(call, time));
@@ -425,6 +432,24 @@ public final class Workflow {
     return journal;
   }
 
+  List<LogLine> log() {
+    return record.getLogList();
+  }
+
+  private void noteLogLine(LogLine line) {
+    if (record.getLogCount() == MAX_LOG_LINES) {
+      record.removeLog(0);
+    }
+    var text = line.getText();
+    boolean fits = text.codePointCount(0, text.length()) <= MAX_LOG_CHARS;
+    record.addLog(
+        fits
+            ? line
+            : line.toBuilder()
+                .setText(text.substring(0, text.offsetByCodePoints(0, MAX_LOG_CHARS)) + "...")
+                .build());
+  }
+
   List<Incident> incidents() {
     return record.getIncidentsList();
   }
@@ -452,7 +477,7 @@ public final class Workflow {
   void purge() {
     journal.purge();
     calls.purge();
-    record.setDigest(inputDigest()).clearStart().clearIncidents();
+    record.setDigest(inputDigest()).clearStart().clearIncidents().clearLog();
   }
 
   /** Null while it is dormant. */

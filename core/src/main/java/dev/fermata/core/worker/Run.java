@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * One workflow on one worker. It does one thing at a time: it runs the program until that pauses,
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+  private static final Logger PROGRAM_LOG = LoggerFactory.getLogger("dev.fermata.Workflow");
   private static final long STALE_LOAD_MILLIS = 50;
   private static final int MOST_APPEND_BYTES = 12 << 20;
 
@@ -334,6 +336,11 @@ final class Run {
   }
 
   private void onAppended(Append append, Appended appended) {
+    if (appended.getAccepted()) {
+      for (var line : append.getProgress().getLogList()) {
+        PROGRAM_LOG.atLevel(Level.valueOf(line.getLevel())).log("{}: {}", id, line.getText());
+      }
+    }
     if (!appended.getAccepted()) {
       drop();
     } else if (append.hasPaused() || (append.hasEnding() && append.getPartsCount() == 0)) {

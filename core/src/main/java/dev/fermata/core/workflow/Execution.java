@@ -49,6 +49,7 @@ public final class Execution {
 
   private final Program program;
   private final JournalTail journal;
+  private final ProgramLog log;
   private final int replayed;
   private KnownCalls calls;
   private Interpreter interpreter;
@@ -66,7 +67,13 @@ public final class Execution {
   private Consumer<ByteString> keyListener = _ -> {};
 
   private Execution(
-      Program program, Start start, Checkpoint checkpoint, JournalTail journal, KnownCalls calls) {
+      Program program,
+      Start start,
+      Checkpoint checkpoint,
+      JournalTail journal,
+      KnownCalls calls,
+      ProgramLog log) {
+    this.log = log;
     this.program = program;
     this.checkpoint = checkpoint;
     this.journal = journal;
@@ -87,8 +94,11 @@ public final class Execution {
     var calls = new KnownCalls();
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
+    long from = history.getCheckpoint().getAt();
+    boolean replays = history.getUntil() > from || (from == 0 && history.getAppended());
+    var log = new ProgramLog(replays ? history.getUntil() : -1);
     return new Execution(
-        program, history.getStart(), history.getCheckpoint(), JournalTail.of(history), calls);
+        program, history.getStart(), history.getCheckpoint(), JournalTail.of(history), calls, log);
   }
 
   /** How many events this load re-executes. */
@@ -111,6 +121,7 @@ public final class Execution {
     if (end != null) {
       return end;
     }
+    Frames.logTo((level, text) -> log.add(journal.position(), wallMillis, level, text));
     try {
       return slice(wallMillis, shouldYield);
     } catch (Halt halt) {
@@ -118,6 +129,8 @@ public final class Execution {
     } catch (IllegalArgumentException | ArithmeticException e) {
       // The program's values met a limit between two of its steps, where it has no way to catch it.
       end = stop(new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed."));
+    } finally {
+      Frames.logTo(null);
     }
     return end;
   }
@@ -159,6 +172,7 @@ public final class Execution {
   public Progress drain() {
     var progress = Progress.newBuilder();
     journal.drainInto(progress);
+    log.drainInto(progress);
     interpreter.malformed().drainInto(progress);
     if (end == null) {
       progress.addAllIntents(calls.drainIntents()).addAllCancels(calls.drainCancels());
@@ -206,7 +220,12 @@ public final class Execution {
       return null;
     }
     return new Execution(
-        program, interpreter.start(), checkpoint, journal.before(event), calls.detachedCopy());
+        program,
+        interpreter.start(),
+        checkpoint,
+        journal.before(event),
+        calls.detachedCopy(),
+        log.before(event));
   }
 
   /** Tells the listener every key that the program derives from now on. */

@@ -43,9 +43,10 @@ public final class Program {
 
   private static final Host HOST =
       new Host(
-          Flow.class.getClassLoader(),
-          Set.of(Flow.class.getPackageName()),
-          method -> method.isAnnotationPresent(Waits.class));
+              Flow.class.getClassLoader(),
+              Set.of(Flow.class.getPackageName()),
+              method -> method.isAnnotationPresent(Waits.class))
+          .startingAt(Workflow.class);
 
   /** A JAR that cannot be deployed. */
   public static final class Refused extends Exception {

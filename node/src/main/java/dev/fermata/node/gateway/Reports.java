@@ -68,6 +68,15 @@ final class Reports {
           Documents.writeRaw(json, "input", start.getInput());
           Documents.writeIfAny(json, "program", Jars.name(start.getProgram()));
           Documents.writeIfAny(json, "trace", start.getTrace());
+          json.writeArrayFieldStart("log");
+          for (var line : dossier.log()) {
+            json.writeStartObject();
+            json.writeStringField("time", Instant.ofEpochMilli(line.getWallMillis()).toString());
+            json.writeStringField("level", line.getLevel());
+            json.writeStringField("text", line.getText());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
           json.writeArrayFieldStart("incidents");
           for (var incident : inJournalOrder(dossier.incidents())) {
             write(json, incident);

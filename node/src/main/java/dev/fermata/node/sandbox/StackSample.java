@@ -24,6 +24,9 @@ enum StackSample {
     "java.lang.reflect.Proxy$ProxyBuilder",
     "jdk.internal.classfile.",
     "jdk.internal.reflect.ReflectionFactory",
+    "java.security.Provider",
+    "sun.security.jca.",
+    "javax.crypto.JceSecurity",
     "sun.util.locale.provider.",
     "sun.util.resources.",
   };

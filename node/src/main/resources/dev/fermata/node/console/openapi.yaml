@@ -776,6 +776,16 @@ components:
               $ref: '#/components/schemas/Calls'
               description: Its open calls and those that had failed attempts, up to 250.
             portrait: { $ref: '#/components/schemas/Portrait' }
+            log:
+              type: array
+              description: The last 20 lines that its program logged, each cut to 200 characters.
+              items:
+                type: object
+                required: [time, level, text]
+                properties:
+                  time: { type: string, format: date-time }
+                  level: { type: string, enum: [INFO, WARN, ERROR] }
+                  text: { type: string }
             replayStopped:
               type: string
               description: Why there is no portrait, if replaying the program took too much time or memory.

@@ -76,9 +76,11 @@ function calls(workflow, refresh) {
   return workflow.calls.length > 0 && card('Calls that are open, or had failed attempts', callTable(workflow.calls, refresh));
 }
 
-function details({ portrait, replayStopped, state, events, incidents, input, result }) {
+function details({ portrait, replayStopped, state, events, incidents, log, input, result }) {
   const json = (title, value) => value !== null && card(title, h('pre', {}, JSON.stringify(value, null, 2)));
-  if (replayStopped) return [note(`It is too heavy to replay here. ${replayStopped}`), json('Input', input)];
+  const lines = log.length > 0
+    && card('Log', h('pre', {}, log.map(({ time, level, text }) => `${time} ${level} ${text}`).join('\n')));
+  if (replayStopped) return [note(`It is too heavy to replay here. ${replayStopped}`), lines, json('Input', input)];
   if (!portrait) return [note('Its journal has been purged.'), json('Result', result)];
   const isPart = portrait.from > 0 || portrait.until < events;
   return [
@@ -87,7 +89,7 @@ function details({ portrait, replayStopped, state, events, incidents, input, res
     timeline(portrait, state === 'running'),
     div('columns',
       journal(portrait.journal, incidents),
-      div('view', effects(portrait, state), json('Result', result), json('Input', input))),
+      div('view', effects(portrait, state), lines, json('Result', result), json('Input', input))),
   ];
 }
 

@@ -1,0 +1,19 @@
+package dev.fermata.continuations.codec;
+
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Which mutable objects one static field may lead to.
+ *
+ * @param readOnlyLevels how many levels of arrays and collections, from the field's value down, the
+ *     program is known never to change
+ * @param ofLibrary whether the field is a library's
+ * @param isLibrary picks the classes of libraries. What their objects hold is guarded, not refused
+ * @param guard is given each mutable object that must be guarded while the program runs
+ */
+public record ConstantRules(
+    int readOnlyLevels, boolean ofLibrary, Predicate<Class<?>> isLibrary, Consumer<Object> guard) {
+  /** Nothing mutable at all. */
+  public static final ConstantRules STRICT = new ConstantRules(0, false, _ -> false, _ -> {});
+}

@@ -1,0 +1,106 @@
+package dev.fermata.continuations.library;
+
+import java.text.DecimalFormatSymbols;
+import java.text.MessageFormat;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.FormatStyle;
+import java.util.Locale;
+import java.util.Spliterator;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Fixed answers for what the JDK would ask of the machine: its locale, properties and threads. */
+public final class Portable {
+  private Portable() {}
+
+  /** The loader adds these to a {@code new DecimalFormat(pattern)}. */
+  public static DecimalFormatSymbols rootSymbols() {
+    return DecimalFormatSymbols.getInstance(Locale.ROOT);
+  }
+
+  @StandsIn(MessageFormat.class)
+  public static String format(String pattern, Object[] arguments) {
+    return new MessageFormat(pattern, Locale.ROOT).format(arguments);
+  }
+
+  @StandsIn(DateTimeFormatterBuilder.class)
+  public static DateTimeFormatter toFormatter(DateTimeFormatterBuilder builder) {
+    return builder.toFormatter(Locale.ROOT);
+  }
+
+  @StandsIn(DateTimeFormatter.class)
+  public static DateTimeFormatter ofLocalizedDate(FormatStyle style) {
+    return DateTimeFormatter.ofLocalizedDate(style).withLocale(Locale.ROOT);
+  }
+
+  @StandsIn(DateTimeFormatter.class)
+  public static DateTimeFormatter ofLocalizedTime(FormatStyle style) {
+    return DateTimeFormatter.ofLocalizedTime(style).withLocale(Locale.ROOT);
+  }
+
+  @StandsIn(DateTimeFormatter.class)
+  public static DateTimeFormatter ofLocalizedDateTime(FormatStyle style) {
+    return ofLocalizedDateTime(style, style);
+  }
+
+  @StandsIn(DateTimeFormatter.class)
+  public static DateTimeFormatter ofLocalizedDateTime(FormatStyle date, FormatStyle time) {
+    return DateTimeFormatter.ofLocalizedDateTime(date, time).withLocale(Locale.ROOT);
+  }
+
+  @StandsIn(System.class)
+  public static String lineSeparator() {
+    return "\n";
+  }
+
+  /** For a library that initializes: no property is set. */
+  @StandsIn(System.class)
+  public static @Nullable String getProperty(String name) {
+    return null;
+  }
+
+  @StandsIn(System.class)
+  public static @Nullable String getProperty(String name, @Nullable String otherwise) {
+    return otherwise;
+  }
+
+  /** For a library that initializes, and wants a seed. */
+  @StandsIn(System.class)
+  public static long currentTimeMillis() {
+    return 0;
+  }
+
+  /** A stack differs between a first run and a resumed one. */
+  @StandsIn(Throwable.class)
+  public static StackTraceElement[] getStackTrace(Throwable thrown) {
+    return new StackTraceElement[0];
+  }
+
+  @StandsIn(Throwable.class)
+  public static void setStackTrace(Throwable thrown, StackTraceElement[] ignored) {}
+
+  @StandsIn(StreamSupport.class)
+  public static <T> Stream<T> stream(Spliterator<T> source, boolean parallel) {
+    return StreamSupport.stream(source, false);
+  }
+
+  @StandsIn(StreamSupport.class)
+  public static IntStream intStream(Spliterator.OfInt source, boolean parallel) {
+    return StreamSupport.intStream(source, false);
+  }
+
+  @StandsIn(StreamSupport.class)
+  public static LongStream longStream(Spliterator.OfLong source, boolean parallel) {
+    return StreamSupport.longStream(source, false);
+  }
+
+  @StandsIn(StreamSupport.class)
+  public static DoubleStream doubleStream(Spliterator.OfDouble source, boolean parallel) {
+    return StreamSupport.doubleStream(source, false);
+  }
+}

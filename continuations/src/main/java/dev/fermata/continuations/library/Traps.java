@@ -1,0 +1,53 @@
+package dev.fermata.continuations.library;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.continuations.runtime.Location;
+import org.jspecify.annotations.Nullable;
+
+/** Halts a program whose library is about to break a rule. */
+public final class Traps {
+  /** A program's class loader. */
+  public interface Program {
+    /** Whether its static initializers have all run. */
+    boolean isLoaded();
+
+    /** Whether a static field leads to this object, which all workflows therefore share. */
+    boolean isConstant(Object object);
+  }
+
+  private Traps() {}
+
+  public static void halt(String why) {
+    // A library's frames are those of the program that have no line.
+    var calls =
+        StackWalker.getInstance()
+            .walk(
+                stack ->
+                    stack
+                        .map(StackWalker.StackFrame::toStackTraceElement)
+                        .filter(frame -> Location.LOADER_NAME.equals(frame.getClassLoaderName()))
+                        .takeWhile(frame -> frame.getLineNumber() <= 0)
+                        .map(frame -> frame.getClassName() + "." + frame.getMethodName())
+                        .toList());
+    var chain = calls.reversed().stream().collect(joining(" -> ", "this calls ", ", where "));
+    throw Halt.here(calls.isEmpty() ? why : chain + why);
+  }
+
+  public static void haltOnceLoaded(String why, Class<?> caller) {
+    if (caller.getClassLoader() instanceof Program program && program.isLoaded()) {
+      halt(why);
+    }
+  }
+
+  public static void haltIfConstant(@Nullable Object changed, Class<?> caller) {
+    if (changed != null
+        && caller.getClassLoader() instanceof Program program
+        && program.isConstant(changed)) {
+      halt(
+          "a %s is changed that a static field leads to. Make a new one in the workflow."
+              .formatted(changed.getClass().getTypeName()));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.fermata.continuations.loader;
+
+import static org.objectweb.asm.Opcodes.AALOAD;
+import static org.objectweb.asm.Opcodes.ARRAYLENGTH;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.IALOAD;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.SALOAD;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
+
+/**
+ * Finds the static arrays and collections that a program only reads, and which are therefore
+ * constants. Outside static initializers, the field's value must go nowhere but into a local
+ * variable or a read.
+ */
+final class LookupTables extends SourceInterpreter {
+  private static final Pattern READS_RECEIVER =
+      Pattern.compile(
+          "clone|get(OrDefault|First|Last)?|contains\\w*|size|isEmpty|(lastI|i)ndexOf|stream|forEach"
+              + "|(first|last|floor|ceiling|higher|lower)(Key|Entry)?|toString|hasNext|next");
+
+  private static final Pattern MAKES_VIEW = Pattern.compile("iterator|keySet|values");
+
+  private static final Pattern READS_ARGUMENTS =
+      Pattern.compile(
+          "java/util/Arrays\\.(binarySearch|copyOf\\w*|stream|toString|equals)"
+              + "|java/util/\\w+\\.(copyOf|addAll|putAll|containsAll|<init>)|java/lang/String\\..*");
+
+  private final KnownClasses known;
+
+  /** Static fields, as {@code owner.name}, whose value may be changed. */
+  private final Set<String> escaping = new HashSet<>();
+
+  LookupTables(KnownClasses known) {
+    super(ASM9);
+    this.known = known;
+  }
+
+  void scan(ClassNode owner) throws AnalyzerException {
+    for (var method : owner.methods) {
+      if (!method.name.equals("<clinit>")
+          && Arrays.stream(method.instructions.toArray()).anyMatch(this::readsTable)) {
+        var _ = new Analyzer<>(this).analyze(owner.name, method);
+      }
+    }
+  }
+
+  /** How many levels of the field's value are only read: 2 for a table of rows, 0 for none. */
+  int readOnlyLevels(String owner, String field, String descriptor) {
+    boolean table = isTable(descriptor) && !escaping.contains(owner + "." + field);
+    return !table ? 0 : hasRows(descriptor) ? 2 : 1;
+  }
+
+  private boolean readsTable(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == GETSTATIC
+        && instruction instanceof FieldInsnNode field
+        && known.own.containsKey(field.owner)
+        && isTable(field.desc);
+  }
+
+  private static boolean isTable(String descriptor) {
+    return descriptor.matches("\\[.*|Ljava/util/\\w*(List|Set|Map);");
+  }
+
+  private static boolean hasRows(String descriptor) {
+    return descriptor.matches("\\[\\[[^\\[L]");
+  }
+
+  private boolean hasRows(SourceValue value) {
+    return value.insns.stream()
+        .anyMatch(source -> readsTable(source) && hasRows(((FieldInsnNode) source).desc));
+  }
+
+  private void escape(SourceValue value) {
+    for (var source : value.insns) {
+      if (readsTable(source) && source instanceof FieldInsnNode field) {
+        known.lineage(field.owner).forEach(owner -> escaping.add(owner + "." + field.name));
+      }
+    }
+  }
+
+  @Override
+  public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
+    return value;
+  }
+
+  @Override
+  public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
+    if (instruction.getOpcode() != ARRAYLENGTH) {
+      escape(value);
+    }
+    return super.unaryOperation(instruction, value);
+  }
+
+  @Override
+  public SourceValue binaryOperation(
+      AbstractInsnNode instruction, SourceValue first, SourceValue second) {
+    if (instruction.getOpcode() == AALOAD && hasRows(first)) {
+      return first; // A row is held to the same rule as its table.
+    }
+    if (instruction.getOpcode() < IALOAD || instruction.getOpcode() > SALOAD) {
+      escape(first);
+      escape(second);
+    }
+    return super.binaryOperation(instruction, first, second);
+  }
+
+  @Override
+  public SourceValue ternaryOperation(
+      AbstractInsnNode instruction, SourceValue array, SourceValue index, SourceValue element) {
+    escape(array);
+    escape(element);
+    return super.ternaryOperation(instruction, array, index, element);
+  }
+
+  @Override
+  public SourceValue naryOperation(
+      AbstractInsnNode instruction, List<? extends SourceValue> operands) {
+    var call = instruction instanceof MethodInsnNode it ? it : null;
+    boolean hasReceiver =
+        call != null && call.getOpcode() != INVOKESTATIC && !known.own.containsKey(call.owner);
+    if (call != null
+        && hasReceiver
+        && operands.size() == 1
+        && MAKES_VIEW.matcher(call.name).matches()) {
+      return new SourceValue(
+          super.naryOperation(instruction, operands).size, operands.getFirst().insns);
+    }
+    for (int i = 0; i < operands.size(); i++) {
+      boolean read =
+          call != null
+              && !hasRows(operands.get(i))
+              && ((i == 0 && hasReceiver)
+                  ? READS_RECEIVER.matcher(call.name).matches()
+                  : READS_ARGUMENTS.matcher(call.owner + "." + call.name).matches()
+                      && !call.name.matches("get(Chars|Bytes)")
+                      && !(i == 0 && call.name.equals("addAll")));
+      if (!read) {
+        escape(operands.get(i));
+      }
+    }
+    return super.naryOperation(instruction, operands);
+  }
+
+  @Override
+  public void returnOperation(
+      AbstractInsnNode instruction, SourceValue value, SourceValue expected) {
+    escape(value);
+  }
+}
