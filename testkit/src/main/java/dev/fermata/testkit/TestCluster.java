@@ -59,10 +59,7 @@ public final class TestCluster {
       cluster.node().programs().keep(mode.apply(Program.load(jar)));
       return jar;
     } catch (Program.Refused refused) {
-      throw new AssertionError(
-          "The program is refused.\n"
-              + refused.getMessage(),
-          refused);
+      throw new AssertionError("The program is refused.\n" + refused.getMessage(), refused);
     }
   }
 

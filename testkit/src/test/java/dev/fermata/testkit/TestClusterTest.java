@@ -3,7 +3,6 @@ package dev.fermata.testkit;
 import static dev.fermata.testkit.Diary.SLOTS;
 import static dev.fermata.testkit.Tickets.AUTHORIZE;
 import static dev.fermata.testkit.Tickets.SEATS;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 

@@ -109,6 +109,9 @@ public final class SandboxPool implements AutoCloseable {
           && !overrun.getLocation().equals(Overrun.NOWHERE)) {
         runawayLines.put(overrun.getLocation(), System.nanoTime());
       }
+      if (question.request.getLoadOnly() && waiting.isEmpty()) {
+        process.stop(); // Nothing follows the check of a JAR, so the process has no more work.
+      }
       observer.accept(response);
       session.answer(question, response);
     }

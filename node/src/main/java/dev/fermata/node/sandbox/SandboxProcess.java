@@ -56,11 +56,12 @@ final class SandboxProcess {
     }
   }
 
+  /** Returns once the child has ended. */
   void stop() {
     var child = process;
     process = null;
     if (child != null) {
-      child.destroyForcibly();
+      child.destroyForcibly().onExit().join();
     }
   }
 
