@@ -21,7 +21,7 @@
     <module>core</module>
     <module>memory</module>
     <module>replication</module>
-    <module>prelude</module>
+    <module>warmup</module>
     <module>http</module>
     <module>node</module>
     <module>client</module>
@@ -30,7 +30,7 @@
     <module>examples/tidewell-stubs</module>
     <module>examples/classics</module>
     <module>examples/recipes</module>
-    <module>proving</module>
+    <module>verification</module>
     <module>cli</module>
   </modules>
 

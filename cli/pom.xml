@@ -30,7 +30,7 @@
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-proving</artifactId>
+      <artifactId>fermata-verification</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -67,7 +67,7 @@ node during the restore. 100 seeds passed. With one rule taken out:
 | Drop a late cancel that won | **0** |
 | Keep the ticking off of children | **0** |
 
-We expected the seeds to find all six. The last two rest on reasoning, and `TailTest` only pins them.
+We expected the seeds to find all six. The last two rest on reasoning, and `LogTailTest` only pins them.
 
 `BackupIT` does it on real processes under 60 purchases a second, splices the two clusters' histories at P, and gives them to
 the shared checker. In its first run 448 workflows were finished, 56 ran again and 172 were absent; 159 keyed calls were

@@ -12,9 +12,9 @@
 | Two followers that missed a dead leader in the same tick split the vote: 934 ms to a new leader. | `ReplicasTest` | The one with the later name drops its pre-vote. |
 | About a thousand elections without a commit filled MicroRaft's ring, and the group never committed again. | A bug planted in the founding of groups | `ROOM_FOR_NEW_TERMS`. |
 | A large append was sent again every 100 to 200 ms to a follower that was only slow. | Reading the code after an overloaded benchmark collapsed | The leader asks whether it arrived. |
-| No outside call over HTTP/1.1 was ever sent: asking such a connection about GOAWAY throws. | `HttpOutsideTest` | Only HTTP/2 connections are asked. |
+| No outside call over HTTP/1.1 was ever sent: asking such a connection about GOAWAY throws. | `HttpCallTransportTest` | Only HTTP/2 connections are asked. |
 | Nonsense after an HTTP/2 preface let any client write errors into a node's log. | `BadInputIT` | That logger is off. |
-| A join undercounted a tuple that was both staged and committed, failed, and made a claim that was false from the start. | `ClaimsTest`, seed 2918 | `Allotment` goes by the highest count that any part has seen. |
+| A join undercounted a tuple that was both staged and committed, failed, and made a claim that was false from the start. | `ClaimsTest`, seed 2918 | `CopyAssignment` goes by the highest count that any part has seen. |
 | A client that dropped an HTTP/2 connection stalled its lane, since Vert.x tells every open stream of every failed write. Other clients then gave up theirs, and the cluster never recovered. | `bench sleepers`: about 13,000 of 1,000,000 answers were taken in four minutes | `FailedWrites` turns them into one close. After a reset with 20,000 waits and 40,000 unread answers, a probe took 0.2 s, and before over 25 s. |
 | A debugger could show no variable of a frame that had been resumed, since its dead locals were not restored. | `jdb` on `fermata replay --debug` | A replay loads the program with frames that keep every local. |
 | An answer to a call that a commit had promised, coming after a 202, changed a finished workflow in memory only. Replicas then gave different receipts. | Simulation, seeds 19 (`ONE_STATE`) and 287 (`ONE_LOG`) | Every command marks its workflow as changed. |
@@ -23,7 +23,7 @@
 | A pong that answered an earlier start of the asking node was dated by that process's clock. A dead owner's once call was then never declared lost, or a live owner's keyed call was sent twice. | Simulation, seeds 660 (`FINISHES`) and 1063 (`FETCHED_ONCE`) | A ping names the start that sent it. |
 | To admit a newcomer, a leader dropped any leaving voter that had been silent for 1.2 s, even while a dead one still barred the way. The even group that was left then lost its majority for good. | Simulation, seeds 2140, 2985, 3875 and 5132; seed 14394 showed that the first fix was half of one | It waits 8 s, and only if all who stay are answering. |
 | A late report of a broken connection took a keyed call away from its new owner, which had already sent it. | Simulation, seed 1398 (`FETCHED_ONCE`) | Only the owner's report counts. |
-| A node that had been silent long ago, and not pinged since, counted as gone the moment that it owned a call again. | Reading `Liveness` for seed 1398 | Old silence makes it suspect, not gone. |
+| A node that had been silent long ago, and not pinged since, counted as gone the moment that it owned a call again. | Reading `Pinger` for seed 1398 | Old silence makes it suspect, not gone. |
 | A node that was cut off held its clients' requests for 10 s, and long polls for up to 70 s, while other nodes had the answer. | `chaos`: waits as long as the partition, though the leaders had moved | It answers 503 once the home has been out of reach for longer than an election takes. |
 | A stopping node had one deadline for its calls. On a busy cluster, calls whose intents were slow to be recorded left just before it, and were lost. | `RollingRestartIT` | A service's time counts from the last send, and the cluster gets 20 s (`backup.md`). |
 | Six kinds of well-framed packet halted a node, and one of them reached the log and would have halted every replica. | Jazzer, target `packets` (`locking-the-doors.md`) | `customs` checks a packet's shape where it enters a lane. |
@@ -46,7 +46,7 @@
 | **A lost write.** A group of two voters promoted its learner unknown to one of them, and committed with it. The other came back with a blank disk, and the two were unanimous without the learner. | Reasoning about a runbook entry; then a story in `RulesTest` | [An even group's unanimous vote also needs its learners](old-disks.md#half-of-an-even-group-is-not-enough). |
 | **A lost write.** A replica that had left its group and was taken back voted with its empty disk. With a member that had slept through the move and one old disk, that was unanimous. | Reading; then a story in `RulesTest` | [It remembers where its log ended](old-disks.md#a-replica-that-leaves-is-a-lost-disk-too). |
 | An operator's vouch lasted as long as the process, so a later loss of most disks was passed over in silence. | The same | It ends with the group's next commit. |
-| A check without a position left no footprint. A commit to one of its channels could then take a position below an earlier commit to another, so a call had left on a view that no position ever had. | Reading; then `FootprintsTest` | Such a check raises the footprints of all its channels to the latest among them. |
+| A check without a position left no footprint. A commit to one of its channels could then take a position below an earlier commit to another, so a call had left on a view that no position ever had. | Reading; then `TimestampCacheTest` | Such a check raises the footprints of all its channels to the latest among them. |
 | HTTP/2 frames that a client sent before its upgrade was accepted could take the stream that the first response needed, and one request was then never told that it had ended. | The `sessions` fuzz target, after 45,000 inputs | The decoder hands over what it has left only once that stream exists. |
 | An HTTP/2 service that says goodbye after 1,000 requests, as nginx does, dropped the calls on their way. With Node's server set up so, 94 of 2,000 purchases lost a once call, and nothing was at fault. | Calling other people's servers | A pool learns that number from the first time, and leaves at half of it. What such a server says it has not taken is still not sent again. |
 | An HTTP/2 connection whose other end had vanished kept getting calls until TCP gave up. | Reading; then `OddServicesTest` | It gets no more once it has been silent for a whole call's patience. |
@@ -63,7 +63,7 @@
 | Behind a hold that was 2 s old, every waiter was set aside for 500 ms and then asked again. With 3,000 of them that was 6,000 requests a second, which on a starved node may be what kept the holds old. | The independent check's backlog that did not drain; then reading, and `StuckHoldTest` | The longer the line, the longer they stand aside: about 500 requests a second, and 8 s at most. |
 | A new node never joined if its link to its seed was broken, although other members called on it. | Simulation, seeds 716247 and 748435 | [A member that knows that seed to be up hands over its view](simulation.md#what-it-found) (`FoundingTest`). |
 | **A lost write.** A member slept while its group grew from three to five, and was then unanimous with two old disks. | Reasoning; then a story in `RulesTest` | [The fifth voter waits until all know of the fourth](old-disks.md#five-that-one-member-takes-for-three). |
-| Request bodies that were never finished could fill a lane's 128 MiB, and every other request with a body was refused until their connections closed. | Reading; then `IntakeTest` | Those that have stalled longest are refused instead. |
+| Request bodies that were never finished could fill a lane's 128 MiB, and every other request with a body was refused until their connections closed. | Reading; then `BodyAggregatorTest` | Those that have stalled longest are refused instead. |
 | An HTTP/2 service's first goodbye, or any restart, lost the once calls that it said it had not taken. | Reading; then `OddServicesTest` | They are offered again, [if the operator says that the service is to be believed](http.md). |
 | A class without a package, named like a JDK's (`Stack`, `Set`, `Map`), came back from a checkpoint as the JDK's. The program then met a `ClassCastException` that its first run had not. | Reading the codec; then `CodecTest` | Its name in a checkpoint starts with a dot. |
 | A restored `a(?i)b` matched `Ab`, since a `Pattern` tells only its last flags. A restored `Locale.of("en", "USA")` had lost its country. | Reading the codec; then `CodecTest` | Neither is saved, which costs a checkpoint and no answer. |

@@ -34,9 +34,9 @@ version was never committed, the one that stands was judged against the design a
 | The planted `position-before-prepare`, `resent-once-call`, `timers-by-wall-clock`, `timers-fire-early`, `new-leader-forgets-alarms` and `unproven-votes-count` | They were made again on the new code. | **The same mistakes.** |
 | The planted `unconfirmed-sequencer` | It now spoils the witnesses' poll, not the leader's own confirmation. | **Was weaker; mended.** That confirmation is still the fall-back, and had lost its planted bug. `unconfirmed-fallback` is the old mistake, and is caught. |
 | `RulesTest`, `promotes` | It knows a promotion by D's being a voter, not by there being four. | **The same** in the one story that used it. |
-| `ArchitectureTest` | `node`, `stubs` and `proving` may use the new module `http`, which may use nothing. | **Right.** No other edge is new. The stubs now share their HTTP code with the node, so an error common to both ends would not show there; `ServerTest` and `OddServicesTest` use other people's. |
+| `ArchitectureTest` | `node`, `stubs` and `verification` may use the new module `http`, which may use nothing. | **Right.** No other edge is new. The stubs now share their HTTP code with the node, so an error common to both ends would not show there; `ServerTest` and `OddServicesTest` use other people's. |
 | `BudgetTest` | It had not failed. It calls `Frames.metered`, as the core does, in place of a method that only passed the call on. | **The same.** The removed method was that one call. |
-| `PaceTest` | It had not failed. Its middling load is 0.43, not 0.35, since resting now begins later. | **As strict.** It still lies between the two thresholds, and no assertion changed. |
+| `BatchWindowTest` | It had not failed. Its middling load is 0.43, not 0.35, since resting now begins later. | **As strict.** It still lies between the two thresholds, and no assertion changed. |
 | `CodecTest.aMethodReferenceTellsItsName` | It had not failed. `Suspendable.methodBehind` had no caller and is gone, so the test reads the text itself, as `Pattern.where` does. | **As strict.** The reference's whole text is still compared, and a lambda must still have no name. |
 | Simulation, `HOLE`, after seed 6 failed `FINISHES` | A hole closes once its two ends are the only nodes left. | **Right.** That seed has two nodes, and replaces them three times; the hole came between the last two. No system can commit across a cut that has no way round and never heals. With any third node the hole stays as before, and the seed, its limits and all safety checks are unchanged. |
 | `CrowdsTest` | A crowd is through in 1.2 s, not 0.9, and other trade now runs beside it. | **Right.** It had not failed: the spread was changed on purpose, and the test pins the new one more tightly. |
@@ -47,15 +47,15 @@ version was never committed, the one that stands was judged against the design a
 | The story `turns-behind-a-dead-home.txt` | A waiter that has stood aside is refused when its 10 s are over, not after 500 ms. | **Right, but it left a gap; mended.** The behaviour was changed on purpose, and the story pins the new time from both sides. But the early refusal had also shown that a waiter soon gets another chance, and no story showed what replaces it. `turns-after-standing-aside.txt` now demands its turn within the same 500 ms. |
 | `DeployTest.aProgramCanBeHadWhileAnyTwoShardsAreDown` | The program is loaded on the control group's first replica, not on `n1`. | **As strict.** A charter now places shards first, so `n1` was one of the nodes that the test kills. As before, the loading node holds no shard and starts with an empty cache, and each pair of shards dies in turn. |
 | `bench hot-item`, whose bystanders had missed their target | The stubs write released answers 32 at a time, so that an approval that falls due meanwhile leaves at once. | **Fair, but easier, and not a gain of Fermata's.** The crowd is still timed from before its release, and a bystander from when it fell due, so no wait is left out. But a bystander used to queue behind all 5,000 posts, in the stubs and then in the gateway, and now goes between them. So figures from before and after do not compare, and an outside driver that posts all at once will see the first hump. Four other scenarios release through the same code, and have no such target. |
-| `ArchitectureTest`, for the prelude | It knows the modules `memory` and `prelude`. | **Right.** `memory` is the old `testkit.memory`. One edge is really new: `node` uses `prelude`, but may still not use `memory` itself. `testkit` has lost `replication`, `proving` has lost `testkit`, and the prelude must be deterministic like the core. |
+| `ArchitectureTest`, for the prelude | It knows the modules `memory` and `warmup`. | **Right.** `memory` is the old `testkit.memory`. One edge is really new: `node` uses `warmup`, but may still not use `memory` itself. `testkit` has lost `replication`, `verification` has lost `testkit`, and the prelude must be deterministic like the core. |
 | The integration tests, when the prelude came | None had failed. All their nodes start without it, but for one test that has no faults. | **Was weaker; mended.** No fault test met a node as it runs by default, where it starts and recovers beside the prelude. `ChaosIT` now leaves the default alone, and one run of `chaos` with the prelude on (three nodes, seed 152506397056864) kept every promise. The others keep it off, as it is anyway with under three cores a node. |
 | `Settings.TINY`, when the log came to be kept for a member that is away | No test had failed. It is kept for 600 ms. | **As strict.** That is how long a silent follower's log was kept before. Seeds 910000 to 910299 met 903 copies of state at `304630d`, and 872 afterwards. `RulesTest` still demands each story's harm without its rule. |
-| `PaceTest`, a burst | It lasts for 13 looks, not one. | **Stricter.** The old code would fail it. |
-| `BindingTest`, `Source`, `Fleet`, `Peer`, `FoundBugsTest`, the planted patches and the checker's `Dealings` | They follow new names and signatures, or only gained. | **The same.** `BindingTest` demands no problem where it demanded no exception, and each patch makes the same mistake. |
+| `BatchWindowTest`, a burst | It lasts for 13 looks, not one. | **Stricter.** The old code would fail it. |
+| `BindingTest`, `Source`, `Fleet`, `Peer`, `FoundBugsTest`, the planted patches and the checker's `WorkflowEffects` | They follow new names and signatures, or only gained. | **The same.** `BindingTest` demands no problem where it demanded no exception, and each patch makes the same mistake. |
 | The benchmarks' driver, `Heap.keepSmall` | It reuses its memory before it takes more. | **Fair.** It is the driver's heap and no server's, it is set before any system starts, the peers included, and the limit is soft. |
 | `--direct`, for `load` and `stubs` | Requests go to the node that leads a workflow's home. | **Fair.** It is off unless asked for, and `bench`, the comparison with the peers and `chaos` cannot ask. A figure that was measured with it must say so. |
 | `bench death-at-peak` and `bench soak` | One also reports each death's waits; the other keeps the flags that it is given. | **The same.** The targets are judged over the same purchases, with the same limits and retentions. |
 | The checker's `MAJORITY` | No test had failed. It also counts the shards that a commit only observed. | **Stricter**, and only gained a condition. The same 300 seeds pass. |
-| `PreludeTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Right, and as strict.** What is really kept survives any number of collections, so a leak still fails, and the same three classes must be gone. The first version also demanded that no compiler be at work. |
+| `WarmupTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Right, and as strict.** What is really kept survives any number of collections, so a leak still fails, and the same three classes must be gone. The first version also demanded that no compiler be at work. |
 | `TestClusterTest.aProgramThatDragsInLibrariesIsRefusedBriefly` | It expected a refusal of JUnit's old class files. Code that no workflow reaches is now ignored, so it expects the workflow to run. | Not yet checked |
 | `RefusalTest`, static arrays and collections | Three samples only declared one, which is now a lookup table. They now change it, and four more samples leak or change one. | Not yet checked |

@@ -51,7 +51,7 @@ All are net of the workflow's own staged effects.
 
 **A join needs a real matching.** With the tuples 1 and 2, "any tuple, and the tuple 1" fails if the first part takes what
 comes first. The failure would claim something false, and the workflow would be rewound for ever. So parts give way to each
-other, along augmenting paths (`Allotment`). Transactions go through the same code.
+other, along augmenting paths (`CopyAssignment`). Transactions go through the same code.
 
 **Dropping a branch can change the past.** If A puts a tuple, its sibling B takes it, and A is then cancelled, B has taken
 something that never was. Keeping every observation to judge it again at the drop would make checkpoints grow with the

@@ -11,7 +11,7 @@ Unless it says otherwise, a figure here is from one checked run on three virtual
 | A leader hands over when many seek it in vain | Rejected on paper: one sick asker moves a lead, and the next leader may have a hole too. |
 | A replica relays requests to its leader | Our plan until we listed what it misses: wakes, pings, and the votes of two followers. |
 | A worker gives up what it cannot finish | Not needed with the next. |
-| **Relay any packet, beneath the router and the replicas** | Chosen (`Detours`). Nothing above it changes, and a hole moves no lead. |
+| **Relay any packet, beneath the router and the replicas** | Chosen (`RelayNetwork`). Nothing above it changes, and a hole moves no lead. |
 
 The hard part is knowing that a link is broken without paying for it while it is not. Only packets that are answered at once
 count: pings, seeks and replication. After 200 ms of silence a lane sends a scout directly, and a tick later through two others.

@@ -28,7 +28,7 @@ would keep that hold for ever. So:
   still differ, since reads move it. Any replica's hint is true for all.) Logging the save points would not have been
   enough: a leader also writes back when it evicts, lists keys or sits for a backup.
 
-The control group's followers need their machine for its views, so a machine opts in (`Machine.savesAlike`).
+The control group's followers need their machine for its views, so a machine opts in (`StateMachine.savesAlike`).
 
 ## What else had leant on followers applying
 

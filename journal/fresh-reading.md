@@ -1,7 +1,7 @@
 # A fresh reading
 
 **Problem.** The code was written by those who knew it, and then bent for speed. So someone who had written none of it
-read `continuations`, `api`, `proving`, `cli`, `client`, `testkit` and the example programs, and followed one purchase
+read `continuations`, `api`, `verification`, `cli`, `client`, `testkit` and the example programs, and followed one purchase
 through `node` and `core`. Of `replication` and the rest of `core`, only what that and the moves below needed was read;
 `http` and the stubs were not.
 
@@ -34,7 +34,7 @@ nothing knows which services a program calls". But its bytecode does, wherever i
 | Refuse every `--service` that the program does not call | Services belong to the cluster. Our own benchmarks give one list to all their programs. |
 | Refuse every service without an address | Tidewell needs no auditor unless it negotiates. |
 
-So the loader notes the literal arguments of each call of the API, and a deploy's `Proofreading` reads them. An unused name
+So the loader notes the literal arguments of each call of the API, and a deploy's `ProgramLinter` reads them. An unused name
 or a missing one is a warning, and both together are refused. The worse case of the same slip was in `restore`: with
 `--service bnak=…`, a drill called the real bank. That is refused too.
 
@@ -43,9 +43,9 @@ or a missing one is a warning, and both together are refused. The worse case of 
 | Was | Is | Why |
 | --- | --- | --- |
 | `core.space`, 3,000 lines | `space` and `space.leader` | "Replicated state and leadership are kept apart" was a habit. Now the leader sees only the methods of the holds that read. |
-| `replication`, 4,700 lines | `host`, `store` and the rest | Neither needs MicroRaft or a leader. One call led the wrong way, from `Farewells` to `Elections`; what both needed is `LogEnds`. |
-| The checker's `Footprint` | `Dealings` | In `core` a footprint is a position. |
-| Three `Traffic`s in `proving` | `Traffic`, `Clientele`, `Packets` | They were a load's shape, the simulation's clients, and a filter. |
+| `replication`, 4,700 lines | `host`, `store` and the rest | Neither needs MicroRaft or a leader. One call led the wrong way, from `Tombstones` to `ElectionGuard`; what both needed is `LogEnds`. |
+| The checker's `Footprint` | `WorkflowEffects` | In `core` a footprint is a position. |
+| Three `Traffic`s in `verification` | `Traffic`, `ClientLoad`, `Packets` | They were a load's shape, the simulation's clients, and a filter. |
 | `Cores` and `Sandbox` each ran commands | `Commands` | The same code twice, and neither's job. |
 | `bench soak` dropped `--node-flag` | It adds its own to them. | |
 
@@ -53,8 +53,8 @@ ARCHITECTURE.md had the ack answer the `PUT`. That is answered with 202, and the
 
 ## Left alone
 
-- **A package for the guard** (`Guard`, `Elections`, `Leadership`, `Engine`…) was tried. The dependencies do run one way,
-  but `Replica` and `Tenure` reach into ten of its fields, which all turned public. That is no door.
+- **A package for the guard** (`Guard`, `ElectionGuard`, `Leadership`, `Engine`…) was tried. The dependencies do run one way,
+  but `Replica` and `ProposalBatcher` reach into ten of its fields, which all turned public. That is no door.
 - **`core.workflow`**, 3,500 lines, is one knot: the interpreter, its tree of branches, their waits and queues all know
   one another. `binding` and `matching` are the cuts that it has.
 - **`Router` (380 lines) and `Run` (360)** each have one job.

@@ -94,11 +94,11 @@ served, and slow from the moment that the stock ran out.
 | Nothing | 145, 155 |
 | `-XX:PerMethodTrapLimit=0`, so that no branch is left out as never taken | 193 |
 | A prototype: 15 s of the simulation's seeds at each start | 29 |
-| **A fixed script on three nodes in memory** (`Prelude`) | 41, 46 |
+| **A fixed script on three nodes in memory** (`Warmup`) | 41, 46 |
 
 The prototype did best, but a node cannot depend on its own tests, and random faults for a time are not a bounded piece of work. The
 script has about a thousand bookings of a small program: three crowds for too few seats, each followed by the loss and return of a node.
-`PreludeTest` counts the trouble that it meets. We had called it a warm-up, but that is the benchmarks' word for load that is not timed.
+`WarmupTest` counts the trouble that it meets. We had called it a warm-up, but that is the benchmarks' word for load that is not timed.
 
 We feared two costs: that its thread would take a core from a cold node, and that call sites which have seen the ports in memory would be
 slower for the real ones. **Neither showed.** The runs alternated, on three nodes with 12 cores, or 15 for the crowds.

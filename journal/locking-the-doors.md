@@ -45,7 +45,7 @@ the others shortly before it. That found two more in `packets`, both in [bugs.md
 an older format, and a wake that set off endless appends. The second was older, and had slipped through the run above.
 
 **The wrong guess was that editing bytes would do.** The first `packets` run gave whole clusters 39,864 edited copies of
-real packets, with no checks in place at all, and found nothing. With `Twist`, which changes fields, the first 4,554
+real packets, with no checks in place at all, and found nothing. With `Mutator`, which changes fields, the first 4,554
 inputs found three ways to halt a node. In the end there were six:
 
 | Packet | What happened |

@@ -17,7 +17,7 @@ log entry or a store write.
 | Read the checkpoint | A purchase has none, since it ends long before 1,000 events. |
 | **Fetch the history and run it again** | Chosen. It costs nothing until somebody looks, works for workflows that have ended, and gives lines, requests and effects that were never stored. |
 
-`Reenactment` makes the interpreter's own moves, and stops before the first one that would add an
+`TracedReplay` makes the interpreter's own moves, and stops before the first one that would add an
 event. Going on would be wrong, and not merely early: when a workflow is cancelled its open calls are
 answered `CANCELLED`, and the program would be shown reacting to something that it never saw.
 
@@ -44,7 +44,7 @@ All on one shared machine with a load of 40 to 47 on 32 cores, so the times are 
 | --- | --- |
 | Every workflow of one demo, exported and replayed: 291 committed, 55 aborted, 3 running; 76 had been resumed and 40 rewound | 349 of 349 as recorded |
 | Inspecting each of them over HTTP, on nodes without the optimising compiler | p50 10.8 ms, p99 59.6 ms |
-| The nodes' Java samples at 300 purchases a second that were in `Vitals`, which counts rates, latency and hot channels | 20 of 2,301, or 0.9%; 8 of them for the hot channels |
+| The nodes' Java samples at 300 purchases a second that were in `HomeMetrics`, which counts rates, latency and hot channels | 20 of 2,301, or 0.9%; 8 of them for the hot channels |
 | The dashboard's 18 queries, in a real Prometheus that scraped the demo | all gave data |
 | Two of three nodes killed | `FermataShardWithoutLeader` was firing at the first look, some 40 s later |
 

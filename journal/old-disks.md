@@ -112,7 +112,7 @@ with three replicas, this many failed with one rule off:
 | `TRIM_ONLY_FLUSHED` | 1 |
 | the other ten | 0 |
 
-Neither lost write above was within reach of those seeds: their cuts are short, and fall at any time. `Ambushes` instead
+Neither lost write above was within reach of those seeds: their cuts are short, and fall at any time. `MembershipFaults` instead
 puts a replica to sleep just as a change of members is sent, lets whole moves go by, and wakes it among old disks. Of
 1,000 seeds with three replicas, 31 lose a write without `EVEN_UNANIMITY_HEARS_LEARNERS`, 4 without `RETURNER_REMEMBERS`,
 and none with both. Nor did 6,000 more with three replicas, or 4,500 with five.

@@ -45,7 +45,7 @@ made such a stall on purpose, with the collapsed run's two lanes and G1, at 3,20
 
 So we could not make it stay down, only come back slowly. Two things fed it: the bursts above, and the router, which asks
 again after a second. A leader that was a second late got each request twice and logged both. It now drops a repeat of a
-request that it still has open (`Hosted`). We did not measure the two apart.
+request that it still has open (`HostedServer`). We did not measure the two apart.
 
 **A wrong guess:** that a stricter ration is a safer one. At 4 ms it held the lanes below a load that they had carried
 before the stall, and as it kept refusing, it never ended. It is now 8 ms.

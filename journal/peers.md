@@ -29,7 +29,7 @@ different here.
 | --- | --- |
 | A driver for each system | Two clocks, two arrival processes, two definitions of a window: the ratio would compare harnesses. |
 | A proxy that gives each peer Fermata's API | It adds a hop to their latency, and CPU that is either wrongly counted or wrongly left out. |
-| **Rewrite the path in the client** | Chosen. `Dialect` is two methods, and Restate is reached at its own ingress. DBOS has no HTTP server, so its workers serve our paths. |
+| **Rewrite the path in the client** | Chosen. `ApiPaths` is two methods, and Restate is reached at its own ingress. DBOS has no HTTP server, so its workers serve our paths. |
 
 Fermata's clients submit and then wait, perhaps at another node. A DBOS worker that doesn't run a workflow can only poll
 for its result, which would have been a handicap of our making. So a peer answers the submission with the outcome. For

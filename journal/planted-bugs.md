@@ -1,7 +1,7 @@
 # Planted bugs
 
-A check that has never failed may be unable to. Each patch in [proving/planted](../proving/planted) is
-one real mistake. `proving/planted/run` applies it to a scratch copy of the files that it touches,
+A check that has never failed may be unable to. Each patch in [verification/planted](../verification/planted) is
+one real mistake. `verification/planted/run` applies it to a scratch copy of the files that it touches,
 compiles those, and runs seeds from 1 upward until one fails.
 
 The simulation catches 28 of 29. The seed is the first that failed at commit `9109d43`, so it says

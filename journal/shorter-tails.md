@@ -47,7 +47,7 @@ as soon as it wakes. Each row is 6 s of one run.
 | That, with each lane pinned | 36 / 49 / 68 | 0.41 | 0.57 |
 
 "As it was" came first in each run, and its first turn was the worst, so trust the waits for a core more than the percentiles. We took the one
-that can starve nobody (`Urgency`). A collector that yields to everyone would stop when it is needed most, and pinning is wrong wherever
+that can starve nobody (`SchedulerHint`). A collector that yields to everyone would stop when it is needed most, and pinning is wrong wherever
 anything else runs. Pinning saved no CPU either, so it is not migration that keeps the code cold.
 
 ## The order within a turn

@@ -17,8 +17,8 @@ if that is more, so a node that pauses again and again loses its leads once, and
 
 We first meant to drop each lane's own pings. They had to stay: each lane has its own connections, and only its own unanswered ping makes it
 look for a detour. **So not all seven sets of timeouts are gone.** The detector replaces those of each lane's router, and decides elections and
-when a process has lost its calls. Raft's timeout remains for a replica that stalls on a live node. Those of `Detours` and `Link` judge a
-connection and not a node, and `Roll`'s judges who is a member.
+when a process has lost its calls. Raft's timeout remains for a replica that stalls on a live node. Those of `RelayNetwork` and `Link` judge a
+connection and not a node, and `HeartbeatTable`'s judges who is a member.
 
 **No successor is named in advance**, though that was the plan. Its purpose is to avoid a split vote, and the rule that a rival with the lower
 name goes first already does that. On real machines, new leaders were serving after 182 to 211 ms of silence in five elections of seven,
@@ -54,7 +54,7 @@ On real machines a node that had just restarted was set aside for syncs of 48 ms
 
 ## Pipelining
 
-MicroRaft keeps one append in flight to each follower. `Feeder` now sends later entries by itself, and passes their acknowledgements to the library as
+MicroRaft keeps one append in flight to each follower. `AppendSender` now sends later entries by itself, and passes their acknowledgements to the library as
 answers to the append that it thinks it has sent. In virtual time, with replicas 60 ms apart and a write every 3 ms, the mean wait for a write fell from
 92 to 65 ms (`PipelineTest`).
 

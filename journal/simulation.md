@@ -8,7 +8,7 @@ gateway, the transport and RocksDB are not in it; they are the black-box test's.
 ./fermata simulate --seeds 2000          # on all cores
 ./fermata simulate --seed 660 --trace    # every fault, request, command and event of one seed
 ./fermata simulate --idle 300 64         # what an idle cluster of that size sends
-proving/planted/run                      # see planted-bugs.md
+verification/planted/run                      # see planted-bugs.md
 ```
 
 ## What a seed decides

@@ -6,7 +6,7 @@ The results are in [docs/scale.md](../docs/scale.md). This is what went wrong on
 
 One stubs process cannot take 60,000 calls a second from 300 nodes, so there are twelve, and each node's name for the
 stubs leads to one of them. They then need one clock, since an approval is due at a time that is written in the
-order's id. Setting it once seemed unsafe, as 20 ppm is 6 ms in five minutes. `Timekeeper` reads again every 5 s, and moves the
+order's id. Setting it once seemed unsafe, as 20 ppm is 6 ms in five minutes. `ClockSync` reads again every 5 s, and moves the
 clock only as far as the reading proves it wrong. Checking the churn, 9.6 GB of history, took 80 s on 8 cores.
 
 ## A median of 33 ms at any load

@@ -25,7 +25,7 @@ two seconds, seven times over. The wait is from answer to commit at the home, so
 A p99 here rests on 13 s, so one stall can decide it; the 65 is probably that.
 
 Resting always saves CPU and always lengthens the median. It shortens the p99 only where cores are scarce, and the p99 comes
-first. So `Pace` begins to rest when the lanes average 35% of a core, and reaches 1 ms at 52%. The first version went from
+first. So `BatchWindow` begins to rest when the lanes average 35% of a core, and reaches 1 ms at 52%. The first version went from
 25 to 45%, which the table showed to be too eager. It goes by the mean of a node's lanes, so that one hot shard on an idle
 machine is not slowed.
 

@@ -4,7 +4,7 @@
 64 leaders, and Tidewell has 300 machines.
 
 Both ways are one mechanism: the leader sends a wake to a worker, and a packet to itself is a call on the same thread.
-`Crew` chooses the worker, and `--run-elsewhere` makes it always choose another node.
+`WorkerPool` chooses the worker, and `--run-elsewhere` makes it always choose another node.
 
 Three nodes on 12 cores of a quiet machine, 1,000 purchases a second, alternately, at `8a77a8c`. The warm-up was only
 22 s, so the CPU includes compiling.

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-prelude</artifactId>
+      <artifactId>fermata-warmup</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

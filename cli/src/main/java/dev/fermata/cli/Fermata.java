@@ -6,21 +6,21 @@ import dev.fermata.cli.backup.RestoreCommand;
 import dev.fermata.cli.cluster.CertifyCommand;
 import dev.fermata.cli.cluster.DownCommand;
 import dev.fermata.cli.cluster.DrainCommand;
-import dev.fermata.cli.cluster.FoundCommand;
+import dev.fermata.cli.cluster.InitCommand;
 import dev.fermata.cli.cluster.ReadOnlyCommand;
 import dev.fermata.cli.cluster.ReshardCommand;
 import dev.fermata.cli.cluster.StatusCommand;
 import dev.fermata.cli.cluster.TokenCommand;
+import dev.fermata.cli.cluster.TrustDiskCommand;
 import dev.fermata.cli.cluster.UpCommand;
-import dev.fermata.cli.cluster.VouchCommand;
 import dev.fermata.cli.options.Output;
-import dev.fermata.cli.proving.BenchCommand;
-import dev.fermata.cli.proving.ChaosCommand;
-import dev.fermata.cli.proving.CheckCommand;
-import dev.fermata.cli.proving.DemoCommand;
-import dev.fermata.cli.proving.LoadCommand;
-import dev.fermata.cli.proving.SimulateCommand;
-import dev.fermata.cli.proving.StubsCommand;
+import dev.fermata.cli.verification.BenchCommand;
+import dev.fermata.cli.verification.ChaosCommand;
+import dev.fermata.cli.verification.CheckCommand;
+import dev.fermata.cli.verification.DemoCommand;
+import dev.fermata.cli.verification.LoadCommand;
+import dev.fermata.cli.verification.SimulateCommand;
+import dev.fermata.cli.verification.StubsCommand;
 import dev.fermata.cli.workflows.AnswerCommand;
 import dev.fermata.cli.workflows.CallsCommand;
 import dev.fermata.cli.workflows.CancelCommand;
@@ -82,11 +82,11 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       ReadOnlyCommand.class,
       ReshardCommand.class,
-      VouchCommand.class,
+      TrustDiskCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       NodeCommand.class,
-      FoundCommand.class,
+      InitCommand.class,
       CertifyCommand.class,
       TokenCommand.class,
       StubsCommand.class,
@@ -107,7 +107,7 @@ public final class Fermata {
   static CommandLine commandLine() {
     return new CommandLine(new Fermata())
         .registerConverter(JsonNode.class, Output::parse)
-        .setParameterExceptionHandler(Mishaps::ofCommandLine)
-        .setExecutionExceptionHandler(Mishaps::ofExecution);
+        .setParameterExceptionHandler(ErrorReporter::ofCommandLine)
+        .setExecutionExceptionHandler(ErrorReporter::ofExecution);
   }
 }

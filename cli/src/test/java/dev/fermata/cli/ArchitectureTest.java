@@ -25,7 +25,7 @@ class ArchitectureTest {
           .importPackages("dev.fermata");
 
   private static final String[] DETERMINISTIC = {
-    "dev.fermata.core..", "dev.fermata.replication..", "dev.fermata.prelude.."
+    "dev.fermata.core..", "dev.fermata.replication..", "dev.fermata.warmup.."
   };
 
   @ParameterizedTest(name = "{0} uses only {1}")
@@ -35,14 +35,14 @@ class ArchitectureTest {
     "core,          api continuations",
     "memory,        core",
     "replication,   core.port",
-    "prelude,       api core memory replication",
+    "warmup,        api core memory replication",
     "http,          ''",
-    "node,          continuations core replication prelude http",
+    "node,          continuations core replication warmup http",
     "client,        ''",
     "testkit,       api continuations core memory",
     "examples,      api",
     "stubs,         http",
-    "proving,       api continuations core memory replication http node client examples stubs",
+    "verification,  api continuations core memory replication http node client examples stubs",
   })
   void eachModuleUsesOnlyThoseAboveIt(String module, String allowed) {
     var own = "dev.fermata." + module + "..";

@@ -35,7 +35,7 @@ public final class Client implements AutoCloseable {
 
   private record Page(String position, List<List<Row>> results, @Nullable String next) {}
 
-  private static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration LONG_POLL = Duration.ofSeconds(20);
   private static final int PAGE_ROWS = 10_000;
   private static final int PAGE_WORKFLOWS = 250;
@@ -48,7 +48,7 @@ public final class Client implements AutoCloseable {
   }
 
   public static Client of(List<String> urls) {
-    return of(urls, USUAL_PATIENCE);
+    return of(urls, USUAL_TIMEOUT);
   }
 
   /** A client that stops repeating a request once it has tried for this long. */
@@ -58,7 +58,7 @@ public final class Client implements AutoCloseable {
 
   /** A client of a secured cluster. */
   public static Client of(List<String> urls, Credentials credentials) {
-    return of(urls, USUAL_PATIENCE, credentials);
+    return of(urls, USUAL_TIMEOUT, credentials);
   }
 
   public static Client of(List<String> urls, Duration patience, Credentials credentials) {

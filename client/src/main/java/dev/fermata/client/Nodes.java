@@ -29,7 +29,7 @@ final class Nodes implements AutoCloseable {
   private static final Duration TO_SHAKE_HANDS = Duration.ofSeconds(3);
   private static final Duration UNTIL_DELAYED = Duration.ofSeconds(2);
   private static final long FIRST_PAUSE_MILLIS = 20;
-  private static final int MOST_DOUBLINGS = 6;
+  private static final int MAX_DOUBLINGS = 6;
   private static final Duration BETWEEN_PROBES = Duration.ofMillis(500);
 
   /**
@@ -169,7 +169,7 @@ final class Nodes implements AutoCloseable {
     if (tries % urls.size() != 0) {
       return 0;
     }
-    long most = FIRST_PAUSE_MILLIS << Math.min(tries / urls.size(), MOST_DOUBLINGS);
+    long most = FIRST_PAUSE_MILLIS << Math.min(tries / urls.size(), MAX_DOUBLINGS);
     return ThreadLocalRandom.current().nextLong(most / 2, most);
   }
 

@@ -33,13 +33,13 @@ public final class ClientSession extends Http2FrameAdapter {
 
   private static final int WINDOW_BYTES = 16 << 20;
 
-  final Outbox outbox;
+  final WriteBuffer writeBuffer;
   final FrameWriter frames;
-  final Outflow outflow;
+  final FlowController flowController;
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
   private final Runnable onSettings;
   private int takenBytes;
-  private long mostStreams = Long.MAX_VALUE;
+  private long maxStreams = Long.MAX_VALUE;
   private int nextId = 1;
   private boolean dismissed;
   private int cutOffAfter;
@@ -50,16 +50,17 @@ public final class ClientSession extends Http2FrameAdapter {
    * @param unindexed the headers that must stay out of the table: secret ones, and those seen once
    * @param onSettings is run whenever the server has said how many streams it takes
    */
-  public ClientSession(Outbox outbox, SensitivityDetector unindexed, Runnable onSettings) {
-    this.outbox = outbox;
-    this.frames = new FrameWriter(outbox, unindexed);
-    this.outflow = new Outflow(outbox, frames, this::saidAll);
+  public ClientSession(
+      WriteBuffer writeBuffer, SensitivityDetector unindexed, Runnable onSettings) {
+    this.writeBuffer = writeBuffer;
+    this.frames = new FrameWriter(writeBuffer, unindexed);
+    this.flowController = new FlowController(writeBuffer, frames, this::saidAll);
     this.onSettings = onSettings;
   }
 
   /** Greets the server, and returns the handler that reads what it says. */
   public ChannelHandler start() {
-    outbox.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
+    writeBuffer.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
     frames.settings(
         new Http2Settings()
             .pushEnabled(false)
@@ -71,11 +72,11 @@ public final class ClientSession extends Http2FrameAdapter {
 
   /** It will never have room again. The ids have run out once they overflow. */
   public boolean isSpent() {
-    return dismissed || nextId < 0 || !outbox.isOpen();
+    return dismissed || nextId < 0 || !writeBuffer.isOpen();
   }
 
   public boolean hasRoom() {
-    return !isSpent() && size() < mostStreams;
+    return !isSpent() && size() < maxStreams;
   }
 
   public int asked() {
@@ -117,7 +118,7 @@ public final class ClientSession extends Http2FrameAdapter {
       if (body.isEmpty()) {
         saidAll(stream);
       } else {
-        outflow.send(stream, body);
+        flowController.send(stream, body);
       }
     }
   }
@@ -127,7 +128,7 @@ public final class ClientSession extends Http2FrameAdapter {
       frames.headers(stream.id, headers, last);
       return true;
     } catch (Http2Exception tablesOutOfStep) {
-      outbox.hangUp();
+      writeBuffer.hangUp();
       return false;
     }
   }
@@ -164,7 +165,7 @@ public final class ClientSession extends Http2FrameAdapter {
   private boolean forget(Stream stream) {
     boolean wasOpen = streams.remove(stream.id) != null;
     if (wasOpen) {
-      outflow.drop(stream);
+      flowController.drop(stream);
     }
     return wasOpen;
   }
@@ -181,7 +182,7 @@ public final class ClientSession extends Http2FrameAdapter {
   /** Says goodbye, and closes the connection. */
   public void leave(Http2Error why) {
     frames.goAway(0, why);
-    outbox.hangUp();
+    writeBuffer.hangUp();
   }
 
   void breakAll(String why) {
@@ -234,7 +235,7 @@ public final class ClientSession extends Http2FrameAdapter {
 
   private static long declaredLength(int id, Http2Headers headers) throws Http2Exception {
     var text = headers.get(CONTENT_LENGTH);
-    long length = text == null ? -1 : Numerals.parse(text);
+    long length = text == null ? -1 : HeaderNumbers.parse(text);
     if (text != null && length < 0) {
       throw streamError(id, PROTOCOL_ERROR, "the content-length was no number");
     }
@@ -305,10 +306,10 @@ public final class ClientSession extends Http2FrameAdapter {
       frames.limitHeaderTable(settings.headerTableSize());
     }
     if (settings.initialWindowSize() != null) {
-      outflow.setInitialWindow(settings.initialWindowSize(), streams.values());
+      flowController.setInitialWindow(settings.initialWindowSize(), streams.values());
     }
     if (settings.maxConcurrentStreams() != null) {
-      mostStreams = settings.maxConcurrentStreams();
+      maxStreams = settings.maxConcurrentStreams();
     }
     onSettings.run();
   }
@@ -329,9 +330,9 @@ public final class ClientSession extends Http2FrameAdapter {
       throws Http2Exception {
     var stream = streams.get(id);
     if (id == 0) {
-      outflow.widen(bytes);
+      flowController.widen(bytes);
     } else if (stream != null) {
-      outflow.widen(stream, bytes);
+      flowController.widen(stream, bytes);
     }
   }
 

@@ -21,7 +21,7 @@ final class Connection {
     return server.handler;
   }
 
-  Turns loop() {
+  ConnectionLoop loop() {
     return server.loop;
   }
 

@@ -41,12 +41,12 @@ final class Deadlines {
     }
   }
 
-  private final Turns loop;
+  private final ConnectionLoop loop;
   private final long timeoutMillis;
   private final Set<Deadline> running = new LinkedHashSet<>();
   private boolean ticking;
 
-  Deadlines(Turns loop, long timeoutMillis) {
+  Deadlines(ConnectionLoop loop, long timeoutMillis) {
     this.loop = loop;
     this.timeoutMillis = timeoutMillis;
   }

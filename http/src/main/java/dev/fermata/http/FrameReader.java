@@ -18,7 +18,7 @@ final class FrameReader extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
-    if (!session.outbox.isOpen()) {
+    if (!session.writeBuffer.isOpen()) {
       bytes.skipBytes(bytes.readableBytes());
       return;
     }
@@ -35,7 +35,7 @@ final class FrameReader extends ByteToMessageDecoder {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (context.channel().isWritable()) {
-      session.outflow.resume();
+      session.flowController.resume();
     }
   }
 

@@ -22,16 +22,16 @@ import io.netty.handler.codec.http2.Http2Settings;
 /** Lays HTTP/2 frames end to end. Netty's writer makes two buffers and three promises for each. */
 final class FrameWriter implements AutoCloseable {
   /** The size that every peer must take, so there is no need to ask. */
-  static final int MOST_PAYLOAD_BYTES = DEFAULT_MAX_FRAME_SIZE;
+  static final int MAX_PAYLOAD_BYTES = DEFAULT_MAX_FRAME_SIZE;
 
   private static final int NO_FLAGS = 0;
   private static final int CONNECTION = 0;
 
-  private final Outbox outbox;
+  private final WriteBuffer writeBuffer;
   private final DefaultHttp2HeadersEncoder hpack;
 
-  FrameWriter(Outbox outbox, SensitivityDetector unindexed) {
-    this.outbox = outbox;
+  FrameWriter(WriteBuffer writeBuffer, SensitivityDetector unindexed) {
+    this.writeBuffer = writeBuffer;
     this.hpack = new DefaultHttp2HeadersEncoder(unindexed, true);
   }
 
@@ -41,11 +41,11 @@ final class FrameWriter implements AutoCloseable {
 
   void headers(int stream, Http2Headers headers, boolean last) throws Http2Exception {
     int flags = last ? END_STREAM : NO_FLAGS;
-    int start = outbox.buffer().writerIndex();
+    int start = writeBuffer.buffer().writerIndex();
     var out = begin(Http2FrameTypes.HEADERS, flags | END_HEADERS, stream, 0);
     hpack.encodeHeaders(stream, headers, out);
     int length = out.writerIndex() - start - FRAME_HEADER_LENGTH;
-    if (length <= MOST_PAYLOAD_BYTES) {
+    if (length <= MAX_PAYLOAD_BYTES) {
       out.setMedium(start, length);
     } else {
       var block = ByteBufUtil.getBytes(out, start + FRAME_HEADER_LENGTH, length);
@@ -55,8 +55,8 @@ final class FrameWriter implements AutoCloseable {
   }
 
   private void inPieces(int stream, int firstFlags, byte[] block) {
-    for (int at = 0; at < block.length; at += MOST_PAYLOAD_BYTES) {
-      int length = Math.min(block.length - at, MOST_PAYLOAD_BYTES);
+    for (int at = 0; at < block.length; at += MAX_PAYLOAD_BYTES) {
+      int length = Math.min(block.length - at, MAX_PAYLOAD_BYTES);
       byte type = at == 0 ? Http2FrameTypes.HEADERS : Http2FrameTypes.CONTINUATION;
       int flags = at == 0 ? firstFlags : at + length == block.length ? END_HEADERS : NO_FLAGS;
       begin(type, flags, stream, length).writeBytes(block, at, length);
@@ -65,7 +65,7 @@ final class FrameWriter implements AutoCloseable {
 
   void data(int stream, ByteString bytes, boolean last) {
     begin(Http2FrameTypes.DATA, last ? END_STREAM : NO_FLAGS, stream, bytes.size());
-    outbox.add(bytes);
+    writeBuffer.add(bytes);
   }
 
   void reset(int stream, Http2Error why) {
@@ -101,7 +101,11 @@ final class FrameWriter implements AutoCloseable {
   }
 
   private ByteBuf begin(byte type, int flags, int stream, int length) {
-    return outbox.buffer().writeInt(length << Byte.SIZE | type).writeByte(flags).writeInt(stream);
+    return writeBuffer
+        .buffer()
+        .writeInt(length << Byte.SIZE | type)
+        .writeByte(flags)
+        .writeInt(stream);
   }
 
   @Override

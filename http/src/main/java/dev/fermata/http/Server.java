@@ -62,7 +62,7 @@ public final class Server {
     UNREAD_RESPONSES
   }
 
-  final Turns loop;
+  final ConnectionLoop loop;
   final Request.Handler handler;
   final Limits limits;
   final Deadlines deadlines;
@@ -76,7 +76,10 @@ public final class Server {
 
   /** Serves nothing until a port deals to it. */
   public Server(
-      Turns loop, Request.Handler handler, @Nullable Supplier<SslHandler> tls, Limits limits) {
+      ConnectionLoop loop,
+      Request.Handler handler,
+      @Nullable Supplier<SslHandler> tls,
+      Limits limits) {
     this.loop = loop;
     this.handler = handler;
     this.tls = tls;
@@ -111,11 +114,11 @@ public final class Server {
     var connection = new Connection(this, channel);
     connections.add(connection);
     var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
-    var outbox = new Outbox(channel, loop, connection::holdUntil);
+    var writeBuffer = new WriteBuffer(channel, loop, connection::holdUntil);
     add.accept(
-        new Preface(
+        new ProtocolDetector(
             () -> add.accept(Http2Handler.of(connection)),
-            () -> add.accept(new Conversation(outbox, connection, tls == null))));
+            () -> add.accept(new Http1Handler(writeBuffer, connection, tls == null))));
   }
 
   void held(Connection connection, long moreBytes) {

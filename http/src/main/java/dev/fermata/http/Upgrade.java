@@ -43,7 +43,7 @@ final class Upgrade {
     }
   }
 
-  static void accept(Outbox outbox) {
-    outbox.buffer().writeBytes(ACCEPTANCE);
+  static void accept(WriteBuffer writeBuffer) {
+    writeBuffer.buffer().writeBytes(ACCEPTANCE);
   }
 }

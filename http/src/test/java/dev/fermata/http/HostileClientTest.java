@@ -54,7 +54,7 @@ class HostileClientTest implements Request.Handler {
 
   private void serve(long requestTimeoutMillis) throws IOException {
     var limits = new Server.Limits(100, 32 << 20, requestTimeoutMillis, 1_000);
-    var servers = List.of(new Server(Turns.on(loop), this, null, limits));
+    var servers = List.of(new Server(ConnectionLoop.on(loop), this, null, limits));
     port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
   }
 

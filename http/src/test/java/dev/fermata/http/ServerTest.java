@@ -50,7 +50,7 @@ class ServerTest implements Request.Handler {
   private final int port;
 
   ServerTest() throws IOException {
-    var servers = List.of(new Server(Turns.on(loop), this, null, Server.Limits.of(3)));
+    var servers = List.of(new Server(ConnectionLoop.on(loop), this, null, Server.Limits.of(3)));
     port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
   }
 

@@ -2,7 +2,7 @@ package dev.fermata.memory;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
-import dev.fermata.core.route.Lanes;
+import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.Packet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,9 +16,9 @@ import java.util.function.Supplier;
 /** The network between the nodes of one {@link Scheduler}. */
 public final class MemoryNetwork {
   /** Decides what becomes of each packet between two nodes. */
-  public interface Weather {
+  public interface Conditions {
     /** Every packet arrives once, in order, and at once. */
-    Weather CALM = (_, _, _) -> new long[] {0};
+    Conditions CALM = (_, _, _) -> new long[] {0};
 
     /** The delay of each copy that arrives, in microseconds: none for a loss, two for a repeat. */
     long[] delaysMicros(String from, String to, Packet packet);
@@ -61,7 +61,7 @@ public final class MemoryNetwork {
         return;
       }
       var sentIn = cluster.get();
-      for (long delay : weather.delaysMicros(node, to, packet)) {
+      for (long delay : conditions.delaysMicros(node, to, packet)) {
         scheduler.afterMicros(delay, () -> arrive(to, sentIn, packet));
       }
     }
@@ -109,14 +109,14 @@ public final class MemoryNetwork {
   private final Map<String, List<Socket>> sockets = new LinkedHashMap<>();
 
   private final Map<String, String> nodesByAddress = new HashMap<>();
-  private Weather weather = Weather.CALM;
+  private Conditions conditions = Conditions.CALM;
 
   public MemoryNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  public void setWeather(Weather weather) {
-    this.weather = weather;
+  public void setWeather(Conditions conditions) {
+    this.conditions = conditions;
   }
 
   /**

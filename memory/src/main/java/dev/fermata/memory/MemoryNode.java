@@ -1,12 +1,12 @@
 package dev.fermata.memory;
 
-import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Lane;
+import dev.fermata.core.lane.NodeState;
 import dev.fermata.core.lane.Settings;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Outside;
-import dev.fermata.core.port.Records;
+import dev.fermata.core.port.NodeRecords;
 import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.NodeInfo;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One start of one node's process, on the in-memory loops and network. */
 public final class MemoryNode {
-  private final Commons commons;
+  private final NodeState nodeState;
   private final MemoryNetwork.Socket socket;
   private final List<MemoryLoop> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
@@ -30,9 +30,9 @@ public final class MemoryNode {
       Scheduler scheduler,
       MemoryNetwork network,
       Settings settings,
-      Records records,
+      NodeRecords records,
       Function<? super MemoryLoop, Logs> logs,
-      Function<Loop, Outside> outside) {
+      Function<Loop, CallTransport> outside) {
     this(scheduler, network, settings, records, logs, outside, _ -> Isolation.NONE);
   }
 
@@ -41,19 +41,19 @@ public final class MemoryNode {
       Scheduler scheduler,
       MemoryNetwork network,
       Settings settings,
-      Records records,
+      NodeRecords records,
       Function<? super MemoryLoop, Logs> logs,
-      Function<Loop, Outside> outside,
+      Function<Loop, CallTransport> outside,
       Function<Loop, Isolation> isolation) {
     var self = settings.self();
-    commons = new Commons(settings, scheduler.newRandom().nextLong(), records, new Listener());
+    nodeState = new NodeState(settings, scheduler.newRandom().nextLong(), records, new Listener());
     socket =
         network.plugIn(self.getId(), self.getPeer(), settings.lanes(), () -> view().getCluster());
     for (int index = 0; index < settings.lanes().count(); index++) {
       var loop = scheduler.newLoop();
       var lane =
           new Lane(
-              commons,
+              nodeState,
               index,
               loop,
               socket,
@@ -66,7 +66,7 @@ public final class MemoryNode {
     }
   }
 
-  private final class Listener implements Commons.Listener {
+  private final class Listener implements NodeState.Listener {
     @Override
     public void viewChanged(View view) {}
 
@@ -102,11 +102,11 @@ public final class MemoryNode {
   }
 
   public View view() {
-    return commons.view();
+    return nodeState.view();
   }
 
   public ProgramCache programs() {
-    return commons.programs();
+    return nodeState.programs();
   }
 
   /** Why it stopped of its own accord, if it did. */

@@ -1,12 +1,12 @@
 package dev.fermata.memory;
 
-import dev.fermata.core.port.Records;
+import dev.fermata.core.port.NodeRecords;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A node's own records, which outlive its process for as long as the test keeps them. */
-public final class MemoryRecords implements Records {
+public final class MemoryRecords implements NodeRecords {
   private final Map<String, byte[]> records = new HashMap<>();
 
   @Override

@@ -2,10 +2,10 @@ package dev.fermata.memory;
 
 import dev.fermata.core.lane.Lane;
 import dev.fermata.core.lane.Settings;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Outside;
-import dev.fermata.core.route.Lanes;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,17 +15,18 @@ import java.util.function.Function;
 /** A founded cluster of one node and any number of shards: the real core, in virtual time. */
 public final class SoloCluster {
   private static final String NODE = "n1";
-  private static final long PATIENCE_MILLIS = 120_000;
+  private static final long TIMEOUT_MILLIS = 120_000;
 
   private final Scheduler scheduler;
   private final List<SoloLogs> logs = new ArrayList<>();
   private final MemoryNode node;
 
-  public SoloCluster(long seed, int shards, Function<Loop, Outside> outside) {
+  public SoloCluster(long seed, int shards, Function<Loop, CallTransport> outside) {
     this(seed, shards, Shard.Settings.DEFAULT, outside);
   }
 
-  public SoloCluster(long seed, int shards, Shard.Settings shard, Function<Loop, Outside> outside) {
+  public SoloCluster(
+      long seed, int shards, Shard.Settings shard, Function<Loop, CallTransport> outside) {
     var self = MemoryNode.info(NODE);
     var settings = Settings.of(self, List.of(), Lanes.ONE).withShard(shard);
     scheduler = new Scheduler(seed);
@@ -63,7 +64,7 @@ public final class SoloCluster {
 
   /** Starts something that calls back, and lets time pass until it has. */
   public <T> T await(Consumer<Consumer<T>> start) {
-    return scheduler.await(PATIENCE_MILLIS, start);
+    return scheduler.await(TIMEOUT_MILLIS, start);
   }
 
   /** Like {@link #await}, for a request that must succeed. */

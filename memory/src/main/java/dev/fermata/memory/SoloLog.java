@@ -4,7 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +19,9 @@ final class SoloLog<C, R> implements Log<C, R> {
   private final String node;
   private final Loop loop;
   private final Consumer<Object> observer;
-  private final BiFunction<Log<C, R>, Store, Machine<C, R>> machines;
+  private final BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines;
   private final Store store = new MemoryStore();
-  private Machine<C, R> machine;
+  private StateMachine<C, R> machine;
   private long term = 1;
   private boolean leading;
   private long appliedIndex;
@@ -31,7 +31,7 @@ final class SoloLog<C, R> implements Log<C, R> {
   SoloLog(
       String node,
       Loop loop,
-      BiFunction<Log<C, R>, Store, Machine<C, R>> machines,
+      BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines,
       Consumer<Object> observer) {
     this.observer = observer;
     this.node = node;

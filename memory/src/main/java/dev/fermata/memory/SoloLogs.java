@@ -6,7 +6,7 @@ import com.google.protobuf.Parser;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +44,7 @@ public final class SoloLogs implements Logs {
       List<String> founders,
       boolean founding,
       Parser<C> commands,
-      BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+      BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     var log = new SoloLog<>(node, loop, machines, command -> observer.accept(command));
     groups.put(group, log);
     return log;

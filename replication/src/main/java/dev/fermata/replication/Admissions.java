@@ -44,7 +44,7 @@ final class Admissions {
   }
 
   /** Adds the fences and the follower's admission to a message, as far as it needs them. */
-  Envelope.Builder attach(Follower follower, Envelope.Builder envelope) {
+  Envelope.Builder attach(FollowerProgress follower, Envelope.Builder envelope) {
     if (!fences.equals(log.fences())) {
       fences = log.fences();
       fencesRound = envelope.getRound() - 1;
@@ -66,7 +66,7 @@ final class Admissions {
   }
 
   /** Takes the next step of a follower's admission, if its acknowledgement allows that. */
-  void onAccepted(Follower follower, Envelope reply) {
+  void onAccepted(FollowerProgress follower, Envelope reply) {
     Admission admission = follower.admission;
     if (admission == null
         || follower.proven
@@ -86,7 +86,7 @@ final class Admissions {
     }
   }
 
-  private void number(Follower follower, Admission admission, long current) {
+  private void number(FollowerProgress follower, Admission admission, long current) {
     admission.step = Step.NUMBERED;
     admission.incarnation = guard.incarnations.next(follower.name, current, leadership.term);
     // The copy may have taken long. A fence stops a working twin, so the others must still be
@@ -95,14 +95,14 @@ final class Admissions {
     leadership.ping(follower);
   }
 
-  private void fence(Follower follower, Admission admission) {
+  private void fence(FollowerProgress follower, Admission admission) {
     log.raiseFence(follower.name, admission.incarnation);
     admission.step = Step.FENCED;
     admission.index = log.last();
     admission.round = guard.post.round();
   }
 
-  private void admit(Follower follower, Admission admission) {
+  private void admit(FollowerProgress follower, Admission admission) {
     if (log.areFencesDurable()) {
       admission.step = Step.ADMITTED;
       LOG.info(
@@ -115,7 +115,7 @@ final class Admissions {
     }
   }
 
-  private boolean othersHaveAnswered(Admission admission, Follower newcomer) {
+  private boolean othersHaveAnswered(Admission admission, FollowerProgress newcomer) {
     long round = admission.round;
     if (admission.unanimous) {
       return allHaveAnswered(guard.elections.electorate(), round, newcomer);
@@ -133,7 +133,7 @@ final class Admissions {
         && ((settled && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
   }
 
-  private boolean allHaveAnswered(Stream<String> names, long round, Follower newcomer) {
+  private boolean allHaveAnswered(Stream<String> names, long round, FollowerProgress newcomer) {
     return names
         .filter(name -> !name.equals(host.self))
         .map(leadership::follower)

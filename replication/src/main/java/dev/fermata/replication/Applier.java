@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Invariants;
-import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
@@ -27,12 +27,12 @@ final class Applier<C, R> {
 
   private final Host host;
   private final Parser<C> commands;
-  private final Function<Store, Machine<C, R>> machines;
+  private final Function<Store, StateMachine<C, R>> machines;
 
   /** Null from the taking of a diff until it is needed again. */
-  private @Nullable Machine<C, R> machine;
+  private @Nullable StateMachine<C, R> machine;
 
-  private Place place;
+  private LogPosition place;
   private long bytesSinceSave;
   private long saveAt;
 
@@ -41,12 +41,12 @@ final class Applier<C, R> {
       int group,
       StateHead head,
       Parser<C> commands,
-      Function<Store, Machine<C, R>> machines) {
+      Function<Store, StateMachine<C, R>> machines) {
     this.host = host;
     this.commands = commands;
     this.machines = machines;
     store = new StateStore(host, group, head);
-    place = Place.of(head.getApplied());
+    place = LogPosition.of(head.getApplied());
     savesAlike = buildFirstMachine();
   }
 
@@ -59,14 +59,14 @@ final class Applier<C, R> {
     }
   }
 
-  Machine<C, R> machine() {
+  StateMachine<C, R> machine() {
     if (machine == null) {
       machine = machines.apply(store);
     }
     return machine;
   }
 
-  Place place() {
+  LogPosition place() {
     return place;
   }
 
@@ -75,7 +75,7 @@ final class Applier<C, R> {
   }
 
   void apply(Entry entry) {
-    Machine<C, R> running = advance(entry);
+    StateMachine<C, R> running = advance(entry);
     for (ByteString command : entry.getCommandsList()) {
       running.apply(parse(command));
     }
@@ -83,13 +83,13 @@ final class Applier<C, R> {
 
   /** Applies an entry that this leader made of these proposals, and answers them. */
   void apply(Entry entry, List<Proposals.Proposal<C, R>> proposals) {
-    Machine<C, R> running = advance(entry);
+    StateMachine<C, R> running = advance(entry);
     for (var proposal : proposals) {
       proposal.applied().accept(running.apply(proposal.command()));
     }
   }
 
-  private Machine<C, R> advance(Entry entry) {
+  private StateMachine<C, R> advance(Entry entry) {
     if (bytesSinceSave == 0) {
       // Chance keeps the groups of a loop from all saving in the same turn.
       long period = host.settings.saveMillis();
@@ -117,14 +117,14 @@ final class Applier<C, R> {
     return hasUnsaved() && !store.isSaving() && (large || host.now() >= saveAt);
   }
 
-  void save(DurableLog log, StateStore.@Nullable Audience audience, Runnable saved) {
+  void save(DurableLog log, StateStore.@Nullable SaveListener saveListener, Runnable saved) {
     bytesSinceSave = 0;
     machine().save();
-    store.save(place.point(), log, savesAlike ? audience : null, saved);
+    store.save(place.point(), log, savesAlike ? saveListener : null, saved);
   }
 
   /** Jumps from a state that is saved to the end of a diff. The machine would be out of date. */
-  void take(Diffs.Unpacked diff, Place end, DurableLog log, Runnable saved) {
+  void take(Diffs.Unpacked diff, LogPosition end, DurableLog log, Runnable saved) {
     machine = null;
     place = end;
     store.take(diff, end.point(), log, saved);

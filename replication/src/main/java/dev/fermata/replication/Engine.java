@@ -71,7 +71,7 @@ final class Engine {
         RaftNode.newBuilder()
             .setGroupId(group)
             .setConfig(config(uncommittedAtStart))
-            .setRestoredState(Translation.restored(host.self, log, applied))
+            .setRestoredState(RaftMessages.restored(host.self, log, applied))
             .setStore(new EngineStore(log, this::checked))
             .setExecutor(tasks)
             .setClock(tasks.clock())
@@ -88,7 +88,7 @@ final class Engine {
         .setLeaderElectionTimeoutMillis(EngineTasks.ELECTION_MILLIS)
         .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
         .setMaxPendingLogEntryCount(MAX_UNCOMMITTED + uncommitted)
-        .setAppendEntriesRequestBatchSize(Feeder.MAX_ENTRIES)
+        .setAppendEntriesRequestBatchSize(AppendSender.MAX_ENTRIES)
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .build();
@@ -156,7 +156,7 @@ final class Engine {
     RaftGroupMembers now = node.getEffectiveMembers();
     if (now != translated) {
       translated = now;
-      members = Translation.members(now.getLogIndex(), now.getMembers(), now.getVotingMembers());
+      members = RaftMessages.members(now.getLogIndex(), now.getMembers(), now.getVotingMembers());
     }
     return members;
   }
@@ -191,8 +191,8 @@ final class Engine {
     }
   }
 
-  private Translation.Parcel wrap(Entry.Builder entry) {
-    return new Translation.Parcel(entry.setTerm(log.term()).setPriorTerm(log.lastTerm()).build());
+  private RaftMessages.Payload wrap(Entry.Builder entry) {
+    return new RaftMessages.Payload(entry.setTerm(log.term()).setPriorTerm(log.lastTerm()).build());
   }
 
   private static void expectAccepted(CompletableFuture<?> call) {
@@ -226,7 +226,7 @@ final class Engine {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunks) {
-      chunks.accept(Translation.SNAPSHOT);
+      chunks.accept(RaftMessages.SNAPSHOT);
     }
 
     @Override

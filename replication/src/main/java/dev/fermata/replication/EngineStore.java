@@ -46,10 +46,11 @@ final class EngineStore implements RaftStore {
           .setTerm(entry.getTerm())
           .setPriorTerm(log.lastTerm())
           .setMembers(
-              Translation.members(entry.getIndex(), change.getMembers(), change.getVotingMembers()))
+              RaftMessages.members(
+                  entry.getIndex(), change.getMembers(), change.getVotingMembers()))
           .build();
     }
-    return ((Translation.Parcel) entry.getOperation()).take();
+    return ((RaftMessages.Payload) entry.getOperation()).take();
   }
 
   @Override

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between one run of MicroRaft and the network. It answers leaders itself, and leaves votes
- * to the {@link Elections} and, while this replica leads, its followers to a {@link Leadership}.
+ * to the {@link ElectionGuard} and, while this replica leads, its followers to a {@link
+ * Leadership}.
  */
 final class Guard implements Engine.Listener {
   /** The replica, as far as its guard needs it. */
@@ -64,9 +65,9 @@ final class Guard implements Engine.Listener {
   final int group;
   final DurableLog log;
   final Owner owner;
-  final Post post;
+  final EnvelopeSender post;
   final Engine engine;
-  final Elections elections;
+  final ElectionGuard elections;
   final Incarnations incarnations;
   final StopTokens stopTokens;
 
@@ -87,10 +88,10 @@ final class Guard implements Engine.Listener {
     this.group = group;
     this.log = log;
     this.owner = owner;
-    post = new Post(host, group, log);
+    post = new EnvelopeSender(host, group, log);
     incarnations = new Incarnations(host, group, log, post);
     engine = new Engine(host, group, log, owner.applied(), this);
-    elections = new Elections(this);
+    elections = new ElectionGuard(this);
     stopTokens = new StopTokens(this);
   }
 
@@ -142,7 +143,7 @@ final class Guard implements Engine.Listener {
     switch (envelope.getBodyCase()) {
       case APPEND -> onAppend(from, term, envelope.getAppend());
       // To the library a ping is an append from before its commit index, which it always accepts.
-      case PING -> engine.deliver(Translation.append(from, term, Append.getDefaultInstance()));
+      case PING -> engine.deliver(RaftMessages.append(from, term, Append.getDefaultInstance()));
       case ACCEPTED, REJECTED, PONG -> {
         Leadership leading = leadership();
         if (leading != null) {
@@ -154,7 +155,7 @@ final class Guard implements Engine.Listener {
       case TAKE_OVER -> {
         toldToTakeOverIn = term;
         elections.holdBack(0);
-        engine.deliver(Translation.takeOver(from, term, envelope.getTakeOver()));
+        engine.deliver(RaftMessages.takeOver(from, term, envelope.getTakeOver()));
       }
       case TOKEN_STEP -> stopTokens.receive(from, envelope);
       case FETCH, CHUNK, DIFF, SUPERSEDED, BODY_NOT_SET -> {}
@@ -164,7 +165,7 @@ final class Guard implements Engine.Listener {
 
   private void onAppend(String leader, int term, Append append) {
     wantedAbove = append.hasWantedAbove() ? append.getWantedAbove() : Long.MAX_VALUE;
-    engine.deliver(Translation.append(leader, term, append));
+    engine.deliver(RaftMessages.append(leader, term, append));
   }
 
   void tick() {

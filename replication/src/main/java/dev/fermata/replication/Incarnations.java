@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * incarnation that still counts. Fences only rise, so any two sets of them can be merged.
  *
  * <p>Invariant: before an incarnation counts, every member that could form a quorum with an older
- * one has stored its fence durably. {@link Admissions} and {@link Elections} see to that. An older
- * one that learns of the fence becomes a lost disk, and can be refilled like any other.
+ * one has stored its fence durably. {@link Admissions} and {@link ElectionGuard} see to that. An
+ * older one that learns of the fence becomes a lost disk, and can be refilled like any other.
  */
 final class Incarnations {
   private static final Logger LOG = LoggerFactory.getLogger(Incarnations.class);
@@ -28,12 +28,12 @@ final class Incarnations {
   private final int group;
   private final Host host;
   private final DurableLog log;
-  private final Post post;
+  private final EnvelopeSender post;
 
   /** The latest start of each fenced node whose refusal was logged. */
   private final Map<String, Long> refusedStarts = new HashMap<>();
 
-  Incarnations(Host host, int group, DurableLog log, Post post) {
+  Incarnations(Host host, int group, DurableLog log, EnvelopeSender post) {
     this.host = host;
     this.group = group;
     this.log = log;

@@ -39,16 +39,16 @@ final class Leadership {
   /** The index of the entry that opens the term. */
   final long firstIndex;
 
-  final Confirmations confirmations;
-  final Reshaper reshaper;
+  final ReadIndexQueue readIndexQueue;
+  final MembershipChanger membershipChanger;
 
   private final Guard guard;
   private final Host host;
   private final DurableLog log;
   private final Engine engine;
-  private final Feeder feeder;
+  private final AppendSender appendSender;
   private final Admissions admissions;
-  private final Map<String, Follower> followers = new LinkedHashMap<>();
+  private final Map<String, FollowerProgress> followers = new LinkedHashMap<>();
 
   Leadership(Guard guard) {
     this.guard = guard;
@@ -57,17 +57,17 @@ final class Leadership {
     engine = guard.engine;
     term = log.term();
     firstIndex = log.last() + 1;
-    feeder = new Feeder(guard, this);
+    appendSender = new AppendSender(guard, this);
     admissions = new Admissions(guard, this);
-    confirmations = new Confirmations(guard, this);
-    reshaper = new Reshaper(guard, this);
+    readIndexQueue = new ReadIndexQueue(guard, this);
+    membershipChanger = new MembershipChanger(guard, this);
     others(engine.members()).forEach(this::follower);
   }
 
-  Follower follower(String name) {
-    Follower known = followers.get(name);
+  FollowerProgress follower(String name) {
+    FollowerProgress known = followers.get(name);
     if (known == null) {
-      known = new Follower(name, guard.post.round(), host.now());
+      known = new FollowerProgress(name, guard.post.round(), host.now());
       followers.put(name, known);
     }
     return known;
@@ -88,36 +88,36 @@ final class Leadership {
   }
 
   void feed(String to, AppendEntriesRequest append) {
-    feeder.onAppend(follower(to), append);
+    appendSender.onAppend(follower(to), append);
   }
 
   void feed(String to, InstallSnapshotRequest offer) {
-    feeder.onOffer(follower(to), offer);
+    appendSender.onOffer(follower(to), offer);
   }
 
   /** Sends the entry that was just appended, though earlier ones are still unanswered. */
   void sendAhead() {
-    others(engine.members()).map(this::follower).forEach(feeder::sendAhead);
+    others(engine.members()).map(this::follower).forEach(appendSender::sendAhead);
   }
 
-  Envelope.Builder envelopeFor(Follower follower) {
+  Envelope.Builder envelopeFor(FollowerProgress follower) {
     return admissions.attach(follower, guard.post.envelope(term));
   }
 
   /** Does not wait for the leader's entries to be durable, but a lone voter's term may not be. */
-  void send(Follower follower, Envelope.Builder envelope, boolean bulk) {
+  void send(FollowerProgress follower, Envelope.Builder envelope, boolean bulk) {
     if (log.isTermDurable()) {
       follower.sentAtRealMillis = host.loop.millis();
       guard.post.sendNow(follower.name, envelope, bulk);
     }
   }
 
-  void ping(Follower follower) {
+  void ping(FollowerProgress follower) {
     follower.pingedAt = host.now();
     send(follower, envelopeFor(follower).setPing(Signal.getDefaultInstance()), false);
   }
 
-  void pingIfQuiet(Follower follower) {
+  void pingIfQuiet(FollowerProgress follower) {
     long now = host.now();
     if ((now - follower.answeredAt >= QUIET_MILLIS && now - follower.pingedAt >= PING_MILLIS)
         || host.loop.millis() - follower.sentAtRealMillis >= MAX_UNHEARD_MILLIS) {
@@ -126,7 +126,7 @@ final class Leadership {
   }
 
   void tick() {
-    for (Follower follower : followers.values()) {
+    for (FollowerProgress follower : followers.values()) {
       if (engine.isMember(follower.name)) {
         pingIfQuiet(follower);
       }
@@ -142,14 +142,14 @@ final class Leadership {
   }
 
   void onReply(String from, Envelope reply) {
-    Follower follower = followers.get(from);
+    FollowerProgress follower = followers.get(from);
     if (follower == null) {
       return;
     }
     if (reply.getTerm() > term) {
       follower.answeredAt = host.now();
       if (engine.isMember(from)) {
-        engine.deliver(Translation.rejected(from, reply.getTerm()));
+        engine.deliver(RaftMessages.rejected(from, reply.getTerm()));
       }
     } else if (reply.getTerm() == term && hear(follower, reply) && engine.isMember(from)) {
       boolean proven = reply.getStanding() == Standing.PROVEN;
@@ -173,12 +173,12 @@ final class Leadership {
   /**
    * In a pipeline, any progress ends MicroRaft's wait for the append that it thinks it has sent.
    */
-  private long flowOf(Follower follower, Accepted accepted) {
-    if (!feeder.isAhead(follower) || accepted.getIndex() <= follower.heldIndex) {
+  private long flowOf(FollowerProgress follower, Accepted accepted) {
+    if (!appendSender.isAhead(follower) || accepted.getIndex() <= follower.heldIndex) {
       return accepted.getFlow();
     }
     if (accepted.getIndex() < follower.sentIndex) {
-      feeder.trustAhead(follower);
+      appendSender.trustAhead(follower);
     } else {
       follower.aheadUntil = 0;
     }
@@ -186,7 +186,7 @@ final class Leadership {
   }
 
   /** Notes that a follower has answered, unless the answer is for or from an earlier start. */
-  private boolean hear(Follower follower, Envelope reply) {
+  private boolean hear(FollowerProgress follower, Envelope reply) {
     long round = reply.getAnswersRound();
     boolean latest = round > follower.answeredRound;
     if (reply.getAnswersStart() != guard.post.start
@@ -222,7 +222,7 @@ final class Leadership {
     return true;
   }
 
-  private void onRejected(Follower follower, boolean proven, Envelope reply) {
+  private void onRejected(FollowerProgress follower, boolean proven, Envelope reply) {
     Rejected rejected = reply.getRejected();
     boolean forgot =
         rejected.getPriorIndex() <= follower.matchIndex
@@ -239,7 +239,7 @@ final class Leadership {
   }
 
   /** Passes on as much of an acknowledgement as may count. */
-  private void acknowledge(Follower follower, boolean proven, long index, long flow) {
+  private void acknowledge(FollowerProgress follower, boolean proven, long index, long flow) {
     if (index > log.last()) {
       return; // Only after an operator has vouched for the wrong disk.
     }
@@ -255,7 +255,7 @@ final class Leadership {
   /** In an even group, the leader's own sync may be what a true majority was waiting for. */
   void onDurable() {
     if (commitsOnHalf()) {
-      for (Follower follower : List.copyOf(followers.values())) {
+      for (FollowerProgress follower : List.copyOf(followers.values())) {
         long index = Math.min(follower.provenIndex, heldByTrueMajority());
         if (index > follower.matchIndex && engine.isMember(follower.name)) {
           tell(follower, index, NO_FLOW);
@@ -264,12 +264,12 @@ final class Leadership {
     }
   }
 
-  private void tell(Follower follower, long index, long flow) {
+  private void tell(FollowerProgress follower, long index, long flow) {
     if (index > follower.matchIndex) {
       follower.matchIndex = index;
       follower.matchRound = guard.post.round();
     }
-    engine.deliver(Translation.accepted(follower.name, term, index, flow));
+    engine.deliver(RaftMessages.accepted(follower.name, term, index, flow));
   }
 
   private boolean commitsOnHalf() {
@@ -286,7 +286,7 @@ final class Leadership {
   }
 
   /** The highest value that a majority of the voters has reached. */
-  long reachedByMajority(long own, ToLongFunction<Follower> value) {
+  long reachedByMajority(long own, ToLongFunction<FollowerProgress> value) {
     List<String> voters = engine.voters();
     long[] values = new long[voters.size()];
     for (int i = 0; i < values.length; i++) {
@@ -323,7 +323,7 @@ final class Leadership {
    */
   private long lowestPlaceKept() {
     long lowest = Long.MAX_VALUE;
-    for (Follower follower : followers.values()) {
+    for (FollowerProgress follower : followers.values()) {
       boolean usesLog =
           follower.matchIndex == 0
               || follower.matchIndex >= log.floor()
@@ -337,6 +337,6 @@ final class Leadership {
 
   /** A rejection from the next term makes MicroRaft step down. */
   void endTerm() {
-    engine.deliver(Translation.rejected(host.self, term + 1));
+    engine.deliver(RaftMessages.rejected(host.self, term + 1));
   }
 }

@@ -6,7 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.disk.Change;
-import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
@@ -47,14 +47,14 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final FlushSchedule flushes;
   private final long startedAt;
   private Applier<C, R> applier;
-  private Arrears arrears;
+  private UnappliedEntries unapplied;
   private Guard guard;
   private @Nullable CopyReceiver receiver;
-  private @Nullable Tenure<C, R> tenure;
+  private @Nullable ProposalBatcher<C, R> batcher;
   private long lastCommandAtMillis;
 
   /** The end of the committed log. Only during a repair do the arrears end before it. */
-  private Place committed;
+  private LogPosition committed;
 
   private boolean loadingEntries;
 
@@ -80,7 +80,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     committed = applier.place();
     log = recovery.replay(this::replay, this::onDurable);
     applier.store.onFailedRead(this::resume);
-    arrears = new Arrears(host, applier, log, this::resume);
+    unapplied = new UnappliedEntries(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
@@ -112,7 +112,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     } else if (envelope.hasChunk() && receiver != null) {
       receiver.onChunk(envelope.getChunk());
     } else if (envelope.hasDiff()) {
-      arrears.onDiff(envelope.getDiff());
+      unapplied.onDiff(envelope.getDiff());
     } else if (envelope.hasTakeOver() && !canLead()) {
       // The leader that offered it goes on after a moment.
     } else if (!stopped && (envelope.getAppend().getEntriesCount() == 0 || !isCongested())) {
@@ -140,8 +140,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       withState(this::saveAndFlushIfDue);
       guard.tick();
       settle();
-      if (tenure != null) {
-        withState(tenure::pump);
+      if (batcher != null) {
+        withState(batcher::pump);
       }
     }
   }
@@ -158,7 +158,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return;
     }
     if (applier.isSaveDue()) {
-      applier.save(log, tenure == null ? null : tenure::share, this::resume);
+      applier.save(log, batcher == null ? null : batcher::share, this::resume);
     }
     long saved = store.savedIndex();
     if (!flushes.startsPeriod()) {
@@ -195,8 +195,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return;
     }
     var others = guard.engine.voters().stream().filter(not(host.self::equals)).toList();
-    if (tenure != null) {
-      tenure.reshape(reshaper -> others.forEach(reshaper::handOver));
+    if (batcher != null) {
+      batcher.reshape(membershipChanger -> others.forEach(membershipChanger::handOver));
     }
     if (receiver == null && !others.isEmpty() && host.copies.tryStartReceiving()) {
       long atLeast = repair.lowestUsefulIndex(log.floor());
@@ -215,7 +215,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   private boolean canLead() {
-    return !applier.store.isUnreadable() && arrears.last() == committed.index();
+    return !applier.store.isUnreadable() && unapplied.last() == committed.index();
   }
 
   @Override
@@ -281,7 +281,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     guard.engine.settle();
     boolean unreadable = applier.store.isUnreadable();
     Leadership leadership = leadership();
-    if (tenure != null && (tenure.leadership != leadership || unreadable)) {
+    if (batcher != null && (batcher.leadership != leadership || unreadable)) {
       follow();
     }
     while (!stopped && committed.index() < guard.engine.commit()) {
@@ -294,9 +294,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return;
     }
     if (!stopped) {
-      boolean behind = arrears.last() < committed.index();
+      boolean behind = unapplied.last() < committed.index();
       // Without a leader it may be elected, and the votes take about as long as this does.
-      arrears.work(behind || leadership != null || leader() == null);
+      unapplied.work(behind || leadership != null || leader() == null);
       if (behind) {
         loadArrears();
       }
@@ -320,65 +320,65 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (entry.getCommandsCount() > 0) {
       lastCommandAtMillis = host.loop.millis();
     }
-    if (tenure != null) {
-      tenure.apply(committed.index(), entry);
+    if (batcher != null) {
+      batcher.apply(committed.index(), entry);
     } else if (follows) {
-      arrears.add(entry);
+      unapplied.add(entry);
     }
   }
 
   /** Gives a repaired state the next batch of the committed entries that it lacks. */
   private void loadArrears() {
-    if (loadingEntries || arrears.bytes() > host.settings.batchBytes() || isCongested()) {
+    if (loadingEntries || unapplied.bytes() > host.settings.batchBytes() || isCongested()) {
       return;
     }
-    long first = arrears.last() + 1;
-    int count = (int) Math.min(committed.index() - arrears.last(), Feeder.MAX_ENTRIES);
+    long first = unapplied.last() + 1;
+    int count = (int) Math.min(committed.index() - unapplied.last(), AppendSender.MAX_ENTRIES);
     if (log.recent().has(first)) {
-      log.recent().from(first, host.settings.batchBytes(), count).forEach(arrears::add);
+      log.recent().from(first, host.settings.batchBytes(), count).forEach(unapplied::add);
       host.loop.after(0, this::resume);
       return;
     }
-    Arrears waiting = arrears;
+    UnappliedEntries waiting = unapplied;
     long last = Math.min(first + count - 1, log.durableIndex());
     loadingEntries = true;
     host.loop.offload(() -> log.read(first, last), entries -> onLoaded(waiting, entries));
   }
 
-  private void onLoaded(Arrears waiting, List<Entry> entries) {
+  private void onLoaded(UnappliedEntries waiting, List<Entry> entries) {
     loadingEntries = false;
-    if (stopped || waiting != arrears || applier.store.isUnreadable()) {
+    if (stopped || waiting != unapplied || applier.store.isUnreadable()) {
       return;
     }
     if (entries.isEmpty()) {
-      repair.onMissingEntry(arrears.last() + 1);
+      repair.onMissingEntry(unapplied.last() + 1);
       applier.store.giveUp("the log lacks the entries that follow it");
     }
-    withState(() -> entries.forEach(arrears::add));
+    withState(() -> entries.forEach(unapplied::add));
     resume();
   }
 
   private void lead(Leadership leadership) {
-    if (tenure != null) {
-      tenure.carryOn();
+    if (batcher != null) {
+      batcher.carryOn();
     } else if (applier.index() >= leadership.firstIndex
-        && arrears.isPaid()
+        && unapplied.isPaid()
         && log.isTermDurable()) {
-      tenure = new Tenure<>(guard, leadership, applier);
+      batcher = new ProposalBatcher<>(guard, leadership, applier);
       applier.machine().lead(leadership.term);
     }
   }
 
   private void follow() {
-    if (tenure != null) {
-      tenure = null;
+    if (batcher != null) {
+      batcher = null;
       applier.machine().follow();
     }
   }
 
   /** Null unless the machine has been told that it leads. */
-  @Nullable Tenure<C, R> tenure() {
-    return tenure;
+  @Nullable ProposalBatcher<C, R> batcher() {
+    return batcher;
   }
 
   long quietMillis() {
@@ -417,7 +417,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
           ? "its state cannot be read, and no other replica has sent one; if there is none, restore a backup"
           : "applying its log to a repaired state";
     }
-    return stopped ? "installing a copy of the state" : Waiting.reason(guard, damage);
+    return stopped ? "installing a copy of the state" : WaitReason.reason(guard, damage);
   }
 
   LogHead remains() {
@@ -452,7 +452,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public boolean isCongested() {
     long unwritten =
-        applier.store.isUnreadable() ? 0 : Math.max(applier.store.unsavedBytes(), arrears.bytes());
+        applier.store.isUnreadable()
+            ? 0
+            : Math.max(applier.store.unsavedBytes(), unapplied.bytes());
     return Math.max(log.unsyncedBytes(), unwritten) > CONGESTED_BYTES;
   }
 
@@ -503,7 +505,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     stopped = true;
     follow();
     applier.store.close();
-    List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Seal.seal(copy)));
+    List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Checksummed.seal(copy)));
     Runnable flush = () -> host.disk.flushState(group, () -> restartOn(copy, inLog));
     log.whenDurable(() -> host.disk.writeState(switchOver, flush));
   }
@@ -519,12 +521,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       }
     } else {
       log.restartAfter(copy.getApplied());
-      committed = Place.of(copy.getApplied());
+      committed = LogPosition.of(copy.getApplied());
     }
     repair.onCopyInstalled();
     applier = appliers.apply(copy);
     applier.store.onFailedRead(this::resume);
-    arrears = new Arrears(host, applier, log, this::resume);
+    unapplied = new UnappliedEntries(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();
     stopped = closed;
     restartEngine();

@@ -8,11 +8,11 @@ import com.google.protobuf.Parser;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Settings;
@@ -37,7 +37,7 @@ public final class Replicas implements Logs {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
   private final Host host;
-  private final Map<Integer, Handle<?, ?>> groups = new LinkedHashMap<>();
+  private final Map<Integer, LogHandle<?, ?>> groups = new LinkedHashMap<>();
 
   /** Groups whose records may still be readable, though their deletion is on its way. */
   private final Map<Integer, LogHead> retired = new HashMap<>();
@@ -67,19 +67,19 @@ public final class Replicas implements Logs {
       List<String> founders,
       boolean founding,
       Parser<C> commands,
-      BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+      BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     invariant(!groups.containsKey(group), "group %s is open already", group);
     LogHead remains = retired.remove(group);
     boolean erased = remains != null;
     byte[] key = Keys.head(group);
-    LogHead log = erased ? remains : Seal.open(host.disk.log().get(key), LogHead.parser());
+    LogHead log = erased ? remains : Checksummed.open(host.disk.log().get(key), LogHead.parser());
     StateHead saved = erased ? null : StateStore.headIn(host.disk.state(), group);
     StateHead state = saved == null ? StateStore.genesis(host, founders) : saved;
     boolean founder = founding && !erased && founders.contains(host.self);
 
     var recovery = new Recovery(host, group, state, log, founder);
     var handle =
-        new Handle<>(host, group, commands, machines, state, recovery, it -> erase(group, it));
+        new LogHandle<>(host, group, commands, machines, state, recovery, it -> erase(group, it));
     groups.put(group, handle);
     handle.start();
     return handle;
@@ -87,7 +87,7 @@ public final class Replicas implements Logs {
 
   @Override
   public void receive(String node, int group, ByteString message) {
-    Handle<?, ?> handle = groups.get(group);
+    LogHandle<?, ?> handle = groups.get(group);
     Replica<?, ?> replica = handle == null ? null : handle.running();
     if (replica == null) {
       return;
@@ -135,7 +135,7 @@ public final class Replicas implements Logs {
   private void erase(int group, LogHead remains) {
     groups.remove(group);
     retired.put(group, remains);
-    var farewell = new Change.Put(Keys.head(group), Seal.seal(remains));
+    var farewell = new Change.Put(Keys.head(group), Checksummed.seal(remains));
     host.disk.syncLog(List.of(Keys.deleteGroup(group), farewell), () -> {});
     host.disk.writeState(
         List.of(Keys.deleteGroup(group)), () -> host.disk.flushState(group, () -> {}));
@@ -148,7 +148,7 @@ public final class Replicas implements Logs {
 
   /** A machine may open or retire groups meanwhile. */
   private void forEachRunning(Consumer<Replica<?, ?>> action) {
-    for (Handle<?, ?> handle : List.copyOf(groups.values())) {
+    for (LogHandle<?, ?> handle : List.copyOf(groups.values())) {
       Replica<?, ?> replica = handle.running();
       if (replica != null) {
         action.accept(replica);

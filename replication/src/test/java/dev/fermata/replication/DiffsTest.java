@@ -52,7 +52,7 @@ class DiffsTest {
   void allGoBackToDiffsAfterAHandOverAndARestart() {
     s.keepWriting(10);
     s.runFor(1100);
-    s.a.ledger.log.handOver("C");
+    s.a.hashMachine.log.handOver("C");
     s.runFor(1100);
     s.b.restart(MemoryDisk::crash);
     s.runFor(2000);
@@ -62,7 +62,7 @@ class DiffsTest {
 
   @Test
   void aSaveTooLargeToSendIsWorkedOutByEachReplica() {
-    s.a.ledger.write(1, 16 << 20);
+    s.a.hashMachine.write(1, 16 << 20);
     s.links =
         (_, _, sent) -> {
           assertThat(sent.getDiff().size()).isLessThan(1 << 20);
@@ -76,8 +76,8 @@ class DiffsTest {
   void aNewLeaderKnowsHowOldItsLastCommandIs() {
     s.write(s.a);
     s.runFor(5000);
-    s.a.ledger.log.handOver("C");
+    s.a.hashMachine.log.handOver("C");
     s.runFor(100);
-    assertThat(s.c.ledger.log.quietMillis()).isBetween(5200L, 5400L);
+    assertThat(s.c.hashMachine.log.quietMillis()).isBetween(5200L, 5400L);
   }
 }

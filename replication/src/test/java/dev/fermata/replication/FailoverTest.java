@@ -24,10 +24,10 @@ class FailoverTest {
     SYNCS_TAKE_100_MS(4_000),
     THE_FOLLOWERS_LINK_OPENS_AFTER_5_S(6_500);
 
-    final long mostMillis;
+    final long maxMillis;
 
-    Trouble(long mostMillis) {
-      this.mostMillis = mostMillis;
+    Trouble(long maxMillis) {
+      this.maxMillis = maxMillis;
     }
   }
 
@@ -42,7 +42,7 @@ class FailoverTest {
     System.out.printf(
         "%-36s p50 %,d  p99 %,d  worst %,d ms%n",
         trouble, millis[SEEDS / 2], millis[SEEDS * 99 / 100], millis[SEEDS - 1]);
-    assertThat(millis[SEEDS - 1]).isLessThanOrEqualTo(trouble.mostMillis);
+    assertThat(millis[SEEDS - 1]).isLessThanOrEqualTo(trouble.maxMillis);
   }
 
   private static final class Run extends World {
@@ -83,7 +83,7 @@ class FailoverTest {
     }
 
     private void keepWriting() {
-      leader.ledger.write(random.nextInt(60), 8);
+      leader.hashMachine.write(random.nextInt(60), 8);
       if (scheduler.millis() < frozenAt) {
         scheduler.after(20, this::keepWriting);
       }

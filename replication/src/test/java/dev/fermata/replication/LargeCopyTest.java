@@ -13,7 +13,7 @@ class LargeCopyTest {
 
   LargeCopyTest() {
     for (int key = 100; key < 2100; key++) {
-      s.a.ledger.write(key, 4000);
+      s.a.hashMachine.write(key, 4000);
       s.runFor(10);
     }
     s.runFor(5000);
@@ -29,7 +29,7 @@ class LargeCopyTest {
   }
 
   private void keepWriting() {
-    s.leaders().forEach(leader -> leader.ledger.write(s.random.nextInt(60), 1000));
+    s.leaders().forEach(leader -> leader.hashMachine.write(s.random.nextInt(60), 1000));
     s.scheduler.after(50, this::keepWriting);
   }
 
@@ -42,7 +42,7 @@ class LargeCopyTest {
   void thoughItsSourceLosesTheLeadAndStalls() {
     keepWriting();
     s.runFor(40_000);
-    s.a.ledger.log.handOver("B");
+    s.a.hashMachine.log.handOver("B");
     s.links = (_, _, sent) -> !sent.hasChunk();
     s.runFor(20_000);
     s.connectAll();

@@ -57,7 +57,7 @@ class PipelineTest {
       var waits = new LongSummaryStatistics();
       for (int n = 0; n < count; n++) {
         long began = scheduler.millis();
-        server("A").ledger.write(8, 8, _ -> waits.accept(scheduler.millis() - began));
+        server("A").hashMachine.write(8, 8, _ -> waits.accept(scheduler.millis() - began));
         runFor(3);
       }
       assertThat(runUntil(() -> waits.getCount() == count, 10_000)).isTrue();

@@ -31,7 +31,7 @@ class ReplicasTest {
   @Test
   void aWriteTakesOneRoundTripAndOneSync() {
     s = new Script(3, Settings.DEFAULT);
-    assertThat(millisUntil("writes", () -> s.a.ledger.write(1, 8))).isEqualTo(3);
+    assertThat(millisUntil("writes", () -> s.a.hashMachine.write(1, 8))).isEqualTo(3);
   }
 
   @Test
@@ -42,11 +42,11 @@ class ReplicasTest {
     long messages = s.figure("messages");
     long syncs = s.b.disk.logWrites();
     for (int key = 0; key < 100; key++) {
-      s.a.ledger.write(key, 8);
+      s.a.hashMachine.write(key, 8);
     }
     s.runFor(50);
     assertThat(s.highestAcked).isEqualTo(101);
-    assertThat(s.a.ledger.log.backlogBytes()).isZero();
+    assertThat(s.a.hashMachine.log.backlogBytes()).isZero();
     assertThat(s.figure("messages") - messages).isEqualTo(4);
     assertThat(s.b.disk.logWrites() - syncs).isEqualTo(1);
   }
@@ -57,7 +57,7 @@ class ReplicasTest {
     s.servers.forEach(server -> server.disk.setSyncMillis(2000));
     s.keepWriting(50);
     s.runFor(10_000);
-    assertThat(millisUntil("reads", s.a.ledger::read)).isEqualTo(2);
+    assertThat(millisUntil("reads", s.a.hashMachine::read)).isEqualTo(2);
     assertThat(s.figure("elections")).isEqualTo(1);
   }
 
@@ -129,14 +129,14 @@ class ReplicasTest {
   void aHandOverTakesAFewRoundTrips() {
     s = new Script(3, Settings.DEFAULT);
     s.keepWriting(1);
-    assertThat(millisUntil("elections", () -> s.a.ledger.log.handOver("C"))).isLessThan(25);
+    assertThat(millisUntil("elections", () -> s.a.hashMachine.log.handOver("C"))).isLessThan(25);
     assertThat(s.leaders()).containsExactly(s.c);
   }
 
   @Test
   void aCommandMayBeHuge() {
     s = new Script(3, Settings.DEFAULT);
-    s.a.ledger.write(1, 16 << 20);
+    s.a.hashMachine.write(1, 16 << 20);
     s.runFor(100);
     assertThat(s.highestAcked).isEqualTo(2);
     s.expectWhole("ABC");
@@ -153,7 +153,7 @@ class ReplicasTest {
           }
           return true;
         };
-    s.a.ledger.write(1, 100_000);
+    s.a.hashMachine.write(1, 100_000);
     s.runFor(5000);
     assertThat(s.figure("shipments")).isEqualTo(1);
   }
@@ -185,10 +185,10 @@ class ReplicasTest {
     s = new Script(3, Settings.DEFAULT);
     s.c.stop(MemoryDisk::crash);
     for (int megabytes = 0; megabytes < 30; megabytes++) {
-      s.a.ledger.write(1, 1 << 20);
+      s.a.hashMachine.write(1, 1 << 20);
       s.runFor(500);
     }
-    s.a.ledger.log.handOver("B");
+    s.a.hashMachine.log.handOver("B");
     s.runFor(absence);
     s.write(s.b);
     s.runFor(6000); // Until the next flush, after which logs are trimmed.
@@ -212,9 +212,9 @@ class ReplicasTest {
     s = new Script(3, Settings.TINY);
     s.keepWriting(10);
     s.d.open(false);
-    s.a.ledger.log.moveTo(Script.names("BCD"));
+    s.a.hashMachine.log.moveTo(Script.names("BCD"));
     s.runUntil(() -> s.b.leads(), 3000);
-    s.b.ledger.log.moveTo(Script.names("BCD"));
+    s.b.hashMachine.log.moveTo(Script.names("BCD"));
     s.expectWhole("BCD");
     s.a.retire();
     s.a.open(false);
@@ -320,7 +320,7 @@ class ReplicasTest {
     assertThat(s.writeOn("ABC")).isFalse();
     s.runUntil(() -> s.c.report().waitingFor().contains("vouch"), 1000);
     assertThat(s.c.report().waitingFor()).contains("most replicas have lost data");
-    s.c.ledger.log.vouch();
+    s.c.hashMachine.log.vouch();
     s.expectWhole("ABC");
   }
 
@@ -332,8 +332,8 @@ class ReplicasTest {
     s.c.restart(MemoryDisk::cutPower);
     assertThat(s.writeOn("BC")).isFalse();
     assertThat(s.b.report().waitingFor()).contains("no vote yet from A");
-    s.b.ledger.log.vouch();
-    s.c.ledger.log.vouch();
+    s.b.hashMachine.log.vouch();
+    s.c.hashMachine.log.vouch();
     assertThat(s.writeOn("BC")).isTrue();
   }
 }

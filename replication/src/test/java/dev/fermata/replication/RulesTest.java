@@ -102,7 +102,7 @@ class RulesTest {
    * C is out of the group while B changes machines. It comes back proven, and needs no admission.
    */
   private static void laterMemberMeetsOldMachine(Script s) {
-    s.a.ledger.log.moveTo(Script.names("AB"));
+    s.a.hashMachine.log.moveTo(Script.names("AB"));
     s.expectWhole("AB");
     s.links = (from, _, sent) -> from != s.c || !sent.hasPreVoteRequest();
     MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
@@ -203,7 +203,7 @@ class RulesTest {
   /** Only A's log has C's removal. B and C commit without A, and then B is wiped. */
   private static void uncommittedRemovalMeetsEmptyDisk(Script s) {
     s.connect("BC");
-    s.a.ledger.log.moveTo(Script.names("AB"));
+    s.a.hashMachine.log.moveTo(Script.names("AB"));
     s.writeOn("BC");
     s.connect("AB");
     s.b.restart(MemoryDisk::wipe);
@@ -251,7 +251,7 @@ class RulesTest {
     boolean[] promoted = {false};
     s.d.open(false);
     s.links = (from, to, sent) -> !(promoted[0] |= promotesD(sent)) || (from != s.c && to != s.c);
-    s.a.ledger.log.moveTo(Script.names("ACD"));
+    s.a.hashMachine.log.moveTo(Script.names("ACD"));
     s.runUntil(() -> promoted[0] && !s.a.report().voters().contains("B"), 3000);
     s.write(s.a);
     s.b.retire();
@@ -299,7 +299,7 @@ class RulesTest {
   }
 
   private static void bothAreWipedLongAfterAVouch(Script s) {
-    s.c.ledger.log.vouch();
+    s.c.hashMachine.log.vouch();
     s.write(s.a);
     s.runFor(1000);
     bothCopiesAreWiped(s);
@@ -314,7 +314,7 @@ class RulesTest {
     s.runFor(10);
     s.c.restart(disk -> disk.restore(old));
     s.runFor(10);
-    s.a.ledger.read();
+    s.a.hashMachine.read();
     s.write(s.a);
   }
 
@@ -330,7 +330,7 @@ class RulesTest {
           }
           return from != s.e || to == s.c;
         };
-    s.a.ledger.log.handOver("E");
+    s.a.hashMachine.log.handOver("E");
     s.runFor(8);
     s.connect("ABCD");
     s.c.restart(disk -> disk.restore(old));
@@ -343,7 +343,7 @@ class RulesTest {
     s.e.slowness = 1;
     s.connect("CDE");
     if (s.runUntil(s.e::leads, 500)) {
-      s.e.ledger.read();
+      s.e.hashMachine.read();
     }
     s.runFor(100);
   }
@@ -351,7 +351,7 @@ class RulesTest {
   private static void winnerForgetsItsTerm(Script s) {
     Image old = s.b.disk.image();
     s.links = (from, _, sent) -> from == s.b ? !sent.hasAppend() : !sent.hasPreVoteRequest();
-    s.a.ledger.log.handOver("B");
+    s.a.hashMachine.log.handOver("B");
     s.runFor(20);
     s.b.restart(disk -> disk.restore(old));
     s.runFor(3000);
@@ -376,7 +376,7 @@ class RulesTest {
                 && to != s.a
                 && !(to == s.b && sent.hasAppend())
                 && !(from == s.b && sent.hasPreVoteRequest());
-    s.a.ledger.log.moveTo(Script.names("ABC"));
+    s.a.hashMachine.log.moveTo(Script.names("ABC"));
     s.writeOn("CD");
     s.connect("AB");
     s.writeOn("AB");
@@ -386,9 +386,9 @@ class RulesTest {
    * No disk is damaged. D is removed and taken back as a learner, but still thinks it can stand.
    */
   private static void formerVoterCampaigns(Script s) {
-    s.a.ledger.log.moveTo(Script.names("ABC"));
+    s.a.hashMachine.log.moveTo(Script.names("ABC"));
     s.runFor(100);
-    s.a.ledger.log.moveTo(Script.names("ABCD"));
+    s.a.hashMachine.log.moveTo(Script.names("ABCD"));
     s.runUntil(() -> !s.a.report().learners().isEmpty(), 1000);
     s.a.slowness = Server.FROZEN;
     s.runFor(50);
@@ -408,7 +408,7 @@ class RulesTest {
     Server[] successor = {null};
     s.d.open(false);
     s.links = (_, _, sent) -> !(promoted[0] |= promotesD(sent));
-    s.a.ledger.log.moveTo(Script.names("ABCD"));
+    s.a.hashMachine.log.moveTo(Script.names("ABCD"));
     s.runUntil(() -> promoted[0], 3000);
     s.runFor(20);
     Image oldB = s.b.disk.image();
@@ -439,7 +439,7 @@ class RulesTest {
   /** No disk is damaged. With A gone, B refuses C for its log, and C refuses B for its term. */
   private static void bestLogHasLowerTerm(Script s) {
     s.links = (from, _, _) -> from != s.c;
-    s.a.ledger.log.handOver("C");
+    s.a.hashMachine.log.handOver("C");
     s.runFor(3000);
     s.connect("AB");
     s.write(s.a);
@@ -480,7 +480,7 @@ class RulesTest {
   /** The copy takes six seconds, in which the log would be trimmed several times. */
   private static void slowCopyUnderLoad(Script s) {
     for (int key = 100; key < 200; key++) {
-      s.a.ledger.write(key, 4000);
+      s.a.hashMachine.write(key, 4000);
     }
     s.keepWriting(10);
     s.runFor(3000);

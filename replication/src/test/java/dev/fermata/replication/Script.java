@@ -61,8 +61,8 @@ final class Script extends World {
   /** Has the leader drop a voter that is down, and waits until the other voter knows. */
   void dropAbsent(Server leader, Server absent) {
     runFor(2000);
-    leader.ledger.log.moveTo(founders);
-    leader.ledger.log.dropAbsent(absent.name);
+    leader.hashMachine.log.moveTo(founders);
+    leader.hashMachine.log.dropAbsent(absent.name);
     runFor(500);
   }
 
@@ -70,7 +70,7 @@ final class Script extends World {
   boolean write(Server leader) {
     long before = figure("writes");
     if (leader.leads()) {
-      leader.ledger.write(random.nextInt(60), 8);
+      leader.hashMachine.write(random.nextInt(60), 8);
     }
     runFor(300);
     return figure("writes") > before;
@@ -84,13 +84,13 @@ final class Script extends World {
 
   /** From now on, writes to any leader at this interval. */
   void keepWriting(long gapMillis) {
-    leaders().forEach(leader -> leader.ledger.write(random.nextInt(60), 8));
+    leaders().forEach(leader -> leader.hashMachine.write(random.nextInt(60), 8));
     scheduler.after(gapMillis, () -> keepWriting(gapMillis));
   }
 
   /** From now on, asks any leader for these voters. */
   void keepMovingTo(String voters) {
-    leaders().forEach(leader -> leader.ledger.log.moveTo(names(voters)));
+    leaders().forEach(leader -> leader.hashMachine.log.moveTo(names(voters)));
     scheduler.after(100, () -> keepMovingTo(voters));
   }
 
@@ -113,7 +113,7 @@ final class Script extends World {
 
   private static boolean isWhole(Server server, long goal, String voters) {
     return server.isProven()
-        && server.ledger.count() >= goal
+        && server.hashMachine.count() >= goal
         && server.report().voters().stream().sorted().toList().equals(names(voters));
   }
 

@@ -6,7 +6,7 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Store;
 import dev.fermata.memory.MemoryLoop;
-import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.store.Keys;
@@ -24,7 +24,7 @@ final class Server {
   MemoryLoop loop;
 
   /** Null while the process is down, or does not hold the group. */
-  Ledger ledger;
+  HashMachine hashMachine;
 
   boolean holdsGroup = true;
 
@@ -66,13 +66,14 @@ final class Server {
         world.founders,
         founding,
         BytesValue.parser(),
-        (Log<BytesValue, Long> log, Store store) -> ledger = new Ledger(world, log, store));
+        (Log<BytesValue, Long> log, Store store) ->
+            hashMachine = new HashMachine(world, log, store));
   }
 
   void retire() {
     holdsGroup = false;
-    ledger.log.retire();
-    ledger = null;
+    hashMachine.log.retire();
+    hashMachine = null;
   }
 
   private void kill(MemoryLoop process) {
@@ -88,7 +89,7 @@ final class Server {
       world.onStopped(this);
     }
     loop = null;
-    ledger = null;
+    hashMachine = null;
     fuse = -1;
     fate.accept(disk);
   }
@@ -145,11 +146,11 @@ final class Server {
   }
 
   boolean leads() {
-    return ledger != null && ledger.leadingTerm != 0;
+    return hashMachine != null && hashMachine.leadingTerm != 0;
   }
 
   boolean isProven() {
-    return ledger != null && report().proven();
+    return hashMachine != null && report().proven();
   }
 
   /** Whether another machine of its node has been given a later incarnation. */
@@ -159,16 +160,18 @@ final class Server {
 
   long durableIncarnation() {
     byte[] head = disk.mount(loop).log().get(Keys.head(GROUP));
-    return head == null ? 0 : Seal.open(head, LogHead.parser()).getIncarnation();
+    return head == null ? 0 : Checksummed.open(head, LogHead.parser()).getIncarnation();
   }
 
   Log.Report report() {
-    return ledger.log.report();
+    return hashMachine.log.report();
   }
 
   @Override
   public String toString() {
-    return name + " " + (ledger == null ? "down" : "count=" + ledger.count() + " " + report());
+    return name
+        + " "
+        + (hashMachine == null ? "down" : "count=" + hashMachine.count() + " " + report());
   }
 
   /** Lets the replicas' clock run slow, since no safety may depend on it. */

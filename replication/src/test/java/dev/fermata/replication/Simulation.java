@@ -125,7 +125,7 @@ final class Simulation extends World {
         && hasArrived()
         && wanted.stream()
             .map(this::server)
-            .allMatch(s -> s.isProven() && s.ledger.count() >= goal);
+            .allMatch(s -> s.isProven() && s.hashMachine.count() >= goal);
   }
 
   private boolean hasArrived() {
@@ -143,9 +143,9 @@ final class Simulation extends World {
 
   private void request(Server server) {
     if (server.leads() && random.nextBoolean()) {
-      server.ledger.write(random.nextInt(60), random.nextInt(4) * 8);
+      server.hashMachine.write(random.nextInt(60), random.nextInt(4) * 8);
     } else if (server.leads()) {
-      server.ledger.read();
+      server.hashMachine.read();
     }
   }
 
@@ -153,7 +153,7 @@ final class Simulation extends World {
   private void steer() {
     scheduler.after(50, this::steer);
     for (Server server : servers) {
-      if (server.ledger != null && server.report().appliedIndex() > latest.appliedIndex()) {
+      if (server.hashMachine != null && server.report().appliedIndex() > latest.appliedIndex()) {
         latest = server.report();
       }
       if (server.isProven() && !server.isSuperseded() && !hasTwin(server)) {
@@ -200,9 +200,9 @@ final class Simulation extends World {
         damaged.remove(server);
       }
     } else if (server.leads()) {
-      server.ledger.log.moveTo(wanted);
+      server.hashMachine.log.moveTo(wanted);
       if (dropsAbsent && !healed) {
-        server.ledger.log.dropAbsent(pick(wanted));
+        server.hashMachine.log.dropAbsent(pick(wanted));
       }
     }
   }
@@ -231,7 +231,7 @@ final class Simulation extends World {
     } else if (dice < 64) {
       pause(victim);
     } else if (dice < 69) {
-      leaders().forEach(leader -> leader.ledger.log.handOver(victim.name));
+      leaders().forEach(leader -> leader.hashMachine.log.handOver(victim.name));
     } else if (dice < 74) {
       victim.disk.setSyncMillis(random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(8));
     } else if (dice < 76) {

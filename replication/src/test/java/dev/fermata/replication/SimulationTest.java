@@ -70,7 +70,8 @@ class SimulationTest {
             .boxed()
             .flatMap(
                 seed ->
-                    apart(seed, () -> new Ambushes(seed, size, Settings.TINY).run()).stream()
+                    apart(seed, () -> new MembershipFaults(seed, size, Settings.TINY).run())
+                        .stream()
                         .map(failure -> "seed " + seed + ": " + failure));
 
     assertThat(failures.toList()).isEmpty();

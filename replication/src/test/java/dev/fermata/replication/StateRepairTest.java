@@ -16,7 +16,7 @@ class StateRepairTest {
 
   StateRepairTest() {
     for (int key = 0; key < 60; key++) {
-      s.a.ledger.write(key, 40);
+      s.a.hashMachine.write(key, 40);
     }
     s.runFor(6000);
   }

@@ -2,15 +2,15 @@ package dev.fermata.testkit;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.fermata.core.inspect.Dossier;
 import dev.fermata.core.inspect.Replay;
+import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.binding.Decoder;
-import dev.fermata.core.workflow.binding.Misfit;
+import dev.fermata.core.workflow.binding.TypeMismatch;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** One workflow in a {@link TestCluster}. Asking how it ends lets time pass until it has. */
 public final class Run {
-  private static final Duration PATIENCE = Duration.ofDays(3_650);
+  private static final Duration TIMEOUT = Duration.ofDays(3_650);
 
   private final String id;
   private final SoloCluster cluster;
@@ -38,7 +38,7 @@ public final class Run {
 
   /** Its status now. Fails if one of its checkpoints was refused. */
   public Status status() {
-    Status status = cluster.done(then -> cluster.lane().desk().status(id, 0, then));
+    Status status = cluster.done(then -> cluster.lane().clientService().status(id, 0, then));
     if (!status.getWarning().isEmpty()) {
       throw new AssertionError(id + " cannot be checkpointed. " + status.getWarning());
     }
@@ -62,11 +62,11 @@ public final class Run {
   public <R> R result(Class<R> type) {
     try {
       return Decoder.TUPLE.decode(committed().ending().getResult(), type);
-    } catch (Misfit misfit) {
+    } catch (TypeMismatch mismatch) {
       throw new AssertionError(
           "%s returned %s, which is no %s: %s."
-              .formatted(id, resultJson(), type.getSimpleName(), misfit.describe("it")),
-          misfit);
+              .formatted(id, resultJson(), type.getSimpleName(), mismatch.describe("it")),
+          mismatch);
     }
   }
 
@@ -116,7 +116,7 @@ public final class Run {
 
   /** As an operator's {@code fermata resume} would. */
   public void resume() {
-    cluster.<Status>done(then -> cluster.lane().desk().resume(id, then));
+    cluster.<Status>done(then -> cluster.lane().clientService().resume(id, then));
   }
 
   private Status endedOrPaused() {
@@ -125,7 +125,7 @@ public final class Run {
           var status = status();
           return status.hasEnding() || status.hasPaused();
         };
-    if (!time.passUntil(stopped, PATIENCE)) {
+    if (!time.passUntil(stopped, TIMEOUT)) {
       throw new AssertionError(id + " never ends. It waits at:" + waits());
     }
     return status();
@@ -139,9 +139,10 @@ public final class Run {
     committed();
     time.passUntil(() -> status().getAfterCommit().getPending() == 0, Duration.ofDays(1));
     if (status().hasAfterCommit()) {
-      Dossier dossier = cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+      WorkflowExport workflowExport =
+          cluster.done(then -> cluster.lane().inspector().inspect(id, then));
       throw new AssertionError(
-          dossier.calls().stream()
+          workflowExport.calls().stream()
               .map(
                   call ->
                       "%s/%s: %s"
@@ -153,8 +154,11 @@ public final class Run {
 
   /** The last 20 lines that it has logged, each after its level: "INFO shipped". */
   public List<String> log() {
-    Dossier dossier = cluster.done(then -> cluster.lane().inspector().inspect(id, then));
-    return dossier.log().stream().map(line -> line.getLevel() + " " + line.getText()).toList();
+    WorkflowExport workflowExport =
+        cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+    return workflowExport.log().stream()
+        .map(line -> line.getLevel() + " " + line.getText())
+        .toList();
   }
 
   /** Its journal so far, for a later version of the code to be replayed against. */
@@ -164,12 +168,13 @@ public final class Run {
 
   /** As a client's {@code DELETE} would. */
   public void cancel() {
-    cluster.<Status>done(then -> cluster.lane().desk().cancel(id, then));
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
   }
 
   private String waits() {
-    Dossier dossier = cluster.done(then -> cluster.lane().inspector().inspect(id, then));
-    return Objects.requireNonNull(dossier.portray()).branches().stream()
+    WorkflowExport workflowExport =
+        cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+    return Objects.requireNonNull(workflowExport.portray()).branches().stream()
         .flatMap(branch -> Stream.ofNullable(branch.waitingFor()))
         .map(need -> "\n  %s: %s %s".formatted(need.at(), need.verb(), need.subject()))
         .collect(joining());

@@ -1,14 +1,14 @@
 package dev.fermata.testkit;
 
 import dev.fermata.api.Operation;
-import dev.fermata.core.port.Outside;
+import dev.fermata.core.port.CallTransport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The outside world of a test: hands each call to its stub. */
-final class Services implements Outside {
+final class Services implements CallTransport {
   private final Map<String, String> addresses = new TreeMap<>();
   private final Map<String, Stub<?, ?>> stubs = new HashMap<>();
 

@@ -2,8 +2,8 @@ package dev.fermata.testkit;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Operation;
-import dev.fermata.core.port.Outside;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.workflow.binding.HttpAnswers;
@@ -67,7 +67,7 @@ public final class Stub<Q extends Record, A extends Record> {
     public boolean reply(int status, String body) {
       var bytes = ByteString.copyFromUtf8(body);
       Outcome<Receipt> outcome =
-          cluster.await(then -> cluster.lane().desk().reply(token, status, bytes, then));
+          cluster.await(then -> cluster.lane().clientService().reply(token, status, bytes, then));
       return outcome instanceof Outcome.Done;
     }
   }
@@ -84,7 +84,7 @@ public final class Stub<Q extends Record, A extends Record> {
   private final Set<String> cancelled = new HashSet<>();
 
   /** What the next requests get in place of an answer. */
-  private final Queue<Outside.Result> mishaps = new ArrayDeque<>();
+  private final Queue<CallTransport.Result> mishaps = new ArrayDeque<>();
 
   Stub(String name, Class<Q> requestType, SoloCluster cluster, SkippedTime time) {
     this.name = name;
@@ -101,12 +101,12 @@ public final class Stub<Q extends Record, A extends Record> {
 
   /** The next so many requests arrive, but their connections break. */
   public Stub<Q, A> breakConnections(int calls) {
-    return enqueue(calls, new Outside.Broken("the test broke the connection"));
+    return enqueue(calls, new CallTransport.Broken("the test broke the connection"));
   }
 
   /** The next so many attempts get no connection, and so never arrive. */
   public Stub<Q, A> refuseConnections(int attempts) {
-    return enqueue(attempts, new Outside.Broken("the test refused the connection", true));
+    return enqueue(attempts, new CallTransport.Broken("the test refused the connection", true));
   }
 
   /** The next so many requests get this status, which the operation's policy may retry. */
@@ -125,7 +125,7 @@ public final class Stub<Q extends Record, A extends Record> {
                         .setName(header.toLowerCase(Locale.ROOT))
                         .setValue(value)
                         .build()));
-    return enqueue(calls, new Outside.Responded(status, ByteString.copyFromUtf8(body), all));
+    return enqueue(calls, new CallTransport.Responded(status, ByteString.copyFromUtf8(body), all));
   }
 
   /** The oldest call that is held. Lets time pass until there is one. */
@@ -146,9 +146,9 @@ public final class Stub<Q extends Record, A extends Record> {
     return List.copyOf(keys);
   }
 
-  void receive(Outside.Post post, Consumer<Outside.Result> then) {
+  void receive(CallTransport.Post post, Consumer<CallTransport.Result> then) {
     var mishap = mishaps.poll();
-    boolean arrives = !(mishap instanceof Outside.Broken broken && broken.unsent());
+    boolean arrives = !(mishap instanceof CallTransport.Broken broken && broken.unsent());
     var request =
         HttpRequests.decode(name, new HttpRequests.Request(post.http(), post.body()), requestType);
     if (arrives) {
@@ -160,28 +160,29 @@ public final class Stub<Q extends Record, A extends Record> {
   }
 
   /** Says whether the notice is about one of this stub's calls. */
-  boolean receiveCancellation(Outside.Post post, Consumer<Outside.Result> then) {
+  boolean receiveCancellation(CallTransport.Post post, Consumer<CallTransport.Result> then) {
     if (!accepted.contains(post.idempotencyKey()) || post.operation().equals(name)) {
       return false;
     }
     cancelled.add(post.replyToken());
     cluster
         .scheduler()
-        .after(1, () -> then.accept(new Outside.Responded(NO_CONTENT, ByteString.EMPTY)));
+        .after(1, () -> then.accept(new CallTransport.Responded(NO_CONTENT, ByteString.EMPTY)));
     return true;
   }
 
-  private Outside.Result respond(Q request, Outside.Post post) {
+  private CallTransport.Result respond(Q request, CallTransport.Post post) {
     if (answerer == null) {
       accepted.add(post.idempotencyKey());
       held.add(new Held(request, post.replyToken()));
-      return new Outside.Responded(ACCEPTED, ByteString.EMPTY);
+      return new CallTransport.Responded(ACCEPTED, ByteString.EMPTY);
     }
     var answer = HttpAnswers.encode(answerer.apply(request));
-    return new Outside.Responded(answer.getStatus(), answer.getBody(), answer.getHeadersList());
+    return new CallTransport.Responded(
+        answer.getStatus(), answer.getBody(), answer.getHeadersList());
   }
 
-  private Stub<Q, A> enqueue(int calls, Outside.Result mishap) {
+  private Stub<Q, A> enqueue(int calls, CallTransport.Result mishap) {
     mishaps.addAll(Collections.nCopies(calls, mishap));
     return this;
   }

@@ -99,7 +99,7 @@ public final class TestCluster {
   public Run start(String id, String type, String json) {
     deploy();
     var input = ByteString.copyFromUtf8(json);
-    cluster.<Status>done(then -> cluster.lane().desk().start(id, type, input, "", then));
+    cluster.<Status>done(then -> cluster.lane().clientService().start(id, type, input, "", then));
     return find(id);
   }
 
@@ -131,7 +131,8 @@ public final class TestCluster {
       var after = next;
       Snapshots.Reading page =
           cluster.done(
-              then -> cluster.lane().desk().read(queries, Snapshots.MOST_ROWS, after, then));
+              then ->
+                  cluster.lane().clientService().read(queries, Snapshots.MAX_ROWS, after, then));
       for (var row : page.results().getFirst()) {
         all.add(new Copies<>(Decoder.TUPLE.decode(row.getTuple(), channel.type()), row.getCount()));
       }
@@ -162,7 +163,7 @@ public final class TestCluster {
     var op = Map.of("channel", channel.name(), "key", channel.key(), field, tuple, "count", copies);
     var body = json(Map.of(verb, List.of(op)));
     var id = verb + "-" + ++ids;
-    cluster.<Status>done(then -> cluster.lane().desk().transact(id, body, then));
+    cluster.<Status>done(then -> cluster.lane().clientService().transact(id, body, then));
     find(id).committed();
   }
 

@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
       "      --peers 10.0.0.1:7101,10.0.0.2:7101,10.0.0.3:7101"
     })
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int FEWEST_LOCAL_NODES = 3;
+  private static final int MIN_LOCAL_NODES = 3;
 
   @Parameters(paramLabel = "FILE", showDefaultValue = Visibility.NEVER, description = "The backup.")
   private Path file = Path.of("");
@@ -101,7 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private LocalCluster up(Path folder, Restore restore, int copies) {
-    var plan = Plan.of(folder).port(port).nodes(Math.max(FEWEST_LOCAL_NODES, copies));
+    var plan = Plan.of(folder).port(port).nodes(Math.max(MIN_LOCAL_NODES, copies));
     return LocalCluster.up(
         plan.shards(restore.manifest().getShards()).replicas(copies),
         blank -> {

@@ -25,7 +25,7 @@ public final class ClusterUrls {
       names = "--patience",
       paramLabel = "SECONDS",
       description = "How long to keep asking while no node gives an answer.")
-  private int patienceSeconds = 20;
+  private int timeoutSeconds = 20;
 
   @Option(
       names = "--authority",
@@ -44,8 +44,8 @@ public final class ClusterUrls {
   }
 
   public Client connectTo(List<String> urls) {
-    var client = Client.of(urls, Duration.ofSeconds(patienceSeconds), credentials());
-    client.onDelay(trouble -> Output.tell("%s Trying for up to %d s...", trouble, patienceSeconds));
+    var client = Client.of(urls, Duration.ofSeconds(timeoutSeconds), credentials());
+    client.onDelay(trouble -> Output.tell("%s Trying for up to %d s...", trouble, timeoutSeconds));
     return client;
   }
 

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Statuses, inspections and portraits. */
 public final class WorkflowText {
-  private static final int MOST_JSON_CHARS = 600;
+  private static final int MAX_JSON_CHARS = 600;
   private static final int BAR_COLUMNS = 24;
 
   private WorkflowText() {}
@@ -58,7 +58,7 @@ public final class WorkflowText {
         var text = Table.text(workflow.path(name));
         facts.add(
             name,
-            text.length() > MOST_JSON_CHARS ? text.substring(0, MOST_JSON_CHARS) + "..." : text);
+            text.length() > MAX_JSON_CHARS ? text.substring(0, MAX_JSON_CHARS) + "..." : text);
       }
     }
     for (var line : workflow.path("log")) {

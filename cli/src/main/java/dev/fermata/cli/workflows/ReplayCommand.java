@@ -8,7 +8,7 @@ import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
 import dev.fermata.cli.text.WorkflowText;
 import dev.fermata.core.inspect.Replay;
-import dev.fermata.core.workflow.Portrait;
+import dev.fermata.core.workflow.WorkflowSummary;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -52,7 +52,7 @@ public final class ReplayCommand implements Callable<Integer> {
     @Nullable Path file;
   }
 
-  record Result(String id, Portrait portrait, String ending, @Nullable String difference) {}
+  record Result(String id, WorkflowSummary summary, String ending, @Nullable String difference) {}
 
   @ArgGroup(multiplicity = "1")
   private Source source = new Source();
@@ -99,7 +99,7 @@ public final class ReplayCommand implements Callable<Integer> {
     var result =
         new Result(
             export.getStatus().getWorkflow(),
-            replay.run().portrait(),
+            replay.run().summary(),
             Replay.fate(replay.run().ending()),
             replay.difference().orElse(null));
     output.print(result, json -> text(json, replay.run().ending() == null));

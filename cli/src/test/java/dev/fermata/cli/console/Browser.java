@@ -2,7 +2,7 @@ package dev.fermata.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.proving.driver.Patience;
+import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ import org.openqa.selenium.logging.LogEntry;
 /** Headless Chromium, used as a person would: it reads what is shown, and clicks on words. */
 final class Browser implements AutoCloseable {
   private static final Path DRIVER = Path.of("/usr/bin/chromedriver");
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final ChromeDriver driver;
 
@@ -42,7 +42,7 @@ final class Browser implements AutoCloseable {
         new ChromeDriver(
             new ChromeDriverService.Builder().usingDriverExecutable(DRIVER.toFile()).build(),
             options);
-    driver.manage().timeouts().implicitlyWait(PATIENCE);
+    driver.manage().timeouts().implicitlyWait(TIMEOUT);
   }
 
   static boolean isInstalled() {
@@ -60,7 +60,7 @@ final class Browser implements AutoCloseable {
 
   /** Waits until the page shows all of these. */
   Browser shows(String... texts) {
-    var _ = Patience.until(PATIENCE, () -> Stream.of(texts).allMatch(text()::contains));
+    var _ = Await.until(TIMEOUT, () -> Stream.of(texts).allMatch(text()::contains));
     assertThat(text()).contains(texts);
     return this;
   }

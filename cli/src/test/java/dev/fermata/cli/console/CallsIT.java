@@ -12,7 +12,7 @@ import com.github.tomakehurst.wiremock.WireMockServer;
 import dev.fermata.client.Client;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Plan;
-import dev.fermata.proving.driver.Patience;
+import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,9 +44,8 @@ class CallsIT {
         client.start(id, "pay", Map.of("card", "visa", "cents", 950));
       }
       assertThat(
-              Patience.until(
-                  Patience.AMPLE,
-                  () -> client.calls("failed", null, null).path("calls").size() == 2))
+              Await.until(
+                  Await.AMPLE, () -> client.calls("failed", null, null).path("calls").size() == 2))
           .isTrue();
 
       var console = cluster.urls().getFirst() + "/#/";

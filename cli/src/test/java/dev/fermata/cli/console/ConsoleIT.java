@@ -9,7 +9,7 @@ import dev.fermata.cli.Fermata;
 import dev.fermata.client.Client;
 import dev.fermata.client.Transaction;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.proving.driver.Patience;
+import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -82,7 +82,7 @@ class ConsoleIT {
   void theClusterIsShownWithItsTrade() throws IOException {
     browser.open(console).shows("sequencer", "serving", "n3", "p50", "stock/shop-i0");
     var points = "return document.querySelector('polyline').points.length > 5";
-    Patience.require("the charts to move", () -> browser.script(points).equals(true));
+    Await.require("the charts to move", () -> browser.script(points).equals(true));
     browser.photograph("cluster");
     browser.click("stock/shop-i0").shows("Tuples", "shop-i0", "As of position");
   }
@@ -115,7 +115,7 @@ class ConsoleIT {
       client.admin().deploy(Program.pack(List.of(Careless.class)).toByteArray(), services);
       client.transact("junk", new Transaction().put("notes", "n", Map.of("lines", "many"), 1));
       client.start("careless-1", "file", Map.of("lines", 1));
-      Patience.require("the pause", () -> client.status("careless-1").paused() != null);
+      Await.require("the pause", () -> client.status("careless-1").paused() != null);
 
       browser.open(console + "/#/workflows").type("state", "paused").click("Show");
       browser.shows("careless-1", "failed").photograph("paused-list").click("careless-1");

@@ -118,7 +118,7 @@ class CommandsIT {
   }
 
   @Test
-  void thePreludeLeavesNoTraceButOneLineInTheLog() throws Exception {
+  void theWarmupLeavesNoTraceButOneLineInTheLog() throws Exception {
     var plan = Plan.of(dir).nodes(1).replicas(1).shards(1).port(0).nodeFlags(List.of("--prelude"));
     var cluster = LocalCluster.up(plan);
     var log = Path.of(cluster.member("n1").log());

@@ -4,7 +4,7 @@ import static dev.fermata.cli.contract.Cli.fermata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.workflow.Program;
-import dev.fermata.proving.driver.Patience;
+import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class RepairIT {
     assertThat(run("answer", "refund-paused", "{\"aproved\": true}").fails())
         .contains("answer.approved is missing");
     run("answer", "refund-paused", APPROVED).succeeds();
-    Patience.require(
+    Await.require(
         "the pause", () -> rig.http.get("/v1/workflows/refund-paused").is(200).has("paused"));
     assertThat(run("list", "--paused", "--type", "refund", "--since", "1h").succeeds())
         .contains("refund-paused", "paused (failed)")
@@ -66,7 +66,7 @@ class RepairIT {
     }
 
     run("migrate", "refund-changed", "--allow-repeats").succeeds();
-    Patience.require("the new call", () -> rig.partners.calls("refund-changed").size() == 2);
+    Await.require("the new call", () -> rig.partners.calls("refund-changed").size() == 2);
     run("cancel", "refund-changed").succeeds();
   }
 

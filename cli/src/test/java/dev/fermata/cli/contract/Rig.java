@@ -31,7 +31,7 @@ final class Rig implements AutoCloseable {
   static final Path TIDEWELL = Path.of("../examples/tidewell/target/tidewell.jar");
 
   final Path dir = Files.createTempDirectory("fermata-contract");
-  final Partners partners = new Partners();
+  final FakeServices partners = new FakeServices();
   final LocalCluster cluster;
   final Http http;
 

@@ -57,7 +57,7 @@ class RunawayIT {
         .succeeds();
     cluster = LocalCluster.open(dir.resolve("cluster"));
     http = new Http(cluster.urls(), HttpClient.Version.HTTP_1_1);
-    deploy(Culprits.class).succeeds();
+    deploy(RunawayPrograms.class).succeeds();
   }
 
   @AfterAll

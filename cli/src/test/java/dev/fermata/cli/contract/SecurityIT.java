@@ -37,14 +37,14 @@ class SecurityIT {
   private static final String SECRET = "only-the-credit-bureau-knows";
 
   @TempDir private static Path dir;
-  private static Partners partners;
+  private static FakeServices partners;
   private static LocalCluster cluster;
   private static Authority authority;
   private static HttpClient https;
 
   @BeforeAll
   static void startSecured() throws IOException {
-    partners = new Partners();
+    partners = new FakeServices();
     var headers = dir.resolve("headers");
     Files.writeString(headers, partners.url("credit") + " Authorization: Bearer " + SECRET);
     var home = dir.resolve("cluster");

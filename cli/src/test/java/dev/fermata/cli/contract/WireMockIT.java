@@ -22,7 +22,7 @@ import com.github.tomakehurst.wiremock.stubbing.Scenario;
 import com.github.tomakehurst.wiremock.stubbing.ServeEvent;
 import com.github.tomakehurst.wiremock.verification.LoggedRequest;
 import dev.fermata.node.local.LocalCluster;
-import dev.fermata.proving.driver.Patience;
+import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -220,7 +220,7 @@ class WireMockIT {
   }
 
   private static void await(BooleanSupplier condition) {
-    assertThat(Patience.until(Patience.AMPLE, condition)).isTrue();
+    assertThat(Await.until(Await.AMPLE, condition)).isTrue();
   }
 
   private static Cli run(Object... arguments) {

@@ -5,7 +5,7 @@ import static dev.fermata.cli.contract.Rig.purchase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fermata.cli.contract.Partners.Call;
+import dev.fermata.cli.contract.FakeServices.Call;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,12 +1,12 @@
 package dev.fermata.core.backup;
 
-import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.route.Asking;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.Outcome.Why;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.ControlRequest;
@@ -100,7 +100,7 @@ public final class Backups {
   /** The view is fetched first, so that the shards have every program in it below the position. */
   private void describe() {
     await(
-        Asks.refresh(
+        ControlRequests.refresh(
             router,
             () -> {
               if (router.view().getPendingShards() > 0) {
@@ -142,7 +142,7 @@ public final class Backups {
             .putAllServiceLimits(manifest.getServiceLimitsMap())
             .putAllServiceUsers(manifest.getServiceUsersMap());
     await(
-        Asks.control(
+        ControlRequests.control(
             router,
             ControlRequest.newBuilder().setRestored(restored),
             response -> {
@@ -162,8 +162,8 @@ public final class Backups {
             response -> then.accept(outcomeOf(step, response.getBackup()))));
   }
 
-  private void await(Asking asking) {
-    atEnd.accept(asking::cancel);
+  private void await(PendingRequest pending) {
+    atEnd.accept(pending::cancel);
   }
 
   private void done(BackupResponse response) {

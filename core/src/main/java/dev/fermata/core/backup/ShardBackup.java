@@ -39,7 +39,7 @@ final class ShardBackup {
   private final Queue<ByteString> commands = new ArrayDeque<>();
 
   /** Null once it is sealed. */
-  private @Nullable Tail tail = new Tail();
+  private @Nullable LogTail tail = new LogTail();
 
   /** Null once the image has been read. */
   private byte @Nullable [] unread = FIRST;

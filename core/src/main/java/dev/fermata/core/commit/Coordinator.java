@@ -1,7 +1,7 @@
 package dev.fermata.core.commit;
 
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.AttemptId;
@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   /** One attempt, until every shard has settled it. */
-  private static final class Drive {
+  private static final class OpenCommit {
     final Attempt attempt;
-    @Nullable Voting voting;
+    @Nullable PreparePhase prepare;
     @Nullable Decision decision;
     int unsettledShards;
 
-    Drive(Attempt attempt) {
+    OpenCommit(Attempt attempt) {
       this.attempt = attempt;
       this.unsettledShards = attempt.getPartsCount();
     }
@@ -48,12 +48,12 @@ public final class Coordinator {
   private final Router router;
   private final Sequencer positions;
   private final Consumer<HomeCommand> propose;
-  private final Map<AttemptId, Drive> drives = new LinkedHashMap<>();
-  private final Map<Integer, Settling> settling = new LinkedHashMap<>();
+  private final Map<AttemptId, OpenCommit> opens = new LinkedHashMap<>();
+  private final Map<Integer, DecisionSender> settling = new LinkedHashMap<>();
   private final Forget.Builder forgettable = Forget.newBuilder();
 
   /** The votings that {@link #tick} goes round. One that is over drops out when its turn comes. */
-  private final Queue<Drive> ticking = new ArrayDeque<>();
+  private final Queue<OpenCommit> ticking = new ArrayDeque<>();
 
   /** How many attempts of each workflow are being driven. */
   private final Map<String, Integer> workflows = new HashMap<>();
@@ -78,11 +78,11 @@ public final class Coordinator {
   /** Drives on whatever earlier leaders left open. */
   public void inherit() {
     attempts.all().forEach(this::track);
-    for (var drive : drives.values()) {
-      if (drive.attempt.getDecided()) {
-        decided(drive.attempt);
+    for (var open : opens.values()) {
+      if (open.attempt.getDecided()) {
+        decided(open.attempt);
       } else {
-        vote(drive, true);
+        vote(open, true);
       }
     }
   }
@@ -126,11 +126,11 @@ public final class Coordinator {
   public Decisions answer(Inquiry inquiry) {
     var decisions = Decisions.newBuilder();
     for (var id : inquiry.getAttemptsList()) {
-      var drive = drives.get(id);
-      if (drive == null && id.getTerm() <= term) {
+      var open = opens.get(id);
+      if (open == null && id.getTerm() <= term) {
         decisions.addDecisions(Decision.newBuilder().setAttempt(id));
-      } else if (drive != null && drive.decision != null) {
-        decisions.addDecisions(drive.decision);
+      } else if (open != null && open.decision != null) {
+        decisions.addDecisions(open.decision);
       }
     }
     return decisions.build();
@@ -138,7 +138,7 @@ public final class Coordinator {
 
   /** Whether all its attempts are settled on every shard. */
   public boolean isIdle() {
-    return drives.isEmpty();
+    return opens.isEmpty();
   }
 
   /** The workflows whose commit is not yet settled on every shard. */
@@ -148,10 +148,10 @@ public final class Coordinator {
 
   public void tick(long now) {
     for (int left = Math.min(ticking.size(), MAX_VOTINGS_IN_A_TICK); left > 0; left--) {
-      var drive = ticking.remove();
-      if (drive.voting != null) {
-        ticking.add(drive);
-        drive.voting.tick(now);
+      var open = ticking.remove();
+      if (open.prepare != null) {
+        ticking.add(open);
+        open.prepare.tick(now);
       }
     }
     if (forgettable.getAttemptsCount() > 0) {
@@ -161,22 +161,22 @@ public final class Coordinator {
   }
 
   public void close() {
-    drives.values().forEach(Coordinator::stopVoting);
-    settling.values().forEach(Settling::stop);
+    opens.values().forEach(Coordinator::stopVoting);
+    settling.values().forEach(DecisionSender::stop);
   }
 
-  private Drive track(Attempt attempt) {
-    var drive = new Drive(attempt);
-    drives.put(attempt.getId(), drive);
+  private OpenCommit track(Attempt attempt) {
+    var open = new OpenCommit(attempt);
+    opens.put(attempt.getId(), open);
     workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
     attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).expect(attempt.getId()));
-    return drive;
+    return open;
   }
 
-  private void vote(Drive drive, boolean inherited) {
-    drive.voting = new Voting(drive.attempt, inherited, router, positions, this::decide);
-    ticking.add(drive);
-    drive.voting.prepare();
+  private void vote(OpenCommit open, boolean inherited) {
+    open.prepare = new PreparePhase(open.attempt, inherited, router, positions, this::decide);
+    ticking.add(open);
+    open.prepare.prepare();
   }
 
   private void decide(Decide decide) {
@@ -184,30 +184,30 @@ public final class Coordinator {
   }
 
   private void settle(Decision decision) {
-    var drive = Objects.requireNonNull(drives.get(decision.getAttempt()));
-    stopVoting(drive);
-    drive.decision = decision;
-    drive.attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).tell(decision));
+    var open = Objects.requireNonNull(opens.get(decision.getAttempt()));
+    stopVoting(open);
+    open.decision = decision;
+    open.attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).tell(decision));
   }
 
   private void onSettled(AttemptId id) {
-    var drive = Objects.requireNonNull(drives.get(id));
-    if (--drive.unsettledShards == 0) {
-      drives.remove(id);
+    var open = Objects.requireNonNull(opens.get(id));
+    if (--open.unsettledShards == 0) {
+      opens.remove(id);
       workflows.computeIfPresent(
-          drive.attempt.getContender().getWorkflow(), (_, n) -> n == 1 ? null : n - 1);
+          open.attempt.getContender().getWorkflow(), (_, n) -> n == 1 ? null : n - 1);
       forgettable.addAttempts(id);
     }
   }
 
-  private Settling settlingOf(int shard) {
-    return settling.computeIfAbsent(shard, _ -> new Settling(shard, router, this::onSettled));
+  private DecisionSender settlingOf(int shard) {
+    return settling.computeIfAbsent(shard, _ -> new DecisionSender(shard, router, this::onSettled));
   }
 
-  private static void stopVoting(Drive drive) {
-    if (drive.voting != null) {
-      drive.voting.stop();
-      drive.voting = null;
+  private static void stopVoting(OpenCommit open) {
+    if (open.prepare != null) {
+      open.prepare.stop();
+      open.prepare = null;
     }
   }
 }

@@ -4,11 +4,11 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Machine;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.View;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One replica of the control group. Its whole state is the view, and each command is the next view,
  * so followers decide nothing and the planner can change without changing the log's meaning.
  */
-public final class Control implements Machine<ControlCommand, View> {
+public final class Control implements StateMachine<ControlCommand, View> {
   private static final byte[] VIEW = {0};
 
   private final Log<ControlCommand, View> log;

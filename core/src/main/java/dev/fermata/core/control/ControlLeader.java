@@ -2,7 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.route.Server;
+import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
@@ -19,14 +19,14 @@ import java.util.function.Consumer;
  * revision takes in all that has been asked and noticed since the last.
  */
 final class ControlLeader implements Server {
-  private record Asked(ControlRequest request, Consumer<ControlResponse> reply) {}
+  private record OpenRequest(ControlRequest request, Consumer<ControlResponse> reply) {}
 
   private final Log<ControlCommand, View> log;
-  private final Roll roll;
+  private final HeartbeatTable heartbeats;
   private final OutlierDetector outliers;
   private final Loop.Timer ticker;
   private View view;
-  private List<Asked> edits = new ArrayList<>();
+  private List<OpenRequest> edits = new ArrayList<>();
   private long ticks;
   private boolean revising;
   private boolean planIsDue = true;
@@ -34,9 +34,9 @@ final class ControlLeader implements Server {
   ControlLeader(Log<ControlCommand, View> log, View view, Loop loop, long rebuildAfterMillis) {
     this.log = log;
     this.view = view;
-    this.roll = new Roll(view, rebuildAfterMillis);
+    this.heartbeats = new HeartbeatTable(view, rebuildAfterMillis);
     this.outliers = new OutlierDetector(view);
-    this.ticker = loop.every(Roll.TICK_MILLIS, this::tick);
+    this.ticker = loop.every(HeartbeatTable.TICK_MILLIS, this::tick);
   }
 
   void close() {
@@ -52,9 +52,9 @@ final class ControlLeader implements Server {
       case ENROL -> enrol(reply);
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
-      case MOVED -> edits.add(new Asked(request, reply));
+      case MOVED -> edits.add(new OpenRequest(request, reply));
       case DEPLOY, DRAIN, RESTORED, WRITE_MODE, RESHARD, SERVING_SHARDS -> {
-        edits.add(new Asked(request, reply));
+        edits.add(new OpenRequest(request, reply));
         revise();
       }
       case KIND_NOT_SET -> reply.accept(refusal("the control group does not know this request"));
@@ -86,7 +86,7 @@ final class ControlLeader implements Server {
       reply.accept(viewUnless(0)); // The view tells it to stop.
       return;
     }
-    var twin = roll.twinOf(heartbeat.getNode());
+    var twin = heartbeats.twinOf(heartbeat.getNode());
     if (twin != null) {
       reply.accept(
           refusal(
@@ -94,16 +94,16 @@ final class ControlLeader implements Server {
       return;
     }
     Runnable answer = () -> reply.accept(viewUnless(heartbeat.getVersion()));
-    roll.hear(heartbeat, answer);
+    heartbeats.hear(heartbeat, answer);
     if (view.getVersion() > heartbeat.getVersion()) {
       answer.run();
     }
   }
 
   private void tick() {
-    planIsDue |= roll.tick();
-    if (++ticks % (OutlierDetector.ROUND_MILLIS / Roll.TICK_MILLIS) == 0) {
-      planIsDue |= outliers.judge(roll.measurements(), view);
+    planIsDue |= heartbeats.tick();
+    if (++ticks % (OutlierDetector.ROUND_MILLIS / HeartbeatTable.TICK_MILLIS) == 0) {
+      planIsDue |= outliers.judge(heartbeats.measurements(), view);
     }
     revise();
   }
@@ -113,14 +113,14 @@ final class ControlLeader implements Server {
       return;
     }
     planIsDue = false;
-    var draft = new Draft(view);
-    roll.enterInto(draft);
+    var draft = new ViewBuilder(view);
+    heartbeats.enterInto(draft);
     draft.editNodes(outliers::judged);
-    draft.upgrade(roll);
+    draft.upgrade(heartbeats);
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
-    var planner = new Planner(draft, roll);
-    if (roll.expectsMoreNodes()) {
+    var planner = new RebalancePlanner(draft, heartbeats);
+    if (heartbeats.expectsMoreNodes()) {
       planner.repair();
     } else {
       planner.plan();
@@ -142,13 +142,13 @@ final class ControlLeader implements Server {
           view = applied;
           revising = false;
           planIsDue = true;
-          roll.answerAll();
+          heartbeats.answerAll();
           then.run();
         });
   }
 
   /** Makes one edit, and returns how to answer it once the draft is committed. */
-  private Runnable edit(Draft draft, Asked asked) {
+  private Runnable edit(ViewBuilder draft, OpenRequest asked) {
     var request = asked.request();
     if (request.hasMoved()) {
       draft.settle(request.getMoved());
@@ -162,13 +162,14 @@ final class ControlLeader implements Server {
         switch (request.getKindCase()) {
           case DEPLOY -> draft.deploy(request.getDeploy());
           case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
-          case RESHARD -> Resharding.begin(draft, request.getReshard(), roll.starts());
+          case RESHARD -> Resharding.begin(draft, request.getReshard(), heartbeats.starts());
           case RESTORED -> draft.endRestore(request.getRestored());
           default -> draft.drain(request.getDrain());
         };
     if (refused != null) {
       return () -> asked.reply().accept(refusal(refused));
     }
-    return () -> roll.onceAllHave(view.getVersion(), () -> asked.reply().accept(viewUnless(0)));
+    return () ->
+        heartbeats.onceAllHave(view.getVersion(), () -> asked.reply().accept(viewUnless(0)));
   }
 }

@@ -1,8 +1,8 @@
 package dev.fermata.core.control;
 
 import dev.fermata.core.port.Log;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Packet;
@@ -40,7 +40,7 @@ public final class CounterReplica {
       return;
     }
     enrolling = true;
-    Asks.control(
+    ControlRequests.control(
         router,
         ControlRequest.newBuilder().setEnrol(true),
         response -> {

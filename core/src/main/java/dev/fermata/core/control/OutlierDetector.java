@@ -28,7 +28,7 @@ final class OutlierDetector {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
 
   /** As often as nodes report. */
-  static final long ROUND_MILLIS = Roll.HOLD_MILLIS;
+  static final long ROUND_MILLIS = HeartbeatTable.HOLD_MILLIS;
 
   /** An outlier has this many times the usual value, plus the indicator's tolerance. */
   private static final int FACTOR = 3;
@@ -43,7 +43,7 @@ final class OutlierDetector {
   /** For each such time in service, one relapse is forgotten. */
   private static final long FORGET_MILLIS = 120_000;
 
-  private static final class Standing {
+  private static final class NodeStatus {
     @Nullable Slowness verdict;
     int points;
     int relapses;
@@ -52,7 +52,7 @@ final class OutlierDetector {
     long wellMillis;
   }
 
-  private final Map<String, Standing> standings = new HashMap<>();
+  private final Map<String, NodeStatus> standings = new HashMap<>();
 
   OutlierDetector(View view) {
     for (var node : view.getNodesList()) {
@@ -73,10 +73,9 @@ final class OutlierDetector {
 
   /** The node, with the present verdict on it. */
   NodeInfo judged(NodeInfo node) {
-    var standing = standingOf(node.getId());
-    var judged = node.toBuilder().setRelapses(standing.relapses);
-    return (standing.verdict == null ? judged.clearSlow() : judged.setSlow(standing.verdict))
-        .build();
+    var status = standingOf(node.getId());
+    var judged = node.toBuilder().setRelapses(status.relapses);
+    return (status.verdict == null ? judged.clearSlow() : judged.setSlow(status.verdict)).build();
   }
 
   /**
@@ -92,35 +91,35 @@ final class OutlierDetector {
     boolean changed = false;
     for (var report : reports.entrySet()) {
       var node = report.getKey();
-      var standing = standingOf(node);
+      var status = standingOf(node);
       var worst = worstOutlier(report.getValue(), sorted);
-      int points = standing.points + (worst == null ? -1 : POINTS_FOR_A_BAD_ROUND);
-      standing.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
-      boolean well = standing.points <= POINTS_FOR_A_BAD_ROUND;
-      standing.wellMillis = well ? standing.wellMillis + ROUND_MILLIS : 0;
-      if (standing.verdict != null) {
-        changed |= releaseIfWell(node, standing);
+      int points = status.points + (worst == null ? -1 : POINTS_FOR_A_BAD_ROUND);
+      status.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
+      boolean well = status.points <= POINTS_FOR_A_BAD_ROUND;
+      status.wellMillis = well ? status.wellMillis + ROUND_MILLIS : 0;
+      if (status.verdict != null) {
+        changed |= releaseIfWell(node, status);
       } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
         LOG.warn("{} is set aside as slow: {}", node, Views.describe(worst));
-        standing.verdict = worst;
+        status.verdict = worst;
         changed = true;
-      } else if (standing.wellMillis >= FORGET_MILLIS) {
-        standing.wellMillis = 0;
-        changed |= standing.relapses > 0;
-        standing.relapses = Math.max(0, standing.relapses - 1);
+      } else if (status.wellMillis >= FORGET_MILLIS) {
+        status.wellMillis = 0;
+        changed |= status.relapses > 0;
+        status.relapses = Math.max(0, status.relapses - 1);
       }
     }
     return changed;
   }
 
-  private static boolean releaseIfWell(String node, Standing standing) {
-    if (standing.wellMillis < FIRST_COOL_DOWN_MILLIS << standing.relapses) {
+  private static boolean releaseIfWell(String node, NodeStatus status) {
+    if (status.wellMillis < FIRST_COOL_DOWN_MILLIS << status.relapses) {
       return false;
     }
-    LOG.info("{} is back in service, after being well for {} ms", node, standing.wellMillis);
-    standing.verdict = null;
-    standing.wellMillis = 0;
-    standing.relapses = Math.min(standing.relapses + 1, MAX_DOUBLINGS);
+    LOG.info("{} is back in service, after being well for {} ms", node, status.wellMillis);
+    status.verdict = null;
+    status.wellMillis = 0;
+    status.relapses = Math.min(status.relapses + 1, MAX_DOUBLINGS);
     return true;
   }
 
@@ -171,7 +170,7 @@ final class OutlierDetector {
     return worst;
   }
 
-  private Standing standingOf(String node) {
-    return standings.computeIfAbsent(node, _ -> new Standing());
+  private NodeStatus standingOf(String node) {
+    return standings.computeIfAbsent(node, _ -> new NodeStatus());
   }
 }

@@ -3,8 +3,8 @@ package dev.fermata.core.control;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Packet;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's source of positions: a linearizable counter without a leader. A request goes to every
- * {@link CounterReplica}, and any majority of one membership will do ({@link Offers}), so no single
- * node is on a commit's path.
+ * {@link CounterReplica}, and any majority of one membership will do ({@link CounterQuorum}), so no
+ * single node is on a commit's path.
  *
  * <p>Those who ask in the same turn of the loop share a request. Nobody joins a request that has
  * left, since its answer may be older than their question.
@@ -66,7 +66,7 @@ public final class Positions implements Sequencer {
 
   /** Waits for a request that is out, so the requests follow the round trip and not the load. */
   @Override
-  public void nextAtLeisure(Consumer<Position> then) {
+  public void nextBatched(Consumer<Position> then) {
     gathering.add(then);
     if (inFlight.isEmpty()) {
       sendSoon();
@@ -105,7 +105,7 @@ public final class Positions implements Sequencer {
   private void refreshView() {
     if (!refreshing && Views.isFounded(router.view())) {
       refreshing = true;
-      Asks.refresh(router, () -> refreshing = false);
+      ControlRequests.refresh(router, () -> refreshing = false);
     }
   }
 
@@ -118,7 +118,7 @@ public final class Positions implements Sequencer {
   private final class Batch {
     final long id;
     private final List<Consumer<Position>> askers;
-    private final Map<Long, Offers> byMembership = new HashMap<>(2);
+    private final Map<Long, CounterQuorum> byMembership = new HashMap<>(2);
     private Loop.Timer resend = () -> {};
     private Loop.@Nullable Timer secondRound;
     private long secondRoundMillis = SECOND_ROUND_MILLIS;
@@ -139,7 +139,7 @@ public final class Positions implements Sequencer {
       }
       var offers =
           byMembership.computeIfAbsent(
-              offer.getMembership(), _ -> new Offers(offer.getIncarnationsCount()));
+              offer.getMembership(), _ -> new CounterQuorum(offer.getIncarnationsCount()));
       offers.add(node, offer);
       var choice = offers.choice();
       if (choice != null) {
@@ -153,7 +153,7 @@ public final class Positions implements Sequencer {
     }
 
     /** Writes the choice back, or asks again while a change of members is spreading. */
-    private void beginSecondRound(Offers offers) {
+    private void beginSecondRound(CounterQuorum offers) {
       secondRound = null;
       secondRoundMillis = Math.min(2 * secondRoundMillis, RESEND_MILLIS);
       var choice = offers.choice();
@@ -192,7 +192,7 @@ public final class Positions implements Sequencer {
       long term = router.view().getOrigin().getPosition().getTerm() + choice.getReached().getTerm();
       long tick = choice.getReached().getCounter() - askers.size();
       for (var asker : askers) {
-        long counter = ++tick * Offers.MAX_VOTERS + choice.getVoter();
+        long counter = ++tick * CounterQuorum.MAX_VOTERS + choice.getVoter();
         try {
           asker.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
         } catch (DamagedStoreException damage) {

@@ -1,6 +1,6 @@
 package dev.fermata.core.control;
 
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.rpc.ShardMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +19,7 @@ final class Resharding {
    *
    * @param starts the process that runs now under each node id, as far as the leader has heard
    */
-  static @Nullable String begin(Draft draft, int shards, Map<String, Long> starts) {
+  static @Nullable String begin(ViewBuilder draft, int shards, Map<String, Long> starts) {
     int present = draft.groups().size() - 1;
     if (shards < present || shards > ShardMap.MAX_SHARDS) {
       return "The cluster has %d shards, or is on its way there. That can only be raised, up to %d."
@@ -40,8 +40,8 @@ final class Resharding {
     return null;
   }
 
-  private static Map<String, Long> founders(Draft draft, Map<String, Long> starts) {
-    var layout = new Layout(draft);
+  private static Map<String, Long> founders(ViewBuilder draft, Map<String, Long> starts) {
+    var layout = new ReplicaLayout(draft);
     List<String> nodes = new ArrayList<>();
     for (int i = 0; i < draft.replicasPerShard(); i++) {
       layout.bestBeside(nodes, starts::containsKey).ifPresent(nodes::add);

@@ -23,20 +23,20 @@ public record Activity(
     double abortsPerSecond,
     double conflictsPerSecond,
     @Nullable Latency answerToAckMillis,
-    List<Heat> hottest,
+    List<HotChannel> hottest,
     List<Integer> silent) {
 
   private static final int HOTTEST = 10;
 
   /** A leader that has just taken over has seen too little to tell a rate from. */
-  private static final long LEAST_SPAN_MILLIS = 1_000;
+  private static final long MIN_SPAN_MILLIS = 1_000;
 
   public record Latency(long p50, long p99, long max) {}
 
   /** A channel, and how often a commit tries to change it. */
-  public record Heat(String channel, String key, double attemptsPerSecond) {}
+  public record HotChannel(String channel, String key, double attemptsPerSecond) {}
 
-  static Activity of(Canvass.Result result) {
+  static Activity of(ScatterGather.Result result) {
     var pulses = result.answers().values().stream().map(InspectResponse::getPulse).toList();
     return new Activity(
         pulses.stream().mapToLong(Pulse::getRunning).sum(),
@@ -53,7 +53,7 @@ public record Activity(
   }
 
   private static double seconds(Pulse pulse) {
-    return Math.max(pulse.getSpanMillis(), LEAST_SPAN_MILLIS) / 1000.0;
+    return Math.max(pulse.getSpanMillis(), MIN_SPAN_MILLIS) / 1000.0;
   }
 
   private static @Nullable Latency latency(List<Pulse> pulses) {
@@ -77,7 +77,7 @@ public record Activity(
     return counts.lastKey();
   }
 
-  private static List<Heat> hottest(List<Pulse> pulses) {
+  private static List<HotChannel> hottest(List<Pulse> pulses) {
     var rates = new LinkedHashMap<ChannelId, Double>();
     for (var pulse : pulses) {
       for (var heat : pulse.getHottestList()) {
@@ -87,7 +87,7 @@ public record Activity(
     return rates.entrySet().stream()
         .sorted(Map.Entry.<ChannelId, Double>comparingByValue().reversed())
         .limit(HOTTEST)
-        .map(hot -> new Heat(hot.getKey().getName(), hot.getKey().getKey(), hot.getValue()))
+        .map(hot -> new HotChannel(hot.getKey().getName(), hot.getKey().getKey(), hot.getValue()))
         .toList();
   }
 }

@@ -20,7 +20,7 @@ public record CallList(List<CallReport> calls, @Nullable ByteString next, List<I
       Comparator.comparing(ListedCalls.Row::getKey, ByteString.unsignedLexicographicalComparator());
 
   /** Each shard gives its first {@code limit} rows, so the first of all are among them. */
-  static CallList of(Canvass.Result result, int limit) {
+  static CallList of(ScatterGather.Result result, int limit) {
     var pages = result.answers().values().stream().map(InspectResponse::getCalls).toList();
     var all = pages.stream().flatMap(page -> page.getRowsList().stream()).sorted(BY_KEY).toList();
     var rows = all.subList(0, Math.min(limit, all.size()));

@@ -1,11 +1,11 @@
 package dev.fermata.core.inspect;
 
-import dev.fermata.core.journal.Catalogue;
+import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.program.Library;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.Outcome.Why;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Extract;
@@ -18,50 +18,50 @@ import java.util.function.Function;
 
 /** Answers an operator's questions, a few at a time. */
 public final class Inspector {
-  private static final long LIST_PATIENCE_MILLIS = 3_000;
-  private static final long PULSE_PATIENCE_MILLIS = 600;
-  private static final int MOST_QUESTIONS = 8;
+  private static final long LIST_TIMEOUT_MILLIS = 3_000;
+  private static final long PULSE_TIMEOUT_MILLIS = 600;
+  private static final int MAX_QUESTIONS = 8;
 
   /** Each may gather 128 MiB. */
   private static final int MAX_EXTRACTIONS = 2;
 
   /** A longer journal is shown from its newest checkpoint on, or else only in part. */
-  private static final long MOST_INSPECTED_EVENTS = 20_000;
+  private static final long MAX_INSPECTED_EVENTS = 20_000;
 
   private final Router router;
   private final Loop loop;
-  private final Library library;
+  private final ProgramLoader programLoader;
   private int questions;
   private int extractions;
 
-  public Inspector(Router router, Loop loop, Library library) {
+  public Inspector(Router router, Loop loop, ProgramLoader programLoader) {
     this.router = router;
     this.loop = loop;
-    this.library = library;
+    this.programLoader = programLoader;
   }
 
   public void list(Browse browse, Consumer<Outcome<Page>> then) {
-    if (!Catalogue.hasValidCursor(browse)) {
+    if (!WorkflowListing.hasValidCursor(browse)) {
       var why = "'after' must be the 'next' of a page in the same order.";
       then.accept(new Outcome.Refused<>(Why.INVALID, why));
       return;
     }
     var question = InspectRequest.newBuilder().setBrowse(browse);
-    canvass(question, LIST_PATIENCE_MILLIS, result -> Page.of(result, browse), then);
+    canvass(question, LIST_TIMEOUT_MILLIS, result -> Page.of(result, browse), then);
   }
 
   /** After-commit calls and cancellation notices that are not delivered. */
   public void calls(ListCalls list, Consumer<Outcome<CallList>> then) {
     var question = InspectRequest.newBuilder().setCalls(list);
-    canvass(question, LIST_PATIENCE_MILLIS, result -> CallList.of(result, list.getLimit()), then);
+    canvass(question, LIST_TIMEOUT_MILLIS, result -> CallList.of(result, list.getLimit()), then);
   }
 
   public void activity(Consumer<Outcome<Activity>> then) {
-    canvass(InspectRequest.newBuilder().setPulse(true), PULSE_PATIENCE_MILLIS, Activity::of, then);
+    canvass(InspectRequest.newBuilder().setPulse(true), PULSE_TIMEOUT_MILLIS, Activity::of, then);
   }
 
-  public void inspect(String id, Consumer<Outcome<Dossier>> then) {
-    extract(id, MOST_INSPECTED_EVENTS, then, this::addProgram);
+  public void inspect(String id, Consumer<Outcome<WorkflowExport>> then) {
+    extract(id, MAX_INSPECTED_EVENTS, then, this::addProgram);
   }
 
   /** All that is needed to run the workflow again. Whoever has it can answer its calls. */
@@ -69,14 +69,14 @@ public final class Inspector {
     extract(id, 0, then, this::addJar);
   }
 
-  private void addProgram(Extraction<Dossier> extraction, Extracted found) {
+  private void addProgram(HistoryExporter<WorkflowExport> exporter, Extracted found) {
     var history = found.hasHistory() ? found.getHistory() : null;
-    library.load(
+    programLoader.load(
         found.getHistory().getStart().getProgram(),
         program ->
-            extraction.end(
+            exporter.end(
                 new Outcome.Done<>(
-                    new Dossier(
+                    new WorkflowExport(
                         found.getStatus(),
                         found.getCommitting(),
                         found.getIncidentsList(),
@@ -87,31 +87,31 @@ public final class Inspector {
                         program))));
   }
 
-  private void addJar(Extraction<Export> extraction, Extracted found) {
+  private void addJar(HistoryExporter<Export> exporter, Extracted found) {
     var export = Export.newBuilder().setStatus(found.getStatus()).setHistory(found.getHistory());
     var hash = found.getHistory().getStart().getProgram();
     if (!found.hasHistory()) {
       var why = "Its journal has been purged. The nodes' --journal-retention says after how long.";
-      extraction.end(new Outcome.Refused<>(Why.GONE, why));
+      exporter.end(new Outcome.Refused<>(Why.GONE, why));
     } else if (hash.isEmpty()) {
-      extraction.end(new Outcome.Done<>(export.build()));
+      exporter.end(new Outcome.Done<>(export.build()));
     } else {
-      extraction.waitFor(
-          library.download(
-              hash, jar -> extraction.end(new Outcome.Done<>(export.setJar(jar).build()))));
+      exporter.waitFor(
+          programLoader.download(
+              hash, jar -> exporter.end(new Outcome.Done<>(export.setJar(jar).build()))));
     }
   }
 
   private <T> void canvass(
       InspectRequest.Builder question,
-      long patienceMillis,
-      Function<Canvass.Result, T> summary,
+      long timeoutMillis,
+      Function<ScatterGather.Result, T> summary,
       Consumer<Outcome<T>> then) {
     if (admit(then)) {
-      Canvass.ask(
+      ScatterGather.ask(
           router,
           loop,
-          patienceMillis,
+          timeoutMillis,
           question,
           result -> releasing(then).accept(new Outcome.Done<>(summary.apply(result))));
     }
@@ -121,14 +121,14 @@ public final class Inspector {
       String id,
       long mostEvents,
       Consumer<Outcome<T>> then,
-      BiConsumer<Extraction<T>, Extracted> finish) {
+      BiConsumer<HistoryExporter<T>, Extracted> finish) {
     if (extractions >= MAX_EXTRACTIONS) {
       then.accept(tooMany());
     } else if (admit(then)) {
       extractions++;
       var first = Extract.newBuilder().setWorkflow(id).setMostEvents(mostEvents).build();
-      var extraction =
-          new Extraction<T>(
+      var exporter =
+          new HistoryExporter<T>(
               router,
               loop,
               first,
@@ -137,7 +137,7 @@ public final class Inspector {
                     extractions--;
                     then.accept(outcome);
                   }));
-      extraction.fetch(found -> finish.accept(extraction, found));
+      exporter.fetch(found -> finish.accept(exporter, found));
     }
   }
 
@@ -146,7 +146,7 @@ public final class Inspector {
       then.accept(new Outcome.Unknown<>("This node has not joined a cluster yet."));
       return false;
     }
-    if (questions >= MOST_QUESTIONS) {
+    if (questions >= MAX_QUESTIONS) {
       then.accept(tooMany());
       return false;
     }

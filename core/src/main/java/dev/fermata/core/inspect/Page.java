@@ -1,8 +1,8 @@
 package dev.fermata.core.inspect;
 
-import static dev.fermata.core.journal.Catalogue.ID_ORDER;
+import static dev.fermata.core.home.state.WorkflowListing.ID_ORDER;
 
-import dev.fermata.core.journal.Catalogue;
+import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.InspectResponse;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
 
   /** Only as far as every shard has looked can nothing be missing in between. */
-  static Page of(Canvass.Result result, Browse browse) {
+  static Page of(ScatterGather.Result result, Browse browse) {
     int limit = browse.getLimit();
-    Function<Status, String> place = status -> Catalogue.placeOf(status, browse);
+    Function<Status, String> place = status -> WorkflowListing.placeOf(status, browse);
     var pages = result.answers().values().stream().map(InspectResponse::getBrowsed).toList();
     var horizon =
         pages.stream()

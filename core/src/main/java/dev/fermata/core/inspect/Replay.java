@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Export;
-import dev.fermata.core.workflow.Portrait;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.Reenactment;
+import dev.fermata.core.workflow.TracedReplay;
+import dev.fermata.core.workflow.WorkflowSummary;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,22 +18,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param difference how this run departs from the recorded one; empty if it does not
  */
-public record Replay(Reenactment run, Optional<String> difference) {
+public record Replay(TracedReplay run, Optional<String> difference) {
 
   /** The reasons for which a workflow may be aborted without its program's knowing. */
   private static final Set<String> IMPOSED =
       Set.of("cancelled", "deadlock", "halted", "overflow", "too-large", "internal-error");
 
   /** With the program that it was started with. */
-  public static Replay of(Export export, int mostEntries) {
-    var run = Reenactment.of(load(export.getJar()), export.getHistory(), mostEntries);
+  public static Replay of(Export export, int maxEntries) {
+    var run = TracedReplay.of(load(export.getJar()), export.getHistory(), maxEntries);
     return new Replay(run, fromJournal(export, run).or(() -> fromOutcome(export, run)));
   }
 
   /** With other code. A journal does not hold what was put, so the old code is run for that. */
-  public static Replay of(Export export, ByteString jar, int mostEntries) {
+  public static Replay of(Export export, ByteString jar, int maxEntries) {
     var old = of(export, 0).run();
-    var run = Reenactment.of(load(jar), export.getHistory(), mostEntries);
+    var run = TracedReplay.of(load(jar), export.getHistory(), maxEntries);
     return new Replay(run, fromJournal(export, run).or(() -> between(old, run)));
   }
 
@@ -51,7 +51,7 @@ public record Replay(Reenactment run, Optional<String> difference) {
     }
   }
 
-  private static Optional<String> fromJournal(Export export, Reenactment run) {
+  private static Optional<String> fromJournal(Export export, TracedReplay run) {
     long events = export.getHistory().getUntil();
     if (run.hasDiverged()) {
       return Optional.of(Objects.requireNonNull(run.ending()).getDetail());
@@ -64,24 +64,24 @@ public record Replay(Reenactment run, Optional<String> difference) {
     return Optional.empty();
   }
 
-  private static Optional<String> fromOutcome(Export export, Reenactment run) {
+  private static Optional<String> fromOutcome(Export export, TracedReplay run) {
     var recorded = export.getStatus().getEnding();
     boolean byProgram = export.getStatus().hasEnding() && !IMPOSED.contains(recorded.getReason());
     return byProgram ? differ(recorded, run.ending()) : Optional.empty();
   }
 
-  private static Optional<String> between(Reenactment old, Reenactment run) {
+  private static Optional<String> between(TracedReplay old, TracedReplay run) {
     return differ(old.ending(), run.ending())
         .or(() -> onlyIn(run, old).map("It stages %s, which it did not before."::formatted))
         .or(() -> onlyIn(old, run).map("It no longer stages %s."::formatted));
   }
 
-  private static Optional<String> onlyIn(Reenactment one, Reenactment other) {
+  private static Optional<String> onlyIn(TracedReplay one, TracedReplay other) {
     var theirs = new LinkedHashSet<>(other.staged());
     return one.staged().stream()
         .filter(delta -> !theirs.contains(delta))
         .findFirst()
-        .map(delta -> Portrait.Effect.of(delta).toString());
+        .map(delta -> WorkflowSummary.Effect.of(delta).toString());
   }
 
   private static Optional<String> differ(@Nullable Ending before, @Nullable Ending now) {

@@ -2,15 +2,15 @@ package dev.fermata.core.lane;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
-import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.program.Library;
+import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.program.ServiceSettings;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.Outcome.Why;
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.ControlRequest;
@@ -32,7 +32,7 @@ public final class Admin {
   /** A program that every node can now run. */
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
 
-  private static final int MOST_JAR_BYTES = 32 << 20;
+  private static final int MAX_JAR_BYTES = 32 << 20;
   private static final long DRAIN_DEADLINE_MILLIS = 10_000;
   private static final long BACKUP_DEADLINE_MILLIS = 10_000;
   private static final long IMAGE_ROUND_MILLIS = 1_000;
@@ -41,13 +41,13 @@ public final class Admin {
   private static final String NOT_JOINED =
       "this node is in no cluster yet. Found one, or check that its seeds are up.";
 
-  private final Errands errands;
+  private final AdminJobs jobs;
   private final Sequencer positions;
-  private final Library library;
+  private final ProgramLoader programLoader;
 
-  Admin(Errands errands, Sequencer positions, Library library) {
-    this.library = library;
-    this.errands = errands;
+  Admin(AdminJobs jobs, Sequencer positions, ProgramLoader programLoader) {
+    this.programLoader = programLoader;
+    this.jobs = jobs;
     this.positions = positions;
   }
 
@@ -73,7 +73,7 @@ public final class Admin {
     } else if (peers.isEmpty() || !peers.stream().allMatch(peer -> peer.contains(":"))) {
       then.accept(invalid("list the nodes by their peer addresses, as host:port"));
     } else {
-      new Founding(errands, peers, shards, replicas, origin, then).start();
+      new ClusterBootstrap(jobs, peers, shards, replicas, origin, then).start();
     }
   }
 
@@ -84,14 +84,14 @@ public final class Admin {
   }
 
   public void deploy(ByteString jar, ServiceSettings services, Consumer<Outcome<Deployed>> then) {
-    if (jar.size() > MOST_JAR_BYTES) {
-      then.accept(invalid("a JAR may have up to " + MOST_JAR_BYTES + " bytes"));
+    if (jar.size() > MAX_JAR_BYTES) {
+      then.accept(invalid("a JAR may have up to " + MAX_JAR_BYTES + " bytes"));
     } else if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
-    } else if (errands.router.view().getRestoring()) {
+    } else if (jobs.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new Deployment(errands, library, jar, services, then).start();
+      new Deployment(jobs, programLoader, jar, services, then).start();
     }
   }
 
@@ -102,30 +102,29 @@ public final class Admin {
       return;
     }
     var late = "shard %d or the control group did not answer".formatted(step.getShard());
-    var errand = errands.begin(BACKUP_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var job = jobs.begin(BACKUP_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
     if (step.getNode().isEmpty()) {
-      Backups.relay(errands.router, positions, step, errand::end, errand::atEnd);
+      Backups.relay(jobs.router, positions, step, job::end, job::atEnd);
     } else {
-      askHolderOfImage(step, errand);
+      askHolderOfImage(step, job);
     }
   }
 
-  private void askHolderOfImage(
-      BackupRequest step, Errands.Errand<Outcome<BackupResponse>> errand) {
-    if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(errands.router.view())) {
-      errand.end(invalid("there is no shard " + step.getShard()));
+  private void askHolderOfImage(BackupRequest step, AdminJobs.Job<Outcome<BackupResponse>> job) {
+    if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(jobs.router.view())) {
+      job.end(invalid("there is no shard " + step.getShard()));
       return;
     }
-    var packet = Packet.newBuilder().setGroup(Groups.ofShard(step.getShard())).setId(errand.id);
-    packet.setReplyLane(errands.lane).setImageRequest(step);
-    errand.listen((_, answer) -> errand.end(Backups.outcomeOf(step, answer.getImageResponse())));
-    errand.repeat(
+    var packet = Packet.newBuilder().setGroup(Groups.ofShard(step.getShard())).setId(job.id);
+    packet.setReplyLane(jobs.lane).setImageRequest(step);
+    job.listen((_, answer) -> job.end(Backups.outcomeOf(step, answer.getImageResponse())));
+    job.repeat(
         IMAGE_ROUND_MILLIS,
         () -> {
-          if (Views.isUp(errands.router.view(), step.getNode())) {
-            errands.router.send(step.getNode(), packet.build());
+          if (Views.isUp(jobs.router.view(), step.getNode())) {
+            jobs.router.send(step.getNode(), packet.build());
           } else {
-            errand.end(
+            job.end(
                 Backups.outcomeOf(
                     step, Backups.refusal(step.getNode() + ", which has its image, is down")));
           }
@@ -138,41 +137,41 @@ public final class Admin {
   public void setReadOnly(boolean readOnly, Consumer<Outcome<Boolean>> then) {
     if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
-    } else if (errands.router.view().getRestoring()) {
+    } else if (jobs.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new WriteModeChange(errands, readOnly, then).start();
+      new WriteModeChange(jobs, readOnly, then).start();
     }
   }
 
   /** Answers within a second, whichever groups have no leader. */
-  public void cluster(Consumer<Overview> then) {
-    Survey.ofCluster(errands, then);
+  public void cluster(Consumer<ClusterOverview> then) {
+    ReplicaSurvey.ofCluster(jobs, then);
   }
 
   /** Begins or calls off the draining of a node, and says how many replicas it still has. */
   public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
-    var errand = errands.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
     var drain = Drain.newBuilder().setNode(node).setDraining(draining);
     var request = ControlRequest.newBuilder().setDrain(drain);
-    errand.atEnd(
-        Asks.control(errands.router, request, response -> errand.end(drained(node, response)))
+    job.atEnd(
+        ControlRequests.control(jobs.router, request, response -> job.end(drained(node, response)))
             ::cancel);
   }
 
   /** Has the cluster raise its number of shards, and says how many serve so far. */
   public void reshard(int shards, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
-    var errand = errands.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
     Consumer<ControlResponse> answered =
         response ->
-            errand.end(
+            job.end(
                 response.hasRefusal()
                     ? new Outcome.Refused<>(Why.CONFLICT, response.getRefusal())
                     : new Outcome.Done<>(Groups.shardCount(response.getView())));
     var request = ControlRequest.newBuilder().setReshard(shards);
-    errand.atEnd(Asks.control(errands.router, request, answered)::cancel);
+    job.atEnd(ControlRequests.control(jobs.router, request, answered)::cancel);
   }
 
   private static Outcome<Integer> drained(String node, ControlResponse response) {
@@ -186,9 +185,9 @@ public final class Admin {
    * groups concerned. If that is not so, acknowledged commits can be lost.
    */
   public void vouch(Consumer<Outcome<List<Integer>>> then) {
-    var probe = Probe.newBuilder().setVouchForStart(errands.commons.self().getStart()).build();
-    Survey.ofThisNode(
-        errands,
+    var probe = Probe.newBuilder().setVouchForStart(jobs.nodeState.self().getStart()).build();
+    ReplicaSurvey.ofThisNode(
+        jobs,
         probe,
         reports ->
             then.accept(
@@ -200,28 +199,27 @@ public final class Admin {
     var reasons = new ArrayList<String>();
     if (!hasJoined()) {
       reasons.add(NOT_JOINED);
-    } else if (!errands.commons.isInTouch()) {
+    } else if (!jobs.nodeState.isInTouch()) {
       reasons.add(
-          errands
-              .commons
+          jobs.nodeState
               .twinAddress()
               .map(address -> "another machine is up under this node's id, at " + address)
               .orElse("the control group does not answer"));
     }
-    if (errands.router.view().getRestoring()) {
+    if (jobs.router.view().getRestoring()) {
       reasons.add(Backups.RESTORING);
     }
-    Views.node(errands.router.view(), errands.commons.self().getNode())
+    Views.node(jobs.router.view(), jobs.nodeState.self().getNode())
         .filter(NodeInfo::hasSlow)
         .ifPresent(node -> reasons.add("this node is slow: " + Views.describe(node.getSlow())));
-    if (errands.commons.isWarming()) {
+    if (jobs.nodeState.isWarming()) {
       reasons.add("this node is warming up");
     }
-    if (errands.commons.isStopping()) {
+    if (jobs.nodeState.isStopping()) {
       reasons.add("this node is stopping");
     }
-    Survey.ofThisNode(
-        errands,
+    ReplicaSurvey.ofThisNode(
+        jobs,
         Probe.getDefaultInstance(),
         reports -> {
           reports.stream().filter(this::isMissed).map(Admin::describe).forEach(reasons::add);
@@ -232,7 +230,7 @@ public final class Admin {
   /** A replica that is being moved here or away is no reason to keep clients from the node. */
   private boolean isMissed(ReplicaReport report) {
     return !report.getWaitingFor().isEmpty()
-        && !errands.router.view().getGroups(report.getGroup()).getMoving();
+        && !jobs.router.view().getGroups(report.getGroup()).getMoving();
   }
 
   private static String describe(ReplicaReport report) {
@@ -241,27 +239,27 @@ public final class Admin {
 
   /** Passes on every lead that another node can take, so that stopping this one stalls nobody. */
   public void handOverLeads(Runnable then) {
-    errands.commons.beginStopping();
-    Errands.Errand<Boolean> errand =
-        errands.begin(HAND_OVER_DEADLINE_MILLIS, () -> false, _ -> then.run());
+    jobs.nodeState.beginStopping();
+    AdminJobs.Job<Boolean> job =
+        jobs.begin(HAND_OVER_DEADLINE_MILLIS, () -> false, _ -> then.run());
     Consumer<List<ReplicaReport>> check =
         reports -> {
           if (reports.stream().noneMatch(this::canBePassedOn)) {
-            errand.end(true);
+            job.end(true);
           }
         };
-    errand.repeat(
+    job.repeat(
         HAND_OVER_ROUND_MILLIS,
-        () -> Survey.ofThisNode(errands, Probe.getDefaultInstance(), check));
+        () -> ReplicaSurvey.ofThisNode(jobs, Probe.getDefaultInstance(), check));
   }
 
   private boolean canBePassedOn(ReplicaReport report) {
     return report.getLeading()
-        && errands.router.view().getGroups(report.getGroup()).getReplicasCount() > 1;
+        && jobs.router.view().getGroups(report.getGroup()).getReplicasCount() > 1;
   }
 
   private boolean hasJoined() {
-    return Views.isFounded(errands.router.view());
+    return Views.isFounded(jobs.router.view());
   }
 
   private static <T> Outcome<T> invalid(String detail) {

@@ -1,16 +1,16 @@
 package dev.fermata.core.lane;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.program.Jars;
-import dev.fermata.core.program.Library;
-import dev.fermata.core.program.Loading;
-import dev.fermata.core.program.Proofreading;
+import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.program.ProgramLinter;
+import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.program.Upload;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.Outcome.Why;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Deploy;
@@ -29,23 +29,23 @@ final class Deployment {
   /** A warning is not worth waiting longer for a shard that keeps an earlier program. */
   private static final long COMPARE_MILLIS = 5_000;
 
-  private final Errands errands;
-  private final Library library;
+  private final AdminJobs jobs;
+  private final ProgramLoader programLoader;
   private final ByteString jar;
   private final ServiceSettings services;
-  private final Errands.Errand<Outcome<Admin.Deployed>> errand;
+  private final AdminJobs.Job<Outcome<Admin.Deployed>> job;
 
   Deployment(
-      Errands errands,
-      Library library,
+      AdminJobs jobs,
+      ProgramLoader programLoader,
       ByteString jar,
       ServiceSettings services,
       Consumer<Outcome<Admin.Deployed>> then) {
-    this.errands = errands;
-    this.library = library;
+    this.jobs = jobs;
+    this.programLoader = programLoader;
     this.jar = jar;
     this.services = services;
-    this.errand = errands.begin(DEADLINE_MILLIS, Deployment::late, then);
+    this.job = jobs.begin(DEADLINE_MILLIS, Deployment::late, then);
   }
 
   private static Outcome<Admin.Deployed> late() {
@@ -55,34 +55,35 @@ final class Deployment {
 
   /** Loading runs the program's static initializers, so a sandbox does it first. */
   void start() {
-    errands.supervisor.tryLoading(
+    jobs.supervisor.tryLoading(
         jar, problem -> problem.ifPresentOrElse(why -> refuse(List.of(why)), this::load));
   }
 
   private void load() {
-    errands.loop.offload(() -> errands.commons.programs().open(jar), this::onLoaded);
+    jobs.loop.offload(() -> jobs.nodeState.programs().open(jar), this::onLoaded);
   }
 
-  private void onLoaded(Loading loading) {
-    if (errand.hasEnded()) {
+  private void onLoaded(LoadResult loadResult) {
+    if (job.hasEnded()) {
       return;
     }
-    switch (loading) {
-      case Loading.Accepted(var program) -> store(errands.commons.programs().keep(program));
-      case Loading.Refused(var errors) -> refuse(errors);
+    switch (loadResult) {
+      case LoadResult.Accepted(var program) -> store(jobs.nodeState.programs().keep(program));
+      case LoadResult.Refused(var errors) -> refuse(errors);
     }
   }
 
   private void store(Program program) {
-    var router = errands.router;
-    Runnable stored = () -> errand.atEnd(Asks.refresh(router, () -> proofread(program))::cancel);
-    errand.atEnd(new Upload(router, errands.loop, program.hash(), jar, stored)::cancel);
+    var router = jobs.router;
+    Runnable stored =
+        () -> job.atEnd(ControlRequests.refresh(router, () -> proofread(program))::cancel);
+    job.atEnd(new Upload(router, jobs.loop, program.hash(), jar, stored)::cancel);
   }
 
   /** Only now is the view fresh enough to say which services have an address. */
   private void proofread(Program program) {
-    var known = errands.router.view().getServicesMap().keySet();
-    var reading = new Proofreading(program, services.addresses().keySet(), known);
+    var known = jobs.router.view().getServicesMap().keySet();
+    var reading = new ProgramLinter(program, services.addresses().keySet(), known);
     if (reading.errors().isEmpty()) {
       compare(program, reading);
     } else {
@@ -91,14 +92,14 @@ final class Deployment {
   }
 
   /** Compares it with the programs that are deployed now, as far as they load in time. */
-  private void compare(Program program, Proofreading reading) {
-    var others = new LinkedHashSet<>(new TreeMap<>(errands.router.view().getTypesMap()).values());
+  private void compare(Program program, ProgramLinter reading) {
+    var others = new LinkedHashSet<>(new TreeMap<>(jobs.router.view().getTypesMap()).values());
     others.remove(program.hash());
     var missing = new HashSet<>(others);
-    Errands.Errand<Boolean> comparing =
-        errands.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, reading));
+    AdminJobs.Job<Boolean> comparing =
+        jobs.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, reading));
     for (var hash : others) {
-      library.load(
+      programLoader.load(
           hash,
           other -> {
             reading.compareWith(other);
@@ -113,16 +114,16 @@ final class Deployment {
     }
   }
 
-  private void announce(Program program, Proofreading reading) {
-    if (errand.hasEnded()) {
+  private void announce(Program program, ProgramLinter reading) {
+    if (job.hasEnded()) {
       return;
     }
     // The deploy takes effect only if no other has since this view, so the check cannot be
     // overtaken.
-    var view = errands.router.view();
+    var view = jobs.router.view();
     var conflicts = services.conflicts(view, program.types());
     if (!conflicts.isEmpty()) {
-      errand.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));
+      job.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));
       return;
     }
     var warnings = new ArrayList<>(reading.warnings());
@@ -138,18 +139,19 @@ final class Deployment {
             .putAllServiceUsers(services.users(view, program.types(), reading.called()))
             .setAfter(view.getVersion());
     var request = ControlRequest.newBuilder().setDeploy(deploy);
-    errand.atEnd(Asks.control(errands.router, request, answer -> end(answer, deployed))::cancel);
+    job.atEnd(
+        ControlRequests.control(jobs.router, request, answer -> end(answer, deployed))::cancel);
   }
 
   private void end(ControlResponse response, Admin.Deployed deployed) {
     // A repeat can be refused after the first sending took effect, so a refusal proves nothing.
-    errand.end(
+    job.end(
         response.hasRefusal()
             ? new Outcome.Unknown<>(response.getRefusal())
             : new Outcome.Done<>(deployed));
   }
 
   private void refuse(List<String> errors) {
-    errand.end(new Outcome.Refused<>(Why.INVALID, String.join("\n", errors)));
+    job.end(new Outcome.Refused<>(Why.INVALID, String.join("\n", errors)));
   }
 }

@@ -2,21 +2,21 @@ package dev.fermata.core.lane;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.control.CounterReplica;
+import dev.fermata.core.control.GroupReconciler;
 import dev.fermata.core.control.Positions;
-import dev.fermata.core.control.Refresher;
-import dev.fermata.core.control.Steward;
-import dev.fermata.core.customs.Customs;
-import dev.fermata.core.desk.Desk;
+import dev.fermata.core.control.ViewRefresher;
+import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.migration.Migrator;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
-import dev.fermata.core.port.Outside;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.program.Library;
-import dev.fermata.core.route.Detours;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.rpc.RelayNetwork;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.rpc.validation.PacketValidator;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Packet;
@@ -37,19 +37,19 @@ public final class Lane implements Network.Receiver {
 
   private final Loop loop;
   private final Supervisor supervisor;
-  private final Commons commons;
-  private final Customs customs;
+  private final NodeState nodeState;
+  private final PacketValidator validator;
   private final Logs logs;
-  private final Detours detours;
+  private final RelayNetwork relayNetwork;
   private final Router router;
   private final LaneScheduler scheduler;
-  private final Library library;
+  private final ProgramLoader programLoader;
   private final Positions positions;
   private final CounterReplica counter;
-  private final Residents residents;
+  private final LocalReplicas localReplicas;
   private final Worker worker;
-  private final Desk desk;
-  private final Errands errands;
+  private final ClientService clientService;
+  private final AdminJobs jobs;
   private final Admin admin;
   private final Inspector inspector;
   private final Migrator migrator;
@@ -60,63 +60,75 @@ public final class Lane implements Network.Receiver {
   private long followedVersion;
 
   public Lane(
-      Commons commons,
+      NodeState nodeState,
       int index,
       Loop loop,
       Network network,
       Logs logs,
-      Outside outside,
+      CallTransport callTransport,
       Isolation isolation) {
     this.loop = loop;
-    this.supervisor = new Supervisor(isolation, commons.suspects(), loop);
-    this.commons = commons;
-    this.customs = new Customs(loop);
+    this.supervisor = new Supervisor(isolation, nodeState.suspects(), loop);
+    this.nodeState = nodeState;
+    this.validator = new PacketValidator(loop);
     this.logs = logs;
-    this.detours =
-        new Detours(commons.self().getNode(), index, loop, network, commons::view, new Arrivals());
+    this.relayNetwork =
+        new RelayNetwork(
+            nodeState.self().getNode(), index, loop, network, nodeState::view, new Arrivals());
     this.router =
         new Router(
-            commons.self(), commons.settings().lanes(), index, loop, detours, commons.routing());
-    this.library = new Library(router, loop, commons.programs());
+            nodeState.self(),
+            nodeState.settings().lanes(),
+            index,
+            loop,
+            relayNetwork,
+            nodeState.routing());
+    this.programLoader = new ProgramLoader(router, loop, nodeState.programs());
     this.positions = new Positions(router, loop);
     this.counter = new CounterReplica(router);
     this.scheduler =
         new LaneScheduler(
-            index, loop, commons.settings().budgets(), commons.settings().shard().monitor());
+            index, loop, nodeState.settings().budgets(), nodeState.settings().shard().monitor());
     var snapshots = new Snapshots(router, loop, scheduler, positions);
-    this.residents = new Residents(commons, index, loop, scheduler, router, logs, positions);
+    this.localReplicas =
+        new LocalReplicas(nodeState, index, loop, scheduler, router, logs, positions);
     this.worker =
         new Worker(
             router,
             loop,
             scheduler,
-            outside,
-            library::load,
+            callTransport,
+            programLoader::load,
             supervisor,
             snapshots,
-            commons.settings().hunchAfter());
-    this.desk =
-        new Desk(
+            nodeState.settings().hunchAfter());
+    this.clientService =
+        new ClientService(
             router,
             loop,
             scheduler,
-            library::load,
+            programLoader::load,
             supervisor,
             snapshots,
-            new Refresher(router)::refresh);
-    this.errands = new Errands(commons, index, router, loop, supervisor);
-    this.admin = new Admin(errands, positions, library);
-    this.inspector = new Inspector(router, loop, library);
+            new ViewRefresher(router)::refresh);
+    this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
+    this.admin = new Admin(jobs, positions, programLoader);
+    this.inspector = new Inspector(router, loop, programLoader);
     this.migrator =
         new Migrator(
-            router, loop, library, supervisor, scheduler, commons.settings().shard().monitor());
-    this.membership = index == 0 ? new Membership(commons, router, loop) : null;
+            router,
+            loop,
+            programLoader,
+            supervisor,
+            scheduler,
+            nodeState.settings().shard().monitor());
+    this.membership = index == 0 ? new Membership(nodeState, router, loop) : null;
 
-    router.deliverOthersTo(packet -> dispatch(commons.self().getNode(), packet));
-    router.liveness().attach(logs);
-    logs.connect(wireOver(detours));
+    router.deliverOthersTo(packet -> dispatch(nodeState.self().getNode(), packet));
+    router.pinger().attach(logs);
+    logs.connect(wireOver(relayNetwork));
     followView();
-    loop.every(Steward.TICK_MILLIS, this::tick);
+    loop.every(GroupReconciler.TICK_MILLIS, this::tick);
   }
 
   private static Logs.Wire wireOver(Network network) {
@@ -173,8 +185,8 @@ public final class Lane implements Network.Receiver {
     logs.prepareToStop(then);
   }
 
-  public Desk desk() {
-    return desk;
+  public ClientService clientService() {
+    return clientService;
   }
 
   public Migrator migrator() {
@@ -191,18 +203,18 @@ public final class Lane implements Network.Receiver {
 
   @Override
   public void receive(String node, Packet packet) {
-    if (customs.clearsDetour(node, packet, commons.self().getNode())) {
-      detours.receive(node, packet);
+    if (validator.clearsDetour(node, packet, nodeState.self().getNode())) {
+      relayNetwork.receive(node, packet);
     }
   }
 
   @Override
   public void linkLost(String node) {
-    detours.linkLost(node);
+    relayNetwork.linkLost(node);
   }
 
   /** What is meant for this lane, by whichever way it came. */
-  private final class Arrivals implements Detours.User {
+  private final class Arrivals implements RelayNetwork.User {
     @Override
     public void receive(String node, Packet packet) {
       if (!passes(node, packet)) {
@@ -232,8 +244,8 @@ public final class Lane implements Network.Receiver {
   }
 
   private boolean passes(String node, Packet packet) {
-    boolean own = !packet.hasGossip() && node.equals(commons.self().getNode());
-    return own || customs.clears(node, packet, commons.view());
+    boolean own = !packet.hasGossip() && node.equals(nodeState.self().getNode());
+    return own || validator.clears(node, packet, nodeState.view());
   }
 
   private void dispatch(String node, Packet packet) {
@@ -243,9 +255,9 @@ public final class Lane implements Network.Receiver {
       case INCREMENT -> counter.onIncrement(node, packet);
       case OFFER -> positions.onOffer(node, packet);
       case VIEW_SAVED -> followView();
-      case PROBE -> residents.onProbe(node, packet);
-      case IMAGE_REQUEST -> residents.onImageRequest(node, packet);
-      case REPORT, IMAGE_RESPONSE -> errands.onAnswer(node, packet);
+      case PROBE -> localReplicas.onProbe(node, packet);
+      case IMAGE_REQUEST -> localReplicas.onImageRequest(node, packet);
+      case REPORT, IMAGE_RESPONSE -> jobs.onAnswer(node, packet);
       case GOSSIP -> onGossip(node, packet);
       default -> {} // A newer version's, which this one can do without.
     }
@@ -261,7 +273,7 @@ public final class Lane implements Network.Receiver {
 
   private void onGossip(String node, Packet packet) {
     if (packet.getGossip().getAnswer()) {
-      errands.onAnswer(node, packet);
+      jobs.onAnswer(node, packet);
     }
     if (membership != null) {
       membership.onGossip(node, packet);
@@ -270,23 +282,23 @@ public final class Lane implements Network.Receiver {
 
   private void tick() {
     followView();
-    residents.tick();
+    localReplicas.tick();
     counter.enrolIfNeeded();
   }
 
   private void followView() {
-    var newest = commons.newestView();
+    var newest = nodeState.newestView();
     if (newest.getVersion() > router.view().getVersion()) {
       router.see(newest);
     }
-    var view = commons.view();
+    var view = nodeState.view();
     if (view.getVersion() == followedVersion) {
       return;
     }
     followedVersion = view.getVersion();
-    residents.follow(view);
+    localReplicas.follow(view);
     if (membership != null) {
-      library.prefetch(view);
+      programLoader.prefetch(view);
     }
   }
 }

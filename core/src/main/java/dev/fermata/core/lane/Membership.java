@@ -1,10 +1,10 @@
 package dev.fermata.core.lane;
 
-import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Gossip;
@@ -35,10 +35,10 @@ final class Membership {
   private static final int TICKS_BETWEEN_TWIN_WARNINGS = 40;
   private static final long REFUSED_PAUSE_MILLIS = 1_000;
 
-  private final Commons commons;
+  private final NodeState nodeState;
   private final Router router;
   private final Loop loop;
-  private final Seeds seeds;
+  private final SeedDiscovery seeds;
 
   /** The newest view that has arrived, which is ahead of the commons' while it is being saved. */
   private View newest;
@@ -50,22 +50,22 @@ final class Membership {
   private boolean refused;
   private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
 
-  Membership(Commons commons, Router router, Loop loop) {
-    this.commons = commons;
+  Membership(NodeState nodeState, Router router, Loop loop) {
+    this.nodeState = nodeState;
     this.router = router;
     this.loop = loop;
-    this.seeds = new Seeds(commons, loop.random());
-    this.newest = commons.view();
+    this.seeds = new SeedDiscovery(nodeState, loop.random());
+    this.newest = nodeState.view();
     loop.every(TICK_MILLIS, this::tick);
     loop.soon(this::tick);
   }
 
   private void tick() {
-    commons.setInTouch(++silentTicks < TICKS_UNTIL_OUT_OF_TOUCH);
-    unbrokenTicks = commons.isInTouch() ? unbrokenTicks + 1 : 0;
-    commons.setViewCurrent(unbrokenTicks >= TICKS_UNTIL_VIEW_IS_CURRENT);
+    nodeState.setInTouch(++silentTicks < TICKS_UNTIL_OUT_OF_TOUCH);
+    unbrokenTicks = nodeState.isInTouch() ? unbrokenTicks + 1 : 0;
+    nodeState.setViewCurrent(unbrokenTicks >= TICKS_UNTIL_VIEW_IS_CURRENT);
     if (silentTicks % TICKS_BETWEEN_TWIN_WARNINGS == 0) {
-      commons
+      nodeState
           .twinAddress()
           .ifPresent(
               address ->
@@ -84,8 +84,8 @@ final class Membership {
   }
 
   private void askAnyPeer() {
-    var peers = commons.view().getNodesList().stream().map(NodeInfo::getId).toList();
-    var names = loop.random().nextBoolean() ? peers : commons.settings().seeds();
+    var peers = nodeState.view().getNodesList().stream().map(NodeInfo::getId).toList();
+    var names = loop.random().nextBoolean() ? peers : nodeState.settings().seeds();
     if (!names.isEmpty()) {
       ask(names.get(loop.random().nextInt(names.size())));
     }
@@ -96,13 +96,13 @@ final class Membership {
    * to call on it, about one a second in all, and it then asks the caller for the view.
    */
   private void askAfterTheMissing() {
-    var nodes = commons.view().getNodesList();
+    var nodes = nodeState.view().getNodesList();
     if (++ticksInTouch % TICKS_BETWEEN_CALLS != 0 || nodes.isEmpty()) {
       return;
     }
     long calls = ticksInTouch / TICKS_BETWEEN_CALLS;
     var caller = nodes.get((int) (calls % nodes.size()));
-    if (caller.getId().equals(commons.self().getNode())) {
+    if (caller.getId().equals(nodeState.self().getNode())) {
       var missing = nodes.stream().filter(node -> !node.getUp()).toList();
       if (!missing.isEmpty()) {
         ask(missing.get(loop.random().nextInt(missing.size())).getId());
@@ -111,7 +111,7 @@ final class Membership {
   }
 
   private void ask(String name) {
-    router.send(name, Gossips.ask(commons, name, 0, 0, View.getDefaultInstance()));
+    router.send(name, GossipWriter.ask(nodeState, name, 0, 0, View.getDefaultInstance()));
   }
 
   private void beat() {
@@ -119,23 +119,24 @@ final class Membership {
       return;
     }
     beating = true;
-    var zone = commons.settings().self().getZone();
+    var zone = nodeState.settings().self().getZone();
     var measurements =
-        commons
+        nodeState
             .routing()
             .measurements()
             .latest(
                 loop.millis(),
                 node ->
                     Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
-    commons.routing().monitor().measured(measurements);
+    nodeState.routing().monitor().measured(measurements);
     var heartbeat =
         Heartbeat.newBuilder()
-            .setNode(commons.settings().self().toBuilder().setWarming(commons.isWarming()))
+            .setNode(nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming()))
             .addAllMeasurements(measurements)
-            .setStart(commons.self().getStart())
-            .setVersion(commons.view().getVersion());
-    Asks.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);
+            .setStart(nodeState.self().getStart())
+            .setVersion(nodeState.view().getVersion());
+    ControlRequests.control(
+        router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);
   }
 
   private void onBeaten(ControlResponse response) {
@@ -146,7 +147,7 @@ final class Membership {
     }
     beating = false;
     silentTicks = 0;
-    commons.setInTouch(true);
+    nodeState.setInTouch(true);
     offer(response.getView());
     beat();
   }
@@ -157,11 +158,11 @@ final class Membership {
     if (gossip.getAnswer()) {
       seeds.onAnswer(gossip);
       if (seeksThisCluster(gossip)) {
-        router.send(node, Gossips.ask(commons, gossip.getAskedAs(), 0, 0, commons.view()));
+        router.send(node, GossipWriter.ask(nodeState, gossip.getAskedAs(), 0, 0, nodeState.view()));
       }
     } else {
-      var sought = Views.isFounded(newest) ? List.<String>of() : commons.settings().seeds();
-      router.send(node, Gossips.answer(commons, packet, lacksMyView(gossip), sought));
+      var sought = Views.isFounded(newest) ? List.<String>of() : nodeState.settings().seeds();
+      router.send(node, GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought));
       if (gossip.getCluster().equals(newest.getCluster())
           && gossip.getVersion() > newest.getVersion()) {
         ask(node);
@@ -174,14 +175,14 @@ final class Membership {
    * it. Its own address proves nothing, nor does a stale view: addresses pass to other clusters.
    */
   private boolean seeksThisCluster(Gossip answer) {
-    return commons.isInTouch()
-        && commons.view().getNodesList().stream()
+    return nodeState.isInTouch()
+        && nodeState.view().getNodesList().stream()
             .filter(node -> node.getUp() && !node.getPeer().equals(answer.getSender().getPeer()))
             .anyMatch(node -> answer.getSeedsList().contains(node.getPeer()));
   }
 
   private boolean lacksMyView(Gossip asker) {
-    var view = commons.view();
+    var view = nodeState.view();
     return asker.getVersion() < view.getVersion() && isCompatible(asker.getCluster(), view);
   }
 
@@ -192,40 +193,40 @@ final class Membership {
   /** The first view settles which cluster this node is in, for good. */
   private void offer(View view) {
     if (view.getVersion() > newest.getVersion() && isCompatible(newest.getCluster(), view)) {
-      var tooOld = Formats.whyTooOld(commons.settings().self().getMaxFormat(), view);
+      var tooOld = Formats.whyTooOld(nodeState.settings().self().getMaxFormat(), view);
       if (tooOld.isPresent()) {
         refused = true;
-        commons.refuse(tooOld.get());
+        nodeState.refuse(tooOld.get());
         return;
       }
       newest = view;
-      commons.setUnsaved(view);
+      nodeState.setUnsaved(view);
       save();
     }
   }
 
   /** Replicas follow the saved view, so that a restart opens every one that may have a vote. */
   private void save() {
-    if (saving || newest.getVersion() == commons.view().getVersion()) {
+    if (saving || newest.getVersion() == nodeState.view().getVersion()) {
       return;
     }
     saving = true;
     var view = newest;
-    loop.offload(() -> commons.save(view), this::adopt);
+    loop.offload(() -> nodeState.save(view), this::adopt);
   }
 
   private void adopt(NodeRecord saved) {
-    if (!Views.isFounded(commons.view())) {
+    if (!Views.isFounded(nodeState.view())) {
       LOG.info("Joined cluster {}", saved.getView().getCluster());
     }
-    if (saved.getView().getFormat() != commons.view().getFormat()) {
+    if (saved.getView().getFormat() != nodeState.view().getFormat()) {
       LOG.info("The cluster writes format {}", saved.getView().getFormat());
     }
     saving = false;
-    commons.adopt(saved);
-    for (int lane = 0; lane < commons.settings().lanes().count(); lane++) {
+    nodeState.adopt(saved);
+    for (int lane = 0; lane < nodeState.settings().lanes().count(); lane++) {
       var news = Packet.newBuilder().setLane(lane).setViewSaved(true).build();
-      router.send(commons.self().getNode(), news);
+      router.send(nodeState.self().getNode(), news);
     }
     save();
     loop.soon(this::beat);

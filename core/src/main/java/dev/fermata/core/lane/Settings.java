@@ -3,8 +3,8 @@ package dev.fermata.core.lane;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.control.Formats;
-import dev.fermata.core.program.Loading;
-import dev.fermata.core.route.Lanes;
+import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
 import java.util.List;
@@ -28,7 +28,7 @@ public record Settings(
     long rebuildAfterMillis,
     long dropAbsentAfterMillis,
     Shard.Settings shard,
-    Function<ByteString, Loading> loader,
+    Function<ByteString, LoadResult> loader,
     int hunchAfter,
     Budgets budgets) {
   public static final long REBUILD_AFTER_MILLIS = 20_000;
@@ -59,7 +59,7 @@ public record Settings(
         REBUILD_AFTER_MILLIS,
         DROP_ABSENT_AFTER_MILLIS,
         Shard.Settings.DEFAULT,
-        Loading::of,
+        LoadResult::of,
         HUNCH_AFTER,
         Budgets.DEFAULT);
   }
@@ -87,7 +87,7 @@ public record Settings(
         budgets);
   }
 
-  public Settings withLoader(Function<ByteString, Loading> other) {
+  public Settings withLoader(Function<ByteString, LoadResult> other) {
     return new Settings(
         self,
         seeds,

@@ -1,9 +1,9 @@
 package dev.fermata.core.migration;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.inspect.Extraction;
+import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.HomeRequest;
@@ -63,9 +63,9 @@ final class Migration {
       return;
     }
     var extract = Extract.newBuilder().setWorkflow(id).setForMigration(true).build();
-    var extraction =
-        new Extraction<Extracted>(migrator.router, migrator.loop, extract, this::onExtracted);
-    extraction.fetch(found -> extraction.end(new Outcome.Done<>(found)));
+    var exporter =
+        new HistoryExporter<Extracted>(migrator.router, migrator.loop, extract, this::onExtracted);
+    exporter.fetch(found -> exporter.end(new Outcome.Done<>(found)));
   }
 
   private void onExtracted(Outcome<Extracted> outcome) {
@@ -97,7 +97,7 @@ final class Migration {
       migrator.loop.after(RETRY_MILLIS, this::attempt);
     } else {
       // The replay comes after all the lane's work for running workflows.
-      migrator.library.load(
+      migrator.programLoader.load(
           latest,
           program -> migrator.scheduler.slice(latest.hashCode(), () -> check(found, program)));
     }

@@ -1,13 +1,13 @@
 package dev.fermata.core.migration;
 
 import dev.fermata.core.admission.LaneScheduler;
-import dev.fermata.core.control.Refresher;
+import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
-import dev.fermata.core.program.Library;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.Outcome.Why;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -36,27 +36,27 @@ public final class Migrator {
 
   final Router router;
   final Loop loop;
-  final Library library;
+  final ProgramLoader programLoader;
   final Supervisor supervisor;
   final LaneScheduler scheduler;
   final Monitor monitor;
-  private final Refresher refresher;
+  private final ViewRefresher refresher;
   private int batches;
 
   public Migrator(
       Router router,
       Loop loop,
-      Library library,
+      ProgramLoader programLoader,
       Supervisor supervisor,
       LaneScheduler scheduler,
       Monitor monitor) {
     this.scheduler = scheduler;
     this.router = router;
     this.loop = loop;
-    this.library = library;
+    this.programLoader = programLoader;
     this.supervisor = supervisor;
     this.monitor = monitor;
-    refresher = new Refresher(router);
+    refresher = new ViewRefresher(router);
   }
 
   /** Answers with a result for each different id, in their order. */

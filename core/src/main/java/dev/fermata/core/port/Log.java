@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's handle on its group's replicated log.
  *
- * <p>Proposals and confirmations are allowed only between {@link Machine#lead} and {@link
- * Machine#follow}. Those still open at {@code follow} are never called back, and their outcome is
- * unknown. Of one term's proposals the log keeps a prefix, in order, each once, and only as entries
- * of that term.
+ * <p>Proposals and confirmations are allowed only between {@link StateMachine#lead} and {@link
+ * StateMachine#follow}. Those still open at {@code follow} are never called back, and their outcome
+ * is unknown. Of one term's proposals the log keeps a prefix, in order, each once, and only as
+ * entries of that term.
  */
 public interface Log<C, R> {
   /**

@@ -30,7 +30,7 @@ public interface Logs {
       List<String> founders,
       boolean founding,
       Parser<C> commands,
-      BiFunction<Log<C, R>, Store, Machine<C, R>> machines);
+      BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines);
 
   /** Hands over what a {@link Wire} carried. It is dropped if the group is not open. */
   void receive(String node, int group, ByteString message);

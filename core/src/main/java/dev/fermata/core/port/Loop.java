@@ -55,6 +55,6 @@ public interface Loop {
 
   /** Runs a task again and again, until the timer is cancelled. */
   default Timer every(long millis, Runnable task) {
-    return new Repeating(this, millis, task);
+    return new RepeatingTimer(this, millis, task);
   }
 }

@@ -14,7 +14,7 @@ public interface Sequencer {
   /**
    * The same, for one who has a round trip to spare, in which others may come to share a request.
    */
-  default void nextAtLeisure(Consumer<Position> then) {
+  default void nextBatched(Consumer<Position> then) {
     next(then);
   }
 }

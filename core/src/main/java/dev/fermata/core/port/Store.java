@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's state: an ordered map of bytes, which may outgrow memory. Keys compare as unsigned
  * bytes. A write is visible at once, and becomes durable later, in one atomic batch with all that
- * was written up to the end of some {@link Machine#save}. Arrays are never changed once handed
+ * was written up to the end of some {@link StateMachine#save}. Arrays are never changed once handed
  * over. A read may throw {@link DamagedStoreException}.
  */
 public interface Store {

@@ -2,15 +2,15 @@ package dev.fermata.core.program;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ProgramResponse;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Fetches a JAR, turning to the next keeper whenever one is silent or lacks a chunk. */
 final class Download {
-  private static final long FIRST_PATIENCE_MILLIS = 300;
-  private static final int MOST_DOUBLINGS = 4;
+  private static final long FIRST_TIMEOUT_MILLIS = 300;
+  private static final int MAX_DOUBLINGS = 4;
 
   private final Router router;
   private final Loop loop;
@@ -35,14 +35,14 @@ final class Download {
 
   void fetch() {
     int keeper = keepers.get((firstKeeper + failures) % keepers.size());
-    var asking =
+    var pending =
         router.ask(keeper, Jars.fetch(hash, index), response -> receive(response.getProgram()));
-    stopAsking = asking::cancel;
+    stopAsking = pending::cancel;
     patience =
         loop.after(
-            FIRST_PATIENCE_MILLIS << Math.min(failures / keepers.size(), MOST_DOUBLINGS),
+            FIRST_TIMEOUT_MILLIS << Math.min(failures / keepers.size(), MAX_DOUBLINGS),
             () -> {
-              asking.cancel();
+              pending.cancel();
               failures++;
               fetch();
             });

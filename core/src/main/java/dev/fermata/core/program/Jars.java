@@ -1,8 +1,8 @@
 package dev.fermata.core.program;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Chunk;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.Request;

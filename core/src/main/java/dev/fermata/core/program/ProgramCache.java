@@ -9,18 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The programs that a process has used most lately. All its lanes share them, so it locks. */
 public final class ProgramCache {
-  private static final int MOST_PROGRAMS = 64;
+  private static final int MAX_PROGRAMS = 64;
 
   private final SequencedMap<ByteString, Program> byLastUse = new LinkedHashMap<>(16, 0.75f, true);
 
-  private final Function<ByteString, Loading> loader;
+  private final Function<ByteString, LoadResult> loader;
 
-  public ProgramCache(Function<ByteString, Loading> loader) {
+  public ProgramCache(Function<ByteString, LoadResult> loader) {
     this.loader = loader;
   }
 
   /** Slow: keep it off the loop. */
-  public Loading open(ByteString jar) {
+  public LoadResult open(ByteString jar) {
     return loader.apply(jar);
   }
 
@@ -31,7 +31,7 @@ public final class ProgramCache {
   /** Returns the program to use, which is another lane's if that was first. */
   public synchronized Program keep(Program program) {
     var kept = byLastUse.computeIfAbsent(program.hash(), _ -> program);
-    if (byLastUse.size() > MOST_PROGRAMS) {
+    if (byLastUse.size() > MAX_PROGRAMS) {
       byLastUse.pollFirstEntry();
     }
     return kept;

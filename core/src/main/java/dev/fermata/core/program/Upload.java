@@ -2,21 +2,21 @@ package dev.fermata.core.program;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.route.Asking;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Stores a JAR on its keepers: on all of them, or on most if the others take too long. */
 public final class Upload {
-  private static final long PATIENCE_MILLIS = 5_000;
+  private static final long TIMEOUT_MILLIS = 5_000;
 
   private final Router router;
   private final ByteString hash;
   private final ByteString jar;
   private final Runnable stored;
   private final int keepers;
-  private final Map<Integer, Asking> unfinished = new LinkedHashMap<>();
+  private final Map<Integer, PendingRequest> unfinished = new LinkedHashMap<>();
   private final Loop.Timer patience;
   private boolean impatient;
 
@@ -25,14 +25,14 @@ public final class Upload {
     this.hash = hash;
     this.jar = jar;
     this.stored = stored;
-    this.patience = loop.after(PATIENCE_MILLIS, this::losePatience);
+    this.patience = loop.after(TIMEOUT_MILLIS, this::losePatience);
     Jars.keepers(hash, router.view()).forEach(group -> send(group, 0));
     this.keepers = unfinished.size();
   }
 
   public void cancel() {
     patience.cancel();
-    unfinished.values().forEach(Asking::cancel);
+    unfinished.values().forEach(PendingRequest::cancel);
   }
 
   private void send(int group, int index) {

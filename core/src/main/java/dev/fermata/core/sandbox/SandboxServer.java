@@ -1,7 +1,7 @@
 package dev.fermata.core.sandbox;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.program.Loading;
+import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.schema.journal.SavedChannels.Grounded;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
@@ -22,14 +22,14 @@ public final class SandboxServer {
   private static final int RUNAWAY_LINE_DIVISOR = 30;
 
   private final Guard guard;
-  private final Function<ByteString, Loading> loader;
+  private final Function<ByteString, LoadResult> loader;
   private final long maxCpuMillis;
 
   private ByteString jar = ByteString.EMPTY;
   private @Nullable Program program;
   private @Nullable Execution execution;
 
-  public SandboxServer(Guard guard, Function<ByteString, Loading> loader, long maxCpuMillis) {
+  public SandboxServer(Guard guard, Function<ByteString, LoadResult> loader, long maxCpuMillis) {
     this.guard = guard;
     this.loader = loader;
     this.maxCpuMillis = maxCpuMillis;
@@ -80,7 +80,7 @@ public final class SandboxServer {
   }
 
   private Optional<Program> load() {
-    return loader.apply(jar) instanceof Loading.Accepted(var accepted)
+    return loader.apply(jar) instanceof LoadResult.Accepted(var accepted)
         ? Optional.of(accepted)
         : Optional.empty();
   }

@@ -37,7 +37,7 @@ public final class Supervisor {
   private static final long STRIKE_MILLIS = 1_000;
 
   final Isolation isolation;
-  final Suspects suspects;
+  final CrashSuspects suspects;
   final Loop loop;
 
   private record Strikes(int count, long lastAt) {}
@@ -45,7 +45,7 @@ public final class Supervisor {
   /** By the name of a deployed type. */
   private final Map<String, Strikes> strikes = new HashMap<>();
 
-  public Supervisor(Isolation isolation, Suspects suspects, Loop loop) {
+  public Supervisor(Isolation isolation, CrashSuspects suspects, Loop loop) {
     this.isolation = isolation;
     this.suspects = suspects;
     this.loop = loop;

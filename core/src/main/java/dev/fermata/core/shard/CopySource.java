@@ -2,8 +2,8 @@ package dev.fermata.core.shard;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
-import dev.fermata.core.route.Asking;
-import dev.fermata.core.route.Groups;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.schema.CopiedEntries;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.CopyStep;
@@ -37,7 +37,7 @@ final class CopySource {
   private long bytes;
   private boolean busy;
   private boolean closed;
-  private @Nullable Asking sending;
+  private @Nullable PendingRequest sending;
 
   /** Calls {@code caughtUp} each time that the new shard has all that is in the store. */
   CopySource(Shard shard, int child, long copy, Runnable caughtUp) {

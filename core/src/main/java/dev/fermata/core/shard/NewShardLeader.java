@@ -1,6 +1,6 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.route.Server;
+import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.CopyProgress;

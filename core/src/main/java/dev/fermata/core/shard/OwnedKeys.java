@@ -3,7 +3,7 @@ package dev.fermata.core.shard;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Ownership;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ final class OwnedKeys {
   }
 
   void split(Ownership half) {
-    write(half.toBuilder().setSweepFrom(Sweeper.FIRST_KEY));
+    write(half.toBuilder().setSweepFrom(SplitCleaner.FIRST_KEY));
   }
 
   void sweptUpTo(ByteString next) {

@@ -1,7 +1,7 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.route.RoutingKeys;
-import dev.fermata.core.route.Server;
+import dev.fermata.core.rpc.RoutingKeys;
+import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Page;

@@ -4,21 +4,21 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.backup.Images;
-import dev.fermata.core.backup.Restoration;
-import dev.fermata.core.backup.Restorer;
-import dev.fermata.core.home.Home;
-import dev.fermata.core.home.Policy;
+import dev.fermata.core.backup.RestoreLeader;
+import dev.fermata.core.backup.RestoreProgress;
+import dev.fermata.core.home.leader.Home;
+import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Machine;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
-import dev.fermata.core.program.Shelf;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Router;
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.program.JarStore;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.CopyStep;
@@ -29,12 +29,12 @@ import dev.fermata.core.space.Space;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. While its replica leads, it also has a {@link ShardLeader}. */
-public final class Shard implements Machine<Command, Object> {
+public final class Shard implements StateMachine<Command, Object> {
   /** What an operator can choose about shards. */
-  public record Settings(Policy homes, Monitor monitor) {
-    public static final Settings DEFAULT = new Settings(Policy.DEFAULT);
+  public record Settings(HomePolicy homes, Monitor monitor) {
+    public static final Settings DEFAULT = new Settings(HomePolicy.DEFAULT);
 
-    public Settings(Policy homes) {
+    public Settings(HomePolicy homes) {
       this(homes, Monitor.NONE);
     }
 
@@ -56,11 +56,11 @@ public final class Shard implements Machine<Command, Object> {
   final Sequencer positions;
   final Settings settings;
   final ShardClock clock;
-  final Shelf shelf;
+  final JarStore jarStore;
   final ObservedStore store;
   private final CopyTarget copyTarget;
   final Images images;
-  final Restoration restoration;
+  final RestoreProgress progress;
 
   /** These three are built again when a backup or a copy has been loaded beneath them. */
   OwnedKeys owned;
@@ -93,8 +93,8 @@ public final class Shard implements Machine<Command, Object> {
     this.store = new ObservedStore(store);
     this.copyTarget = new CopyTarget(store);
     this.images = images;
-    this.shelf = new Shelf(this.store);
-    this.restoration = new Restoration(store);
+    this.jarStore = new JarStore(this.store);
+    this.progress = new RestoreProgress(store);
     load();
   }
 
@@ -121,11 +121,11 @@ public final class Shard implements Machine<Command, Object> {
       case SPACE -> space.apply(command.getSpace(), time);
       case HOME -> home.apply(command.getHome(), time);
       case PROGRAM -> {
-        shelf.apply(command.getProgram());
+        jarStore.apply(command.getProgram());
         yield NOTHING;
       }
       case RESTORE -> {
-        restoration.load(command.getRestore(), home::restored, this::restore);
+        progress.load(command.getRestore(), home::restored, this::restore);
         yield NOTHING;
       }
       case SPLIT -> split(command.getSplit());
@@ -162,7 +162,7 @@ public final class Shard implements Machine<Command, Object> {
         save(); // The sweep looks only in the store.
         owned.split(command.getSplit());
       }
-      case SWEEP -> Sweeper.apply(command.getSweep(), this);
+      case SWEEP -> SplitCleaner.apply(command.getSweep(), this);
       case KIND_NOT_SET -> {}
     }
     return NOTHING;
@@ -217,9 +217,9 @@ public final class Shard implements Machine<Command, Object> {
           lead(term);
         };
     if (router.view().getRestoring()) {
-      var restorer = new Restorer(restoration, log, router, loop, open);
-      stepDown = restorer::close;
-      router.host(Groups.ofShard(number), restorer);
+      var restoreLeader = new RestoreLeader(progress, log, router, loop, open);
+      stepDown = restoreLeader::close;
+      router.host(Groups.ofShard(number), restoreLeader);
     } else if (number >= ShardMap.of(router.view()).initial() && owned.shards() == 0) {
       stepDown = () -> {};
       router.host(Groups.ofShard(number), new NewShardLeader(this, open));

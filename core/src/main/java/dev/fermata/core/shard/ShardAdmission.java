@@ -5,7 +5,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Log;
-import dev.fermata.core.route.Server;
+import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Request;

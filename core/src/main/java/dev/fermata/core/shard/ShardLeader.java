@@ -1,10 +1,10 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
-import dev.fermata.core.home.HomeLeader;
+import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.program.ShelfLeader;
-import dev.fermata.core.route.Server;
+import dev.fermata.core.program.JarStoreLeader;
+import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
@@ -25,9 +25,9 @@ final class ShardLeader implements Server {
   private final Term term;
   private final SpaceLeader space;
   private final HomeLeader home;
-  private final ShelfLeader shelf;
+  private final JarStoreLeader shelf;
   private final BackupLeader backup;
-  private final Sweeper sweeper;
+  private final SplitCleaner cleaner;
   private final ShardAdmission admission;
   private final WriteGate gate;
   private final Loop.Timer ticker;
@@ -39,7 +39,7 @@ final class ShardLeader implements Server {
     space =
         new SpaceLeader(
             shard.space, shard.loop, shard.scheduler, shard.router, shard.positions, term);
-    shelf = new ShelfLeader(shard.shelf, term);
+    shelf = new JarStoreLeader(shard.jarStore, term);
     home =
         new HomeLeader(
             shard.number,
@@ -53,8 +53,9 @@ final class ShardLeader implements Server {
             shard.settings.monitor(),
             shard.positions);
     backup =
-        new BackupLeader(shard.number, shard.images, new Sitter(shard, term, space), shard.loop);
-    sweeper = new Sweeper(shard, term);
+        new BackupLeader(
+            shard.number, shard.images, new BackupHost(shard, term, space), shard.loop);
+    cleaner = new SplitCleaner(shard, term);
     admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
     gate = new WriteGate(shard, term, admission);
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
@@ -64,7 +65,7 @@ final class ShardLeader implements Server {
   void open() {
     gate.open();
     home.open();
-    sweeper.resume();
+    cleaner.resume();
   }
 
   @Override
@@ -106,7 +107,7 @@ final class ShardLeader implements Server {
     home.close();
     space.close();
     backup.close();
-    sweeper.close();
+    cleaner.close();
   }
 
   private Census census() {

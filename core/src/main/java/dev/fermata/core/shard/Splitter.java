@@ -2,12 +2,12 @@ package dev.fermata.core.shard;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
-import dev.fermata.core.control.Asks;
+import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.route.Asking;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Server;
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Server;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Ownership;
@@ -71,7 +71,7 @@ final class Splitter implements Server {
   private List<Waiting> waiting = new ArrayList<>();
   private @Nullable ShardLeader leader;
   private @Nullable CopySource copy;
-  private @Nullable Asking asking;
+  private @Nullable PendingRequest pending;
   private Loop.Timer pauseLimit = () -> {};
   private ShardMap target = new ShardMap(1, 1);
   private int openPrepares;
@@ -103,8 +103,8 @@ final class Splitter implements Server {
     pauseLimit.cancel();
     closeLeader();
     closeCopy();
-    if (asking != null) {
-      asking.cancel();
+    if (pending != null) {
+      pending.cancel();
     }
   }
 
@@ -260,13 +260,13 @@ final class Splitter implements Server {
     var step =
         CopyStep.newBuilder().setActivate(ownership(child())).setShardTime(shard.clock.applied());
     var request = Request.newBuilder().setCopy(step).build();
-    asking = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
+    pending = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
   }
 
   /** The answer brings the view in which the new shard serves. */
   private void report() {
     var request = ControlRequest.newBuilder().setServingShards(target.count());
-    asking = Asks.control(shard.router, request, _ -> phase = Phase.SERVING);
+    pending = ControlRequests.control(shard.router, request, _ -> phase = Phase.SERVING);
   }
 
   private void propose(SplitCommand command, Runnable applied) {

@@ -1,9 +1,9 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.home.Office;
+import dev.fermata.core.home.leader.HomeLog;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.program.ShelfLeader;
+import dev.fermata.core.program.JarStoreLeader;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One leader's use of the shard's log: it stamps each command with shard time. */
-final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
+final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private static final long LEISURE_MILLIS = 8;
 
@@ -68,7 +68,7 @@ final class Term implements Office, SpaceLeader.Host, ShelfLeader.Host {
   }
 
   @Override
-  public void proposeAtLeisure(HomeCommand command, Consumer<HomeResponse> applied) {
+  public void proposeBatched(HomeCommand command, Consumer<HomeResponse> applied) {
     var whole = Command.newBuilder().setHome(command);
     unhurried.add(new Proposal(whole, result -> applied.accept((HomeResponse) result)));
     if (!leisureEndsSoon) {

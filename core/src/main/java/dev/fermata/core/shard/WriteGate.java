@@ -1,6 +1,6 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.route.Server;
+import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;

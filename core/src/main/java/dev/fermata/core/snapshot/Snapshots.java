@@ -6,8 +6,8 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Position;
@@ -30,11 +30,11 @@ public final class Snapshots {
    */
   public record Reading(Position position, List<List<Row>> results, @Nullable String next) {}
 
-  public static final int MOST_ROWS = 10_000;
+  public static final int MAX_ROWS = 10_000;
   private static final long READ_TIMEOUT_MILLIS = 10_000;
 
   /** A read that gives up stays in the sequencer's queue, so that queue needs a bound here. */
-  private static final int MOST_READS_AWAITING_POSITIONS = 20_000;
+  private static final int MAX_READS_AWAITING_POSITIONS = 20_000;
 
   private final Router router;
   private final Loop loop;
@@ -55,8 +55,12 @@ public final class Snapshots {
   public void check(List<Claim> claims, BiConsumer<Position, List<Claim>> stale) {
     sequencer.next(
         position ->
-            new Checking(
-                    new Shards(router, loop), position, claims, stale, () -> check(claims, stale))
+            new ClaimCheck(
+                    new ShardRequests(router, loop),
+                    position,
+                    claims,
+                    stale,
+                    () -> check(claims, stale))
                 .start());
   }
 
@@ -66,7 +70,7 @@ public final class Snapshots {
    */
   public void verify(List<Claim> claims, Consumer<List<Claim>> stale) {
     Runnable atPosition = () -> check(claims, (_, found) -> stale.accept(found));
-    var shards = new Shards(router, loop);
+    var shards = new ShardRequests(router, loop);
     if (claims.stream().map(claim -> shards.of(claim.getPattern())).distinct().count() != 1) {
       atPosition.run();
       return;
@@ -89,11 +93,11 @@ public final class Snapshots {
   public void read(
       List<Query> queries, int limit, @Nullable String after, Consumer<Outcome<Reading>> then) {
     var cursor = after == null ? null : Cursors.parse(after, queries);
-    if (limit < 1 || limit > MOST_ROWS) {
-      refuse("The limit must be from 1 to " + MOST_ROWS + ", but is " + limit + ".", then);
+    if (limit < 1 || limit > MAX_ROWS) {
+      refuse("The limit must be from 1 to " + MAX_ROWS + ", but is " + limit + ".", then);
     } else if (after != null && cursor == null) {
       refuse(Cursors.NOT_OURS, then);
-    } else if (readsAwaitingPositions >= MOST_READS_AWAITING_POSITIONS) {
+    } else if (readsAwaitingPositions >= MAX_READS_AWAITING_POSITIONS) {
       scheduler.countRefusal(Priority.READ, Cause.NO_POSITION);
       loop.soon(() -> then.accept(overloaded()));
     } else {
@@ -104,8 +108,8 @@ public final class Snapshots {
           READ_TIMEOUT_MILLIS,
           queries.stream().mapToInt(Query::getSerializedSize).sum(),
           permit ->
-              new Paging(
-                      new Shards(router, loop),
+              new PageRead(
+                      new ShardRequests(router, loop),
                       loop,
                       this::nextForRead,
                       memory,

@@ -5,10 +5,10 @@ import dev.fermata.core.schema.Claim;
 /** The counts from {@code min} to {@code max}: those that a claim allows, or that may come true. */
 public record Bounds(long min, long max) {
   /** The most copies in one channel. Sums of counts and held deltas then cannot wrap. */
-  public static final long MOST = 1L << 62;
+  public static final long MAX = 1L << 62;
 
   public static Bounds of(Claim claim) {
-    long max = claim.hasMax() ? Math.min(claim.getMax(), MOST) : MOST;
+    long max = claim.hasMax() ? Math.min(claim.getMax(), MAX) : MAX;
     return new Bounds(Math.max(claim.getMin(), 0), max);
   }
 
@@ -21,7 +21,7 @@ public record Bounds(long min, long max) {
   }
 
   public boolean hasCeiling() {
-    return max < MOST;
+    return max < MAX;
   }
 
   Bounds and(Bounds other) {

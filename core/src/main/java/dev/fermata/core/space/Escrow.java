@@ -15,17 +15,17 @@ import java.util.function.Consumer;
  * The holds on one channel, and the grant rule: a stake is granted if its claims, and those of
  * every stake granted before, stay true whichever of the <i>other</i> holds commit.
  *
- * <p>There is a {@link Tally} for each pattern that is claimed and each tuple that is changed, so a
- * grant costs the same however many holds there are. Only the first claim of a pattern with
- * conditions looks at them all.
+ * <p>There is a {@link PatternSums} for each pattern that is claimed and each tuple that is
+ * changed, so a grant costs the same however many holds there are. Only the first claim of a
+ * pattern with conditions looks at them all.
  */
 public final class Escrow {
   private final ChannelId channel;
   private final Channels channels;
-  private final PatternMap<Tally> tallies = new PatternMap<>();
+  private final PatternMap<PatternSums> tallies = new PatternMap<>();
 
   /** By the number of their hold, which is the order of their grants. */
-  private final NavigableMap<Long, Stake> stakes = new TreeMap<>();
+  private final NavigableMap<Long, ChannelPart> channelParts = new TreeMap<>();
 
   private long gains;
   private long netLoss;
@@ -37,8 +37,8 @@ public final class Escrow {
     this.channels = channels;
   }
 
-  public NavigableMap<Long, Stake> stakes() {
-    return stakes;
+  public NavigableMap<Long, ChannelPart> channelParts() {
+    return channelParts;
   }
 
   public boolean isChanging() {
@@ -50,22 +50,22 @@ public final class Escrow {
     return isChanging() && (!Patterns.isExact(pattern) || tallies.get(pattern) != null);
   }
 
-  public Tally tally(Pattern pattern) {
-    var tally = tallies.get(pattern);
-    return tally != null ? tally : newTally(pattern);
+  public PatternSums sums(Pattern pattern) {
+    var sums = tallies.get(pattern);
+    return sums != null ? sums : newTally(pattern);
   }
 
-  public Verdict judge(Stake stake) {
+  public Verdict judge(ChannelPart channelPart) {
     var verdict = Verdict.GRANTED;
-    for (var claim : stake.claims().entrySet()) {
-      var possible = tally(claim.getKey()).possible(channels);
+    for (var claim : channelPart.claims().entrySet()) {
+      var possible = sums(claim.getKey()).possible(channels);
       if (claim.getValue().includesNone(possible)) {
         return Verdict.STALE;
       }
       verdict = claim.getValue().includesAll(possible) ? verdict : Verdict.BUSY;
     }
-    verdict = worse(verdict, judgeRoom(stake));
-    return verdict != Verdict.GRANTED || isTolerated(stake) ? verdict : Verdict.BUSY;
+    verdict = worse(verdict, judgeRoom(channelPart));
+    return verdict != Verdict.GRANTED || isTolerated(channelPart) ? verdict : Verdict.BUSY;
   }
 
   /** Of two verdicts on pieces of a part, the one that stands for the whole. */
@@ -79,24 +79,24 @@ public final class Escrow {
     return a == Verdict.GRANTED ? b : a;
   }
 
-  void add(long number, Stake stake) {
-    forEachPattern(stake, this::retain);
-    stakes.put(number, stake);
-    count(stake, tallies.nets(stake), 1);
+  void add(long number, ChannelPart channelPart) {
+    forEachPattern(channelPart, this::retain);
+    channelParts.put(number, channelPart);
+    count(channelPart, tallies.nets(channelPart), 1);
   }
 
-  void remove(long number, Stake stake, boolean committed) {
-    stakes.remove(number);
-    var nets = tallies.nets(stake);
-    count(stake, nets, -1);
+  void remove(long number, ChannelPart channelPart, boolean committed) {
+    channelParts.remove(number);
+    var nets = tallies.nets(channelPart);
+    count(channelPart, nets, -1);
     if (committed) {
-      nets.forEach(Tally::committed);
+      nets.forEach(PatternSums::committed);
     }
-    forEachPattern(stake, this::release);
+    forEachPattern(channelPart, this::release);
   }
 
-  private boolean isTolerated(Stake stake) {
-    for (var net : tallies.nets(stake).entrySet()) {
+  private boolean isTolerated(ChannelPart channelPart) {
+    for (var net : tallies.nets(channelPart).entrySet()) {
       if (!net.getKey().tolerates(net.getValue(), channels)) {
         return false;
       }
@@ -105,18 +105,18 @@ public final class Escrow {
   }
 
   /** Whether there is room for what the stake puts. */
-  private Verdict judgeRoom(Stake stake) {
-    if (!stake.puts()) {
+  private Verdict judgeRoom(ChannelPart channelPart) {
+    if (!channelPart.puts()) {
       return Verdict.GRANTED;
     }
     long total = channels.total(channel);
-    if (stake.gains() <= Limits.MOST_COPIES - total - gains) {
+    if (channelPart.gains() <= Limits.MAX_COPIES - total - gains) {
       return Verdict.GRANTED; // No tuple need be looked up to know that.
     }
-    var verdict = room(new Bounds(total, total + gains), stake.gains(), Bounds.MOST);
-    for (var change : stake.changes()) {
-      var possible = tally(Patterns.exactly(channel, change.tuple())).possible(channels);
-      verdict = worse(verdict, room(possible, change.amount(), Limits.MOST_COPIES));
+    var verdict = room(new Bounds(total, total + gains), channelPart.gains(), Bounds.MAX);
+    for (var change : channelPart.changes()) {
+      var possible = sums(Patterns.exactly(channel, change.tuple())).possible(channels);
+      verdict = worse(verdict, room(possible, change.amount(), Limits.MAX_COPIES));
     }
     return verdict;
   }
@@ -128,35 +128,35 @@ public final class Escrow {
     return possible.min() <= most - more ? Verdict.BUSY : Verdict.OVERFLOW;
   }
 
-  private void count(Stake stake, Map<Tally, Long> nets, int sign) {
-    nets.forEach((tally, net) -> tally.move(net, sign));
-    for (var claim : stake.claims().entrySet()) {
-      var tally = tally(claim.getKey());
-      tally.claim(claim.getValue(), nets.getOrDefault(tally, 0L), sign);
+  private void count(ChannelPart channelPart, Map<PatternSums, Long> nets, int sign) {
+    nets.forEach((sums, net) -> sums.move(net, sign));
+    for (var claim : channelPart.claims().entrySet()) {
+      var sums = sums(claim.getKey());
+      sums.claim(claim.getValue(), nets.getOrDefault(sums, 0L), sign);
     }
-    long net = stake.net(_ -> true);
+    long net = channelPart.net(_ -> true);
     netLoss += sign * Math.min(net, 0);
     netGain += sign * Math.max(net, 0);
-    gains += sign * stake.gains();
-    changers += stake.changes().isEmpty() ? 0 : sign;
+    gains += sign * channelPart.gains();
+    changers += channelPart.changes().isEmpty() ? 0 : sign;
   }
 
-  private Tally newTally(Pattern pattern) {
-    var tally = new Tally(pattern);
+  private PatternSums newTally(Pattern pattern) {
+    var sums = new PatternSums(pattern);
     // An exact tuple that some hold changes has a tally already, so a new one starts at nothing.
     if (Patterns.isWildcard(pattern)) {
-      tally.move(netLoss, 1);
-      tally.move(netGain, 1);
+      sums.move(netLoss, 1);
+      sums.move(netGain, 1);
     } else if (!Patterns.isExact(pattern) && isChanging()) {
-      var selector = Stake.selector(pattern);
-      stakes.values().forEach(stake -> tally.move(stake.net(selector), 1));
+      var selector = ChannelPart.selector(pattern);
+      channelParts.values().forEach(channelPart -> sums.move(channelPart.net(selector), 1));
     }
-    return tally;
+    return sums;
   }
 
-  private void forEachPattern(Stake stake, Consumer<Pattern> action) {
-    stake.claims().keySet().forEach(action);
-    for (var change : stake.changes()) {
+  private void forEachPattern(ChannelPart channelPart, Consumer<Pattern> action) {
+    channelPart.claims().keySet().forEach(action);
+    for (var change : channelPart.changes()) {
       if (change.amount() > 0) { // A take is among the claims.
         action.accept(Patterns.exactly(channel, change.tuple()));
       }
@@ -164,13 +164,13 @@ public final class Escrow {
   }
 
   private void retain(Pattern pattern) {
-    var tally = tally(pattern);
-    tally.retain();
-    tallies.put(pattern, tally);
+    var sums = sums(pattern);
+    sums.retain();
+    tallies.put(pattern, sums);
   }
 
   private void release(Pattern pattern) {
-    if (tally(pattern).release()) {
+    if (sums(pattern).release()) {
       tallies.remove(pattern);
     }
   }

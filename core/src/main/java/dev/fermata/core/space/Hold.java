@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param number rises with each grant on this replica, and means nothing on another
  */
-public record Hold(long number, Prepare prepare, List<Stake> stakes) {
+public record Hold(long number, Prepare prepare, List<ChannelPart> channelParts) {
   public AttemptId attempt() {
     return prepare.getAttempt();
   }

@@ -38,7 +38,7 @@ public final class Holds {
         Tables.HOLDS.end(),
         (_, record) -> {
           var prepare = Stored.parse(Prepare.parser(), record);
-          add(prepare, Stake.of(prepare.getPart()));
+          add(prepare, ChannelPart.of(prepare.getPart()));
           return true;
         });
     lastSaved = lastNumber;
@@ -74,42 +74,42 @@ public final class Holds {
     return escrow != null ? escrow : new Escrow(channel, channels);
   }
 
-  public Verdict judge(List<Stake> stakes) {
+  public Verdict judge(List<ChannelPart> channelParts) {
     var verdict = Verdict.GRANTED;
-    for (var stake : stakes) {
-      verdict = Escrow.worse(verdict, on(stake.channel()).judge(stake));
+    for (var channelPart : channelParts) {
+      verdict = Escrow.worse(verdict, on(channelPart.channel()).judge(channelPart));
     }
     return verdict;
   }
 
   /** The counts of a pattern that may come true, depending on which holds commit. */
   public Bounds possible(Pattern pattern) {
-    return on(pattern.getChannel()).tally(pattern).possible(channels);
+    return on(pattern.getChannel()).sums(pattern).possible(channels);
   }
 
   /** The number of the youngest hold up to the mark that changes what a query matches, or 0. */
   public long youngestOverlapping(Query query, long mark) {
     var pattern = query.getPattern();
-    var selector = Stake.selector(pattern);
-    Predicate<Stake> overlaps =
-        stake ->
-            stake.channel().getName().equals(pattern.getChannel().getName())
-                && stake.changes().stream().anyMatch(selector);
+    var selector = ChannelPart.selector(pattern);
+    Predicate<ChannelPart> overlaps =
+        channelPart ->
+            channelPart.channel().getName().equals(pattern.getChannel().getName())
+                && channelPart.changes().stream().anyMatch(selector);
     if (query.getEveryKey()) {
-      return youngest(byNumber, mark, hold -> hold.stakes().stream().anyMatch(overlaps));
+      return youngest(byNumber, mark, hold -> hold.channelParts().stream().anyMatch(overlaps));
     }
     var escrow = on(pattern.getChannel());
-    return escrow.mayChange(pattern) ? youngest(escrow.stakes(), mark, overlaps) : 0;
+    return escrow.mayChange(pattern) ? youngest(escrow.channelParts(), mark, overlaps) : 0;
   }
 
-  void add(Prepare prepare, List<Stake> stakes) {
-    var hold = new Hold(++lastNumber, prepare, stakes);
+  void add(Prepare prepare, List<ChannelPart> channelParts) {
+    var hold = new Hold(++lastNumber, prepare, channelParts);
     byAttempt.put(hold.attempt(), hold);
     byNumber.put(hold.number(), hold);
-    for (var stake : stakes) {
+    for (var channelPart : channelParts) {
       escrows
-          .computeIfAbsent(stake.channel(), channel -> new Escrow(channel, channels))
-          .add(hold.number(), stake);
+          .computeIfAbsent(channelPart.channel(), channel -> new Escrow(channel, channels))
+          .add(hold.number(), channelPart);
     }
   }
 
@@ -120,14 +120,16 @@ public final class Holds {
     if (hold.number() <= lastSaved) {
       store.delete(keyOf(hold));
     }
-    for (var stake : hold.stakes()) {
-      var escrow = on(stake.channel());
-      escrow.remove(hold.number(), stake, committed);
-      if (escrow.stakes().isEmpty()) {
-        escrows.remove(stake.channel());
+    for (var channelPart : hold.channelParts()) {
+      var escrow = on(channelPart.channel());
+      escrow.remove(hold.number(), channelPart, committed);
+      if (escrow.channelParts().isEmpty()) {
+        escrows.remove(channelPart.channel());
       }
       if (committed) {
-        stake.changes().forEach(it -> channels.change(stake.channel(), it.tuple(), it.amount()));
+        channelPart
+            .changes()
+            .forEach(it -> channels.change(channelPart.channel(), it.tuple(), it.amount()));
       }
     }
   }

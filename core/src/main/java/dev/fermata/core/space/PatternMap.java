@@ -52,7 +52,7 @@ public final class PatternMap<V> {
     others
         .computeIfAbsent(fields(pattern), _ -> new HashMap<>())
         .computeIfAbsent(values(pattern), _ -> new LinkedHashMap<>(2))
-        .put(pattern, new Filed<>(Stake.selector(pattern), value));
+        .put(pattern, new Filed<>(ChannelPart.selector(pattern), value));
   }
 
   public void remove(Pattern pattern) {
@@ -72,9 +72,9 @@ public final class PatternMap<V> {
   }
 
   /** For each pattern that matches a tuple of the stake, how the stake changes its count. */
-  public Map<V, Long> nets(Stake stake) {
+  public Map<V, Long> nets(ChannelPart channelPart) {
     var nets = new LinkedHashMap<V, Long>(4);
-    for (var change : stake.changes()) {
+    for (var change : channelPart.changes()) {
       forEachMatching(change, value -> nets.merge(value, change.amount(), Long::sum));
     }
     return nets;

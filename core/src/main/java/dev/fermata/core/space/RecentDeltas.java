@@ -37,10 +37,10 @@ public final class RecentDeltas {
   public static final long KEEP_MILLIS = 45_000;
 
   private static final long SEGMENT_MILLIS = 125;
-  private static final int MOST_SEGMENT_BYTES = 1 << 20;
+  private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
   /** Seconds of a busy shard. Readers that are late would otherwise make each other later. */
-  private static final int MOST_REREAD_BYTES = 8 << 20;
+  private static final int MAX_REREAD_BYTES = 8 << 20;
 
   /**
    * A commit, and the highest position that had been applied with it. Commits arrive out of order,
@@ -180,7 +180,7 @@ public final class RecentDeltas {
     append(AppliedCommit.newBuilder().setPosition(position).addAllDeltas(deltas).build());
     openTime = time;
     openChanged = true;
-    if (openBytes > MOST_SEGMENT_BYTES) {
+    if (openBytes > MAX_SEGMENT_BYTES) {
       close();
     }
   }
@@ -250,7 +250,7 @@ public final class RecentDeltas {
     var index = new SegmentIndex(Stored.parse(DeltaSegment.parser(), record).getCommitsList());
     reread.put(segment, new Reread(index, record.length));
     rereadBytes += record.length;
-    while (rereadBytes > MOST_REREAD_BYTES) {
+    while (rereadBytes > MAX_REREAD_BYTES) {
       forget(reread.firstEntry().getKey());
     }
     if (segment.hashes == null) {

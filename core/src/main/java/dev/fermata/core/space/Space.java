@@ -32,7 +32,7 @@ public final class Space {
   public final Channels channels;
   public final Holds holds;
   public final RecentDeltas recent;
-  private final Settled settled;
+  private final SettledSet settled;
   private Observer observer = NOBODY;
 
   /** Picks up from what the store held at the end of a {@link #save}. */
@@ -44,7 +44,7 @@ public final class Space {
     this.channels = new Channels(store, cachedChannels);
     this.holds = new Holds(store, channels);
     this.recent = new RecentDeltas(store);
-    this.settled = new Settled(store);
+    this.settled = new SettledSet(store);
   }
 
   /** Applies a command of the log. Only a prepare's verdict means anything. */
@@ -102,10 +102,10 @@ public final class Space {
     if (standing != null) {
       return standing;
     }
-    var stakes = Stake.of(prepare.getPart());
-    var verdict = holds.judge(stakes);
+    var channelParts = ChannelPart.of(prepare.getPart());
+    var verdict = holds.judge(channelParts);
     if (verdict == Verdict.GRANTED) {
-      holds.add(prepare, stakes);
+      holds.add(prepare, channelParts);
       observer.granted();
     }
     return verdict;

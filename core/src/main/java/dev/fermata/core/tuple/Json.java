@@ -82,7 +82,7 @@ public sealed interface Json {
         var _ = bytes.nextByte();
       }
       inString ^= b == '"';
-      if ((digits > 0 && (b == '.' || b == 'e')) || digits > JsonWriter.MOST_ZEROS) {
+      if ((digits > 0 && (b == '.' || b == 'e')) || digits > JsonWriter.MAX_ZEROS) {
         return canonical(text);
       }
       digits = !inString && b >= '0' && b <= '9' ? digits + 1 : 0;

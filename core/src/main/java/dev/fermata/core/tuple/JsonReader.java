@@ -20,7 +20,7 @@ final class JsonReader {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
-                  .maxNestingDepth(Limits.MOST_DEPTH)
+                  .maxNestingDepth(Limits.MAX_DEPTH)
                   .maxNameLength(Integer.MAX_VALUE)
                   .build())
           .build();

@@ -13,10 +13,10 @@ import java.util.Arrays;
  */
 public final class JsonWriter {
   /** Beyond this many padding zeros, a number is written with an exponent. */
-  static final int MOST_ZEROS = 20;
+  static final int MAX_ZEROS = 20;
 
   /** Far more than anything may have. A value that repeats one long string could reach any size. */
-  private static final int MOST_BYTES = 16 << 20;
+  private static final int MAX_BYTES = 16 << 20;
 
   private static final int DIGITS_IN_A_LONG = 18;
 
@@ -35,7 +35,7 @@ public final class JsonWriter {
 
   /** Refuses JSON of this size. */
   public static void checkSize(long bytes) {
-    if (bytes > MOST_BYTES) {
+    if (bytes > MAX_BYTES) {
       throw new Json.Malformed("This value is too large for JSON. Send a reference instead.");
     }
   }
@@ -110,7 +110,7 @@ public final class JsonWriter {
     int scale = number.scale();
     if (scale <= 0 && number.precision() - scale <= DIGITS_IN_A_LONG) {
       number(any.setScale(0).longValue());
-    } else if (scale >= -MOST_ZEROS && scale - number.precision() <= MOST_ZEROS) {
+    } else if (scale >= -MAX_ZEROS && scale - number.precision() <= MAX_ZEROS) {
       word(number.toPlainString());
     } else {
       word(number.unscaledValue() + "e" + -scale);
@@ -122,7 +122,7 @@ public final class JsonWriter {
     Limits.checkNumber(number);
     Limits.checkNumber(number.stripTrailingZeros());
     int scale = number.scale();
-    boolean plain = scale >= 0 && scale - number.precision() <= MOST_ZEROS;
+    boolean plain = scale >= 0 && scale - number.precision() <= MAX_ZEROS;
     word(plain ? number.toPlainString() : number.unscaledValue() + "e" + -scale);
   }
 
@@ -168,8 +168,8 @@ public final class JsonWriter {
   }
 
   private void begin(char bracket) {
-    if (++depth > Limits.MOST_DEPTH) {
-      throw new Json.Malformed("JSON may be nested " + Limits.MOST_DEPTH + " deep at most.");
+    if (++depth > Limits.MAX_DEPTH) {
+      throw new Json.Malformed("JSON may be nested " + Limits.MAX_DEPTH + " deep at most.");
     }
     separate();
     add(bracket);
@@ -208,7 +208,7 @@ public final class JsonWriter {
   private void makeRoom(int more) {
     if (more > out.length - size) {
       checkSize((long) size + more);
-      out = Arrays.copyOf(out, Math.clamp(2L * out.length, size + more, MOST_BYTES));
+      out = Arrays.copyOf(out, Math.clamp(2L * out.length, size + more, MAX_BYTES));
     }
   }
 }

@@ -12,18 +12,18 @@ import java.math.BigDecimal;
  */
 public final class Limits {
   /** The most copies of one tuple: up to here, every JSON reader counts exactly. */
-  public static final long MOST_COPIES = 1L << 53;
+  public static final long MAX_COPIES = 1L << 53;
 
-  public static final int MOST_TUPLE_BYTES = 1 << 20;
+  public static final int MAX_TUPLE_BYTES = 1 << 20;
 
   /** Of all the answers that one workflow keeps. Its home enforces this as each one arrives. */
   public static final int MAX_ANSWER_BYTES = 8 << 20;
 
-  public static final int MOST_NAME_BYTES = 256;
-  public static final int MOST_KEY_BYTES = 1_024;
-  public static final int MOST_DEPTH = 100;
-  public static final int MOST_DIGITS = 400;
-  public static final int MOST_EXPONENT = 9_999;
+  public static final int MAX_NAME_BYTES = 256;
+  public static final int MAX_KEY_BYTES = 1_024;
+  public static final int MAX_DEPTH = 100;
+  public static final int MAX_DIGITS = 400;
+  public static final int MAX_EXPONENT = 9_999;
 
   private Limits() {}
 
@@ -32,8 +32,8 @@ public final class Limits {
     if (name.isEmpty()) {
       throw new IllegalArgumentException("A channel needs a name.");
     }
-    checkLength("channel's name", wholeCharacters(name).getBytes(UTF_8).length, MOST_NAME_BYTES);
-    checkLength("channel's key", wholeCharacters(key).getBytes(UTF_8).length, MOST_KEY_BYTES);
+    checkLength("channel's name", wholeCharacters(name).getBytes(UTF_8).length, MAX_NAME_BYTES);
+    checkLength("channel's key", wholeCharacters(key).getBytes(UTF_8).length, MAX_KEY_BYTES);
     return ChannelId.newBuilder().setName(name).setKey(key).build();
   }
 
@@ -47,27 +47,27 @@ public final class Limits {
     if (tuple.byteAt(0) != '{') {
       throw new IllegalArgumentException("A tuple must be a JSON object.");
     }
-    checkLength("tuple", tuple.size(), MOST_TUPLE_BYTES);
+    checkLength("tuple", tuple.size(), MAX_TUPLE_BYTES);
     return tuple;
   }
 
   /** A number of copies to put or take. */
   public static long copies(long count) {
-    if (count < 1 || count > MOST_COPIES) {
+    if (count < 1 || count > MAX_COPIES) {
       throw new IllegalArgumentException("A count must be from 1 to 2^53, but is " + count + ".");
     }
     return count;
   }
 
   static boolean admits(BigDecimal number) {
-    return number.precision() <= MOST_DIGITS && Math.abs((long) number.scale()) <= MOST_EXPONENT;
+    return number.precision() <= MAX_DIGITS && Math.abs((long) number.scale()) <= MAX_EXPONENT;
   }
 
   static void checkNumber(BigDecimal number) {
     if (!admits(number)) {
       throw new Json.Malformed(
           "A number may have %d digits and an exponent of %d at most. Send it as a string."
-              .formatted(MOST_DIGITS, MOST_EXPONENT));
+              .formatted(MAX_DIGITS, MAX_EXPONENT));
     }
   }
 

@@ -34,7 +34,7 @@ final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
   private static final Logger PROGRAM_LOG = LoggerFactory.getLogger("dev.fermata.Workflow");
   private static final long STALE_LOAD_MILLIS = 50;
-  private static final int MOST_APPEND_BYTES = 12 << 20;
+  private static final int MAX_APPEND_BYTES = 12 << 20;
 
   final String id;
   final Inbox inbox = new Inbox();
@@ -45,10 +45,10 @@ final class Run {
   boolean parkNow;
 
   private final Worker worker;
-  private final Contest contest;
-  private final Looks looks;
+  private final ConflictRetry conflictRetry;
+  private final SpaceReads spaceReads;
 
-  private Draft draft = new Draft();
+  private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
   private String trace = "";
   private long revision;
@@ -70,15 +70,15 @@ final class Run {
     this.id = id;
     this.worker = worker;
     this.supervision = worker.supervisor.supervise(id);
-    this.contest = new Contest(id, worker.router);
-    this.looks = new Looks(worker.router, worker.hunches);
+    this.conflictRetry = new ConflictRetry(id, worker.router);
+    this.spaceReads = new SpaceReads(worker.router, worker.speculativeReads);
   }
 
   void stop() {
     stopped = true;
     permit.release();
-    contest.leave();
-    looks.stop();
+    conflictRetry.leave();
+    spaceReads.stop();
     drop();
   }
 
@@ -108,7 +108,7 @@ final class Run {
     if (committing && wake.getRevision() == revision + 1 && wake.hasConflict()) {
       committing = false;
       revision++;
-      contest.met(wake.getConflict());
+      conflictRetry.met(wake.getConflict());
     }
     if (execution == null && revision == 0 && wake.hasStart()) {
       revision = wake.getRevision();
@@ -126,7 +126,7 @@ final class Run {
   private void feed(ExecutionHandle execution) {
     parked &= !inbox.takeWoken();
     for (var answer : inbox.takeAnswers()) {
-      draft.saw(answer);
+      pendingAppend.saw(answer);
       execution.answer(answer);
     }
     if (inbox.takeLookAgain()) {
@@ -169,9 +169,9 @@ final class Run {
   }
 
   private void look(ExecutionHandle execution, Find find) {
-    var hunch = looks.guess(find);
+    var hunch = spaceReads.guess(find);
     if (hunch == null) {
-      looks.ask(find, then(execution::found));
+      spaceReads.ask(find, then(execution::found));
     } else {
       execution.found(hunch);
       proceed(execution);
@@ -179,7 +179,7 @@ final class Run {
   }
 
   private void await(ExecutionHandle execution, List<Claim> blockedOn) {
-    contest.leave();
+    conflictRetry.leave();
     if (!blockedOn.isEmpty()) {
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = doubtful && blocked.getClaimsCount() > 0;
@@ -209,8 +209,8 @@ final class Run {
       check(execution, position -> end(execution, Endings.at(position, returned.ending())));
       return;
     }
-    var parts = contest.parts(execution.claims(), returned.deltas());
-    var conflict = contest.takeConflict();
+    var parts = conflictRetry.parts(execution.claims(), returned.deltas());
+    var conflict = conflictRetry.takeConflict();
     var verdict = conflict == null ? Verdict.GRANTED : conflict.getVerdict();
     var contested =
         parts.stream()
@@ -220,12 +220,12 @@ final class Run {
       end(execution, Endings.OVERFLOW);
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       permit.release();
-      contest.queue(contested.get(), then(stale -> takeTurn(execution, stale)));
-    } else if (conflict == null && worker.hunches.distrusts(execution.claims())) {
+      conflictRetry.queue(contested.get(), then(stale -> takeTurn(execution, stale)));
+    } else if (conflict == null && worker.speculativeReads.distrusts(execution.claims())) {
       // A check costs a fraction of an attempt that fails.
-      verify(execution, () -> worker.hunches.trust(execution.claims()));
+      verify(execution, () -> worker.speculativeReads.trust(execution.claims()));
     } else {
-      var contender = contest.attempt(parts, worker.loop.wallMillis());
+      var contender = conflictRetry.attempt(parts, worker.loop.wallMillis());
       end(
           execution,
           returned.ending(),
@@ -261,7 +261,7 @@ final class Run {
 
   /** Sets the workflow aside until a person acts. The append need have no progress. */
   private void pause(Append.Builder append, String reason, String detail) {
-    contest.leave();
+    conflictRetry.leave();
     append(append.setPaused(Paused.newBuilder().setReason(reason).setDetail(detail)));
   }
 
@@ -270,14 +270,14 @@ final class Run {
   }
 
   private void end(ExecutionHandle execution, Ending ending, Append.Builder attempt) {
-    contest.leave();
+    conflictRetry.leave();
     supervision.ended();
     append(attempt.setProgress(execution.drain()).setEnding(ending));
   }
 
   private void checkAndAppend(ExecutionHandle execution, boolean always, Append.Builder how) {
     Runnable append = () -> append(how.setProgress(execution.drain()));
-    if (always || execution.needsCheck() || looks.restOnHunch()) {
+    if (always || execution.needsCheck() || spaceReads.restOnHunch()) {
       verify(execution, append);
     } else {
       append.run();
@@ -301,7 +301,7 @@ final class Run {
   private void judge(ExecutionHandle execution, List<Claim> stale, Runnable ifTrue) {
     doubtful = false;
     if (stale.isEmpty()) {
-      looks.confirmed();
+      spaceReads.confirmed();
       execution.checked();
       ifTrue.run();
     } else {
@@ -312,10 +312,10 @@ final class Run {
   /** A hunch that was wrong is no conflict: the workflow never saw what it is giving up. */
   private void rewind(ExecutionHandle from, List<Claim> stale) {
     long event = from.firstEventBehind(stale);
-    if (!looks.refuted(stale)) {
-      draft.rewound();
+    if (!spaceReads.refuted(stale)) {
+      pendingAppend.rewound();
     }
-    contest.takeConflict();
+    conflictRetry.takeConflict();
     execution = from.rewind(event);
     if (execution == null) {
       load(Load.newBuilder().setUntil(event));
@@ -324,12 +324,12 @@ final class Run {
 
   private void append(Append.Builder builder) {
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
-    var append = draft.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
-    if (append.getSerializedSize() > MOST_APPEND_BYTES) {
+    var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
+    if (append.getSerializedSize() > MAX_APPEND_BYTES) {
       giveUp(Endings.TOO_LARGE);
       return;
     }
-    draft = new Draft();
+    pendingAppend = new PendingAppend();
     parkNow = false;
     worker.appending(this);
     worker.caller.appendAndSend(append, trace, then(appended -> onAppended(append, appended)));
@@ -404,10 +404,10 @@ final class Run {
     }
     revision = loaded.getRevision();
     committing = false;
-    draft.sawInstead(loaded.getUnseenList());
-    contest.restore(loaded.getContender());
+    pendingAppend.sawInstead(loaded.getUnseenList());
+    conflictRetry.restore(loaded.getContender());
     if (loaded.hasConflict() && !load.hasUntil()) {
-      contest.met(loaded.getConflict());
+      conflictRetry.met(loaded.getConflict());
     }
     open(loaded.getHistory(), load);
   }
@@ -430,7 +430,7 @@ final class Run {
                     () -> {
                       execution = supervision.open(program, history);
                       if (load != null) {
-                        draft.resumed(execution.replayed());
+                        pendingAppend.resumed(execution.replayed());
                       }
                     })));
   }
@@ -473,7 +473,7 @@ final class Run {
   }
 
   private void giveUp(Ending ending) {
-    contest.leave();
+    conflictRetry.leave();
     append(Append.newBuilder().setEnding(ending));
   }
 }

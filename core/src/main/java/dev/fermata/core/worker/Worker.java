@@ -3,13 +3,13 @@ package dev.fermata.core.worker;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
-import dev.fermata.core.calls.Caller;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Outside;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ public final class Worker {
   private static final long PARK_AFTER_MILLIS = 2_000;
 
   private static final long FORGET_AFTER_MILLIS = 30_000;
-  private static final int MOST_RESTING = 10_000;
+  private static final int MAX_RESTING = 10_000;
 
   final Router router;
   final Loop loop;
@@ -40,7 +40,7 @@ public final class Worker {
   final BiConsumer<ByteString, Consumer<Program>> library;
   final Supervisor supervisor;
   final Snapshots snapshots;
-  final Hunches hunches;
+  final SpeculativeReads speculativeReads;
   private final LaneScheduler scheduler;
 
   private final Map<String, Run> runs = new HashMap<>();
@@ -61,7 +61,7 @@ public final class Worker {
       Router router,
       Loop loop,
       LaneScheduler scheduler,
-      Outside outside,
+      CallTransport callTransport,
       BiConsumer<ByteString, Consumer<Program>> library,
       Supervisor supervisor,
       Snapshots snapshots,
@@ -69,11 +69,11 @@ public final class Worker {
     this.router = router;
     this.loop = loop;
     this.scheduler = scheduler;
-    this.caller = new Caller(router, loop, outside);
+    this.caller = new Caller(router, loop, callTransport);
     this.library = library;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
-    this.hunches = new Hunches(hunchAfter);
+    this.speculativeReads = new SpeculativeReads(hunchAfter);
     loop.every(TICK_MILLIS, this::tick);
   }
 
@@ -180,7 +180,7 @@ public final class Worker {
           .toList()
           .forEach(this::forget);
     }
-    while (resting.size() > MOST_RESTING || isOlder(resting, FORGET_AFTER_MILLIS)) {
+    while (resting.size() > MAX_RESTING || isOlder(resting, FORGET_AFTER_MILLIS)) {
       forget(resting.firstEntry().getKey());
     }
   }

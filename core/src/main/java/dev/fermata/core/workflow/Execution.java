@@ -17,7 +17,7 @@ import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.workflow.matching.Lookout;
+import dev.fermata.core.workflow.matching.PageCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +36,7 @@ public final class Execution {
   /** Bounds a slice in which few moves are events. */
   private static final int SLICE_MOVES = 10 * CHECKPOINT_EVENTS;
 
-  private static final int MOST_CHECKPOINT_BYTES = 10 << 20;
+  private static final int MAX_CHECKPOINT_BYTES = 10 << 20;
 
   /** Load a history that starts from an earlier checkpoint, or from the beginning. */
   public static final class DamagedCheckpoint extends RuntimeException {
@@ -137,12 +137,12 @@ public final class Execution {
 
   /** The response to {@link Pause.Looking}. */
   public void found(Found found) {
-    lookout().found(found);
+    pageCache().found(found);
   }
 
   /** Has the branches that are blocked on the space look again. */
   public void lookAgain() {
-    lookout().forget();
+    pageCache().forget();
     interpreter.queues().lookAgain();
   }
 
@@ -244,14 +244,14 @@ public final class Execution {
   }
 
   /** What its branches wait for, apart from each other and from these calls. */
-  List<Portrait.Need> waits(Set<ByteString> except) {
-    var needs = new ArrayList<Portrait.Need>();
+  List<WorkflowSummary.Need> waits(Set<ByteString> except) {
+    var needs = new ArrayList<WorkflowSummary.Need>();
     for (var branch : interpreter.tree().branches()) {
       var wait = branch.waitingFor;
       var call = wait == null ? null : wait.awaitedCall();
       if (wait != null
           && (call == null ? wait instanceof Wait.Matching : !except.contains(call.getCall()))) {
-        needs.add(Captions.need(branch, wait));
+        needs.add(Descriptions.need(branch, wait));
       }
     }
     return needs;
@@ -274,14 +274,14 @@ public final class Execution {
     }
     preempted = false;
     journal.setTime(wallMillis);
-    var moves = new Moves(interpreter, calls, journal);
+    var branchScheduler = new BranchScheduler(interpreter, calls, journal);
     for (int first = sliceMoves; ; sliceMoves++) {
       var root = interpreter.returnedRoot();
       if (root != null) {
         end = returned(root, wallMillis);
         return end;
       }
-      var find = lookout().wanted();
+      var find = pageCache().wanted();
       if (find != null) {
         return new Pause.Looking(find);
       }
@@ -293,10 +293,10 @@ public final class Execution {
         return new Pause.Preempted();
       }
       try {
-        if (!moves.next(wallMillis)) {
+        if (!branchScheduler.next(wallMillis)) {
           return waiting();
         }
-      } catch (Lookout.PageWanted _) {
+      } catch (PageCache.PageWanted _) {
         // The lookout now says which.
       }
     }
@@ -312,7 +312,7 @@ public final class Execution {
                   .map(Execution::plight)
                   .collect(joining("\n")));
     }
-    lookout().forget();
+    pageCache().forget();
     return new Pause.Waiting(interpreter.queues().blockedOn());
   }
 
@@ -336,7 +336,7 @@ public final class Execution {
     }
     var ending = Ending.newBuilder().setCommitted(true).setResult(interpreter.result(root));
     if (root.sequel != Sequel.getDefaultInstance()) {
-      ending.setSequel(Sequels.startingAt(root.sequel, wallMillis));
+      ending.setSequel(AfterCommitActions.startingAt(root.sequel, wallMillis));
     }
     return new Pause.Returned(ending.build(), interpreter.deltas());
   }
@@ -349,7 +349,7 @@ public final class Execution {
     }
     try {
       var state = Frames.metered(() -> Checkpoints.save(interpreter));
-      if (state.size() > MOST_CHECKPOINT_BYTES) {
+      if (state.size() > MAX_CHECKPOINT_BYTES) {
         progress.setWarning(
             "No checkpoint was taken, since the branches hold %d bytes. Keep less across waits."
                 .formatted(state.size()));
@@ -389,7 +389,7 @@ public final class Execution {
     return program.resumesAtEveryWait() ? 1 : CHECKPOINT_EVENTS;
   }
 
-  private Lookout lookout() {
-    return interpreter.channels().lookout();
+  private PageCache pageCache() {
+    return interpreter.channels().pageCache();
   }
 }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one branch at a time, from one wait to the next, and holds all the state that a checkpoint
- * saves. {@link RunningFlow} calls in from the program's side, and {@link Moves} decides whose wait
- * ends next.
+ * saves. {@link RunningFlow} calls in from the program's side, and {@link BranchScheduler} decides
+ * whose wait ends next.
  */
 final class Interpreter {
   record Saved(

@@ -6,7 +6,7 @@ import dev.fermata.core.schema.Malformed;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoding;
-import dev.fermata.core.workflow.binding.Misfit;
+import dev.fermata.core.workflow.binding.TypeMismatch;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -37,8 +37,8 @@ final class MalformedTuples {
     try {
       var _ = Decoder.TUPLE.decode(tuple, channel.type(), encoding);
       return true;
-    } catch (Misfit misfit) {
-      note(channel, tuple, misfit);
+    } catch (TypeMismatch mismatch) {
+      note(channel, tuple, mismatch);
       return false;
     } catch (IllegalArgumentException _) {
       return true; // The record is at fault, and the program is told so if it opens the tuple.
@@ -52,21 +52,21 @@ final class MalformedTuples {
     }
   }
 
-  private void note(Channel<?> channel, ByteString tuple, Misfit misfit) {
+  private void note(Channel<?> channel, ByteString tuple, TypeMismatch mismatch) {
     if (known.isEmpty() || knownBytes > MAX_REMEMBERED_BYTES) {
       known = new HashSet<>();
       knownBytes = 0;
     }
     known.add(new Known(channel.type(), tuple));
     knownBytes += ENTRY_BYTES + tuple.size();
-    var why = ByteString.copyFromUtf8(misfit.describe(channel.type().getSimpleName()));
+    var why = ByteString.copyFromUtf8(mismatch.describe(channel.type().getSimpleName()));
     unreported =
         Malformed.newBuilder()
             .setCount(unreported.getCount() + 1)
             .setChannel(channel.name())
             .setKey(channel.key())
-            .setTuple(Captions.clip(tuple))
-            .setProblem(Captions.clip(why))
+            .setTuple(Descriptions.clip(tuple))
+            .setProblem(Descriptions.clip(why))
             .build();
   }
 }

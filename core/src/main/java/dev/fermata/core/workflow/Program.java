@@ -16,7 +16,7 @@ import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoding;
-import dev.fermata.core.workflow.binding.Misfit;
+import dev.fermata.core.workflow.binding.TypeMismatch;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
@@ -94,7 +94,7 @@ public final class Program {
     return load(jar, HOST);
   }
 
-  /** For a {@link Reenactment} from the start. No checkpoint fits the frames of such a program. */
+  /** For a {@link TracedReplay} from the start. No checkpoint fits the frames of such a program. */
   public static Program loadForDebugging(ByteString jar) throws Refused {
     return load(jar, HOST.forDebugging());
   }
@@ -210,8 +210,8 @@ public final class Program {
     }
     try {
       return Decoder.INPUT.decode(json, entry.method().getParameterTypes()[1], encoding);
-    } catch (Misfit misfit) {
-      throw new IllegalArgumentException(misfit.describe("input"), misfit);
+    } catch (TypeMismatch mismatch) {
+      throw new IllegalArgumentException(mismatch.describe("input"), mismatch);
     }
   }
 

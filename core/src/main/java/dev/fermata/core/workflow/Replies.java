@@ -10,7 +10,7 @@ import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.HttpAnswers;
-import dev.fermata.core.workflow.binding.Misfit;
+import dev.fermata.core.workflow.binding.TypeMismatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,10 +23,11 @@ final class Replies {
   static Reply to(Wait.Matching matching, Finding finding, Location where, Encoding encoding) {
     try {
       return new Reply.Value(value(matching, finding, encoding));
-    } catch (Misfit misfit) {
+    } catch (TypeMismatch mismatch) {
       var channel = matching.wants().getFirst().channel().getName();
       var problem =
-          "A tuple on %s does not fit its record: %s.".formatted(channel, misfit.describe("tuple"));
+          "A tuple on %s does not fit its record: %s."
+              .formatted(channel, mismatch.describe("tuple"));
       return new Reply.Failure(new IllegalArgumentException(problem), where.toString());
     }
   }
@@ -38,15 +39,15 @@ final class Replies {
       case VALUE -> {
         try {
           return new Reply.Value(HttpAnswers.decode(answer, calling.answerType(), encoding));
-        } catch (Misfit misfit) {
+        } catch (TypeMismatch mismatch) {
           kind = CallFailed.Kind.UNREADABLE;
-          problem = "was answered, but " + misfit.describe("answer");
+          problem = "was answered, but " + mismatch.describe("answer");
         }
       }
       case FAILED -> {
         kind = CallFailed.Kind.REFUSED;
         problem = "was answered with status " + answer.getStatus();
-        problem += answer.getBody().isEmpty() ? "" : ": " + Captions.clip(answer.getBody());
+        problem += answer.getBody().isEmpty() ? "" : ": " + Descriptions.clip(answer.getBody());
       }
       case TIMED_OUT -> {
         kind = CallFailed.Kind.TIMED_OUT;

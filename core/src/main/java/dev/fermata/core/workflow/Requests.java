@@ -33,7 +33,7 @@ final class Requests {
   /** A longer time is as good as for ever, and could overflow a deadline. */
   private static final Duration LONGEST = Duration.ofDays(365L * 1_000);
 
-  private static final int MOST_NAME_CHARS = 200;
+  private static final int MAX_NAME_CHARS = 200;
 
   private Requests() {}
 
@@ -132,7 +132,7 @@ final class Requests {
 
   /** It becomes part of a URL. */
   private static String name(String name) {
-    boolean fits = !name.isEmpty() && name.length() <= MOST_NAME_CHARS && !name.contains("..");
+    boolean fits = !name.isEmpty() && name.length() <= MAX_NAME_CHARS && !name.contains("..");
     for (int i = 0; fits && i < name.length(); i++) {
       char c = name.charAt(i);
       fits = c < 128 && (Character.isLetterOrDigit(c) || "-_./:".indexOf(c) >= 0);

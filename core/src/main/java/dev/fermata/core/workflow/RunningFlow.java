@@ -278,7 +278,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   }
 
   private void stage(Sequel.Builder more) {
-    Sequels.add(interpreter.running(), more.build(), Location::here);
+    AfterCommitActions.add(interpreter.running(), more.build(), Location::here);
   }
 
   private static void burn(int bytes) {

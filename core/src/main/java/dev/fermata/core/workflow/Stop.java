@@ -6,8 +6,8 @@ import dev.fermata.core.schema.Ending;
 /** Aborts the whole workflow, past any {@code catch} or {@code finally} of its program. */
 final class Stop extends Halt {
   private static final long serialVersionUID = 1;
-  private static final int MOST_REASON_CHARS = 200;
-  private static final int MOST_DETAIL_CHARS = 4_000;
+  private static final int MAX_REASON_CHARS = 200;
+  private static final int MAX_DETAIL_CHARS = 4_000;
 
   /** An exception was not handled. */
   static final String FAILED = "failed";
@@ -57,8 +57,8 @@ final class Stop extends Halt {
     return new Pause.Aborted(
         Ending.newBuilder()
             .setPause(setAside)
-            .setReason(clip(reason, MOST_REASON_CHARS))
-            .setDetail(clip(detail, MOST_DETAIL_CHARS))
+            .setReason(clip(reason, MAX_REASON_CHARS))
+            .setDetail(clip(detail, MAX_DETAIL_CHARS))
             .build());
   }
 

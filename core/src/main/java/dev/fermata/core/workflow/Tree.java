@@ -158,7 +158,7 @@ final class Tree {
     if (parent != null) {
       channels.merge(branch.number(), parent.number());
       if (branch.sequel != Sequel.getDefaultInstance()) {
-        Sequels.add(parent, branch.sequel, parent::location);
+        AfterCommitActions.add(parent, branch.sequel, parent::location);
         branch.sequel = Sequel.getDefaultInstance();
       }
       uproot(branch);

@@ -21,10 +21,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The planner alone, with moves that finish as soon as they are ordered. */
-class PlacementTest implements Planner.Reach {
+class PlacementTest implements RebalancePlanner.Reach {
   private View view = View.getDefaultInstance();
   private int moves;
-  private int mostAtOnce;
+  private int maxAtOnce;
 
   @ParameterizedTest
   @CsvSource({
@@ -102,7 +102,7 @@ class PlacementTest implements Planner.Reach {
     zone.forEach(node -> lose(node.getId()));
     settle();
     assertThat(view.getGroupsList()).allSatisfy(g -> assertThat(zones(g)).containsOnly("z1", "z2"));
-    assertThat(mostAtOnce).isLessThanOrEqualTo(34);
+    assertThat(maxAtOnce).isLessThanOrEqualTo(34);
 
     edit(draft -> zone.forEach(node -> draft.enter(node.getId(), null, true)));
     settle();
@@ -114,11 +114,11 @@ class PlacementTest implements Planner.Reach {
   void aLostNodeIsNoReasonForAControlGroupOfFive() {
     found(4, 0, 8, 3);
     edit(draft -> draft.enter("n4", node(4, 0), true));
-    edit(draft -> new Planner(draft, this).plan());
+    edit(draft -> new RebalancePlanner(draft, this).plan());
     assertThat(view.getGroups(0).getWantedList()).hasSize(5);
 
     lose("n1");
-    edit(draft -> new Planner(draft, this).plan());
+    edit(draft -> new RebalancePlanner(draft, this).plan());
     assertThat(view.getGroups(0).getWantedList()).hasSize(3).doesNotContain("n1");
   }
 
@@ -130,7 +130,7 @@ class PlacementTest implements Planner.Reach {
 
     assertEven();
     assertThat(view.getGroups(0).getWantedList()).hasSize(5);
-    assertThat(mostAtOnce).isLessThanOrEqualTo(Planner.MOVES_AT_ONCE);
+    assertThat(maxAtOnce).isLessThanOrEqualTo(RebalancePlanner.MOVES_AT_ONCE);
     assertThat(moves).as("two thirds of 192 replicas have to move").isBetween(128, 135);
   }
 
@@ -160,8 +160,8 @@ class PlacementTest implements Planner.Reach {
   void aNodeIsNotPickedBeforeItHasSavedTheGroupsLastChange() {
     found(4, 0, 8, 3);
     lose("n0");
-    assertThat(edit(draft -> new Planner(draft, (_, _) -> false).plan())).isFalse();
-    assertThat(edit(draft -> new Planner(draft, (_, _) -> true).plan())).isTrue();
+    assertThat(edit(draft -> new RebalancePlanner(draft, (_, _) -> false).plan())).isFalse();
+    assertThat(edit(draft -> new RebalancePlanner(draft, (_, _) -> true).plan())).isTrue();
   }
 
   @Test
@@ -196,7 +196,7 @@ class PlacementTest implements Planner.Reach {
 
   private void found(int nodes, int zones, int shards, int replicas) {
     var founders = IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
-    view = Charter.of("c", founders, shards, replicas);
+    view = InitialView.of("c", founders, shards, replicas);
   }
 
   private static NodeInfo node(int index, int zones) {
@@ -212,8 +212,8 @@ class PlacementTest implements Planner.Reach {
     edit(draft -> draft.giveUpOn(node));
   }
 
-  private boolean edit(Consumer<Draft> edit) {
-    var draft = new Draft(view);
+  private boolean edit(Consumer<ViewBuilder> edit) {
+    var draft = new ViewBuilder(view);
     edit.accept(draft);
     boolean changed = draft.isChanged();
     view = changed ? draft.build() : view;
@@ -221,12 +221,12 @@ class PlacementTest implements Planner.Reach {
   }
 
   private void settle() {
-    while (edit(draft -> new Planner(draft, this).plan())) {
+    while (edit(draft -> new RebalancePlanner(draft, this).plan())) {
       var moving =
           IntStream.range(0, view.getGroupsCount()).filter(g -> view.getGroups(g).getMoving());
       var done = moving.mapToObj(this::moved).toList();
       moves += done.size();
-      mostAtOnce = Math.max(mostAtOnce, done.size());
+      maxAtOnce = Math.max(maxAtOnce, done.size());
       edit(draft -> done.forEach(draft::settle));
       assertThat(view.getVersion()).as("the planner comes to rest").isLessThan(1_000);
     }

@@ -3,7 +3,7 @@ package dev.fermata.core.snapshot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Delta;
@@ -11,8 +11,8 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
-import dev.fermata.core.space.leader.Rig;
-import dev.fermata.core.space.leader.Terms;
+import dev.fermata.core.space.leader.Messages;
+import dev.fermata.core.space.leader.SpaceHarness;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,14 +31,14 @@ class SnapshotsTest {
   private static final int ACCOUNTS = 20;
   private static final List<Query> ALL_MONEY = List.of(everyKey("money"));
 
-  private final Rig rig = new Rig(1, 4);
+  private final SpaceHarness rig = new SpaceHarness(1, 4);
 
   private record Transfer(Position position, int from, int to, int amount) {}
 
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void pagesShowExactlyTheCommitsBelowTheirPositionWhileLeadersChange(long seed) {
-    var busy = new Rig(seed, 4);
+    var busy = new SpaceHarness(seed, 4);
     var random = new Random(seed);
     var transfers = new ArrayList<Transfer>();
     busy.commitNow(openAccounts());
@@ -64,7 +64,7 @@ class SnapshotsTest {
   @Test
   void theLimitCapsTheRowsOfAllQueriesTogether() {
     rig.commitNow(openAccounts());
-    var one = Query.newBuilder().setPattern(Terms.pattern("money/a3", "*")).build();
+    var one = Query.newBuilder().setPattern(Messages.pattern("money/a3", "*")).build();
     var queries = List.of(one, everyKey("money"), everyKey("nothing"), one, everyKey("nothing"));
 
     var pages = readAll(rig, queries, 11);
@@ -79,7 +79,7 @@ class SnapshotsTest {
     var padding = "x".repeat(2_000);
     rig.commitNow(
         IntStream.range(0, 5_000)
-            .mapToObj(i -> Terms.delta("log", "{'n':%d,'pad':'%s'}".formatted(i, padding), 1))
+            .mapToObj(i -> Messages.delta("log", "{'n':%d,'pad':'%s'}".formatted(i, padding), 1))
             .toList());
 
     var pages = readAll(rig, List.of(everyKey("log")), 10_000);
@@ -95,10 +95,10 @@ class SnapshotsTest {
   void aNeedleIsFoundInALargeChannelThoughItsLeaderChanges(boolean everyKey) {
     rig.commitNow(
         IntStream.range(0, 20_000)
-            .mapToObj(i -> Terms.delta("log", "{'n':%d,'odd':%d}".formatted(i / 2, i % 2), 1))
+            .mapToObj(i -> Messages.delta("log", "{'n':%d,'odd':%d}".formatted(i / 2, i % 2), 1))
             .toList());
     var needle =
-        Query.newBuilder().setPattern(Terms.pattern("log", "~{'n':77}")).setEveryKey(everyKey);
+        Query.newBuilder().setPattern(Messages.pattern("log", "~{'n':77}")).setEveryKey(everyKey);
     rig.loop.after(8, () -> rig.failOver(rig.router.shardOf("")));
 
     var pages = readAll(rig, List.of(needle.build()), 10);
@@ -153,7 +153,8 @@ class SnapshotsTest {
     rig.commitNow(openAccounts());
     var claims =
         IntStream.range(0, ACCOUNTS)
-            .mapToObj(i -> Terms.atLeast(i == 7 ? 11 : 10, Terms.pattern("money/a" + i, "{}")))
+            .mapToObj(
+                i -> Messages.atLeast(i == 7 ? 11 : 10, Messages.pattern("money/a" + i, "{}")))
             .toList();
     var answers = new ArrayList<List<Claim>>();
     rig.depose(2);
@@ -169,11 +170,11 @@ class SnapshotsTest {
   @Test
   void claimsOnOneShardAreVerifiedAtOnceUnlessAHoldCouldTipThem() {
     rig.commitNow(openAccounts());
-    var decide = rig.hold(Terms.delta("money/a1", "{}", -4));
+    var decide = rig.hold(Messages.delta("money/a1", "{}", -4));
     var answers = new ArrayList<String>();
     for (int least : List.of(6, 7, 11)) {
       rig.snapshots.verify(
-          List.of(Terms.atLeast(least, Terms.pattern("money/a1", "{}"))),
+          List.of(Messages.atLeast(least, Messages.pattern("money/a1", "{}"))),
           stale -> answers.add(least + (stale.isEmpty() ? " holds" : " is stale")));
     }
     rig.loop.runFor(100);
@@ -188,9 +189,9 @@ class SnapshotsTest {
   @Test
   void aReadAndACheckOutlastAHoldWhoseHomeIsSilentForAWhile() {
     rig.commitNow(openAccounts());
-    var decide = rig.hold(Terms.delta("money/a1", "{}", -10));
+    var decide = rig.hold(Messages.delta("money/a1", "{}", -10));
     var answers = new ArrayList<List<Claim>>();
-    var claim = Terms.atLeast(1, Terms.pattern("money/a1", "{}"));
+    var claim = Messages.atLeast(1, Messages.pattern("money/a1", "{}"));
     rig.snapshots.check(List.of(claim), (_, stale) -> answers.add(stale));
     rig.loop.after(6_000, decide);
 
@@ -199,14 +200,14 @@ class SnapshotsTest {
     assertThat(answers).containsExactly(List.of());
   }
 
-  private static void transfer(Rig rig, Random random, List<Transfer> transfers) {
+  private static void transfer(SpaceHarness rig, Random random, List<Transfer> transfers) {
     int from = random.nextInt(ACCOUNTS);
     int to = random.nextInt(ACCOUNTS);
     int amount = 1 + random.nextInt(10);
     var part =
         Part.newBuilder()
-            .addDeltas(Terms.delta("money/a" + from, "{}", -amount))
-            .addDeltas(Terms.delta("money/a" + to, "{}", amount));
+            .addDeltas(Messages.delta("money/a" + from, "{}", -amount))
+            .addDeltas(Messages.delta("money/a" + to, "{}", amount));
     rig.commit(
         Contender.getDefaultInstance(),
         part.build(),
@@ -231,7 +232,7 @@ class SnapshotsTest {
     return balances;
   }
 
-  private static List<Snapshots.Reading> readAll(Rig rig, List<Query> queries, int limit) {
+  private static List<Snapshots.Reading> readAll(SpaceHarness rig, List<Query> queries, int limit) {
     var pages = new ArrayList<Snapshots.Reading>();
     String after = null;
     do {
@@ -242,7 +243,7 @@ class SnapshotsTest {
   }
 
   private static Outcome<Snapshots.Reading> read(
-      Rig rig, List<Query> queries, int limit, @Nullable String after) {
+      SpaceHarness rig, List<Query> queries, int limit, @Nullable String after) {
     return rig.await(then -> rig.snapshots.read(queries, limit, after, then));
   }
 
@@ -253,11 +254,11 @@ class SnapshotsTest {
 
   private static List<Delta> openAccounts() {
     return IntStream.range(0, ACCOUNTS)
-        .mapToObj(i -> Terms.delta("money/a" + i, "{}", 10))
+        .mapToObj(i -> Messages.delta("money/a" + i, "{}", 10))
         .toList();
   }
 
   private static Query everyKey(String name) {
-    return Query.newBuilder().setPattern(Terms.pattern(name, "*")).setEveryKey(true).build();
+    return Query.newBuilder().setPattern(Messages.pattern(name, "*")).setEveryKey(true).build();
   }
 }

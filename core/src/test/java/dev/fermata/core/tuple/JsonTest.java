@@ -50,7 +50,7 @@ class JsonTest {
 
   @Test
   void refusesWhatIsBeyondTheLimits() {
-    var deepest = "[".repeat(Limits.MOST_DEPTH) + "]".repeat(Limits.MOST_DEPTH);
+    var deepest = "[".repeat(Limits.MAX_DEPTH) + "]".repeat(Limits.MAX_DEPTH);
     assertThat(canonical(deepest)).isEqualTo(deepest);
     assertThatThrownBy(() -> canonical("[" + deepest + "]")).isInstanceOf(Json.Malformed.class);
     assertThatThrownBy(() -> canonical("7".repeat(401))).isInstanceOf(Json.Malformed.class);

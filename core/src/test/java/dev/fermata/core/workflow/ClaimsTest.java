@@ -10,7 +10,7 @@ import dev.fermata.core.workflow.Scripts.Script;
 import dev.fermata.core.workflow.Scripts.Step;
 import dev.fermata.core.workflow.Scripts.Trace;
 import dev.fermata.core.workflow.Scripts.Verb;
-import dev.fermata.core.workflow.Vocabulary.Item;
+import dev.fermata.core.workflow.SharedTypes.Item;
 import dev.fermata.core.workflow.binding.Decoder;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
  * over three tuples, against all states with up to four copies of each.
  */
 class ClaimsTest {
-  private static final Program PROGRAM = Stage.load(Scripts.class);
+  private static final Program PROGRAM = ExecutionHarness.load(Scripts.class);
   private static final int SCRIPTS = 4_000;
   private static final int TUPLES = 3;
   private static final int COUNTS = 5;
@@ -47,7 +47,7 @@ class ClaimsTest {
       var space = spaceOf(random.ints(TUPLES, 0, 3).toArray());
       space.steers = random.nextBoolean();
       var program = seed % 4 == 0 ? PROGRAM.resumingAtEveryWait() : PROGRAM;
-      var stage = new Stage(program, "play", script, space);
+      var stage = new ExecutionHarness(program, "play", script, space);
       var pause = stage.settle();
       var claims = stage.execution.claims();
 

@@ -3,7 +3,7 @@ package dev.fermata.core.workflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.workflow.Vocabulary.Item;
+import dev.fermata.core.workflow.SharedTypes.Item;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -11,17 +11,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ExecutionTest {
-  private static final Program PROGRAM = Stage.load(Marathons.class);
+  private static final Program PROGRAM = ExecutionHarness.load(LongPrograms.class);
 
   private final FakeSpace space = new FakeSpace();
 
   @ParameterizedTest
   @CsvSource({"privately, 40000", "privately, 400000", "onTheSpace, 40000", "onTheSpace, 400000"})
   void aLongHistoryResumesFromOneSmallCheckpoint(String type, int matches) {
-    var stage = new Stage(PROGRAM, type, new Item(matches + 999), space.with("a", 1, 1_000_000));
+    var stage =
+        new ExecutionHarness(PROGRAM, type, new Item(matches + 999), space.with("a", 1, 1_000_000));
     stage.settle();
     var history = stage.history();
-    var resumed = new Stage(PROGRAM, history, space);
+    var resumed = new ExecutionHarness(PROGRAM, history, space);
     resumed.answer(stage.sent.getFirst());
 
     assertThat(history.getUntil()).isEqualTo(matches + 999);
@@ -35,18 +36,18 @@ class ExecutionTest {
   @Test
   void manyDifferentTuplesAreFetchedInFewPages() {
     IntStream.range(0, 50_000).forEach(n -> space.with("a", n, 1));
-    var stage = new Stage(PROGRAM, "onTheSpace", new Item(40_000), space);
+    var stage = new ExecutionHarness(PROGRAM, "onTheSpace", new Item(40_000), space);
 
     assertThat(stage.result()).isEqualTo("" + 39_999L * 40_000 / 2);
     assertThat(space.finds).isLessThan(60);
     assertThat(stage.warnings).isEmpty();
-    assertThat(new Stage(PROGRAM, stage.history(25_500, 25_500), space).result())
+    assertThat(new ExecutionHarness(PROGRAM, stage.history(25_500, 25_500), space).result())
         .isEqualTo(stage.result());
   }
 
   @Test
   void heavyStepsMakeForShortSlicesAndFrequentCheckpoints() {
-    var stage = new Stage(PROGRAM, "laboriously", new Item(50), space);
+    var stage = new ExecutionHarness(PROGRAM, "laboriously", new Item(50), space);
 
     assertThat(stage.finish().getCommitted()).isTrue();
     assertThat(stage.checkpoints).hasSizeGreaterThan(10);
@@ -54,15 +55,17 @@ class ExecutionTest {
 
   @Test
   void forksNestDeeperThanAnyStack() {
-    var stage = new Stage(PROGRAM, "deeply", new Item(9_000), space);
+    var stage = new ExecutionHarness(PROGRAM, "deeply", new Item(9_000), space);
 
     assertThat(stage.result()).isEqualTo("9000");
-    assertThat(new Stage(PROGRAM, stage.history(1_000, 1_500), space).result()).isEqualTo("9000");
+    assertThat(new ExecutionHarness(PROGRAM, stage.history(1_000, 1_500), space).result())
+        .isEqualTo("9000");
   }
 
   @Test
   void aRewindKeepsAnswersTheirOrderTimeAndChanceButNeverAppliesAnAnswerToOtherTerms() {
-    var stage = new Stage(PROGRAM, "asksOnWhatItSaw", new Item(0), space.with("a", 1, 1));
+    var stage =
+        new ExecutionHarness(PROGRAM, "asksOnWhatItSaw", new Item(0), space.with("a", 1, 1));
     stage.settle();
     stage.answer(stage.sent.getFirst());
     stage.settle();
@@ -76,12 +79,13 @@ class ExecutionTest {
     assertThat(first).startsWith("[100,[103,102,101],").endsWith(",1]");
     assertThat(stage.result()).isEqualTo(first.replace(",1]", ",2]"));
     assertThat(stage.sent).hasSize(7).extracting(Intent::getCall).doesNotHaveDuplicates();
-    assertThat(new Stage(PROGRAM, stage.history(), space).result()).isEqualTo(stage.result());
+    assertThat(new ExecutionHarness(PROGRAM, stage.history(), space).result())
+        .isEqualTo(stage.result());
   }
 
   @Test
   void noCallLeavesOnAnUncheckedView() {
-    var stage = new Stage(PROGRAM, "onTheSpace", new Item(1), space.with("a", 1, 1));
+    var stage = new ExecutionHarness(PROGRAM, "onTheSpace", new Item(1), space.with("a", 1, 1));
     var looking = (Pause.Looking) stage.execution.run(0);
     assertThat(stage.execution.run(0)).isEqualTo(looking);
     stage.execution.found(space.find(looking.find()));
@@ -98,7 +102,7 @@ class ExecutionTest {
 
   @Test
   void aBlockedTakeIsNoObservationAndItsTimerIsStartedAgainAfterARewind() {
-    var stage = new Stage(PROGRAM, "waitsAWhile", new Item(0), space);
+    var stage = new ExecutionHarness(PROGRAM, "waitsAWhile", new Item(0), space);
     var blockedOn = ((Pause.Waiting) stage.settle()).blockedOn();
     assertThat(blockedOn).hasSize(1).allMatch(space::holds);
     assertThat(stage.execution.claims()).isEmpty();
@@ -121,21 +125,22 @@ class ExecutionTest {
 
   @Test
   void aTimedTakeThatNeedNotWaitStartsNoTimer() {
-    var stage = new Stage(PROGRAM, "waitsAWhile", new Item(0), space.with("a", 1, 1));
+    var stage = new ExecutionHarness(PROGRAM, "waitsAWhile", new Item(0), space.with("a", 1, 1));
     stage.finish();
     assertThat(stage.sent).isEmpty();
   }
 
   @Test
   void aBranchThatPollsDoesNotKeepAnAnswerFromItsSibling() {
-    var stage = new Stage(PROGRAM, "pollsForASibling", new Item(0), space);
+    var stage = new ExecutionHarness(PROGRAM, "pollsForASibling", new Item(0), space);
     stage.afterDrain = progress -> progress.getIntentsList().forEach(stage::answer);
     assertThat(stage.result()).isEqualTo("1000");
   }
 
   @Test
   void whatFollowsTheCommitSharesTheFateOfItsBranch() {
-    var ending = new Stage(PROGRAM.resumingAtEveryWait(), "sequels", new Item(0), space).finish();
+    var ending =
+        new ExecutionHarness(PROGRAM.resumingAtEveryWait(), "sequels", new Item(0), space).finish();
 
     assertThat(ending.getSequel().getCallsList())
         .singleElement()

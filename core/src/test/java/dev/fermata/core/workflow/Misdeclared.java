@@ -2,7 +2,7 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
-import dev.fermata.core.workflow.Vocabulary.None;
+import dev.fermata.core.workflow.SharedTypes.None;
 
 /** Workflows that cannot be deployed. */
 final class Misdeclared {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplayTest {
-  private static final Program PROGRAM = Stage.load(Repertoire.class);
+  private static final Program PROGRAM = ExecutionHarness.load(SamplePrograms.class);
 
   private static FakeSpace space() {
     return new FakeSpace().with("a", 1, 2).with("a", 2, 3);
@@ -41,18 +41,19 @@ class ReplayTest {
           timeAndChance            | ["1970-01-01T00:00:01Z",false,0]
           """)
   void aRunACheckpointAtEveryWaitAndAReplayAgree(String type, String expected) {
-    var plain = new Stage(PROGRAM, type, space());
+    var plain = new ExecutionHarness(PROGRAM, type, space());
     assertThat(
             plain.result().replaceAll("\\{\"count\":(\\d+),\"tuple\":\\{\"n\":(\\d+)}}", "$1*$2"))
         .isEqualTo(expected);
 
-    var interrupted = new Stage(PROGRAM.resumingAtEveryWait(), type, space());
-    assertThat(interrupted.settle()).isEqualTo(new Stage(PROGRAM, type, space()).settle());
+    var interrupted = new ExecutionHarness(PROGRAM.resumingAtEveryWait(), type, space());
+    assertThat(interrupted.settle())
+        .isEqualTo(new ExecutionHarness(PROGRAM, type, space()).settle());
     assertThat(interrupted.finish()).isEqualTo(plain.finish());
     assertThat(interrupted.warnings).isEmpty();
     assertThat(interrupted.journal()).isEqualTo(plain.journal());
 
-    var replay = new Stage(PROGRAM, plain.history(), new FakeSpace());
+    var replay = new ExecutionHarness(PROGRAM, plain.history(), new FakeSpace());
     replay.wallMillis = 99_000;
     assertThat(replay.settle()).isEqualTo(plain.settle());
     assertThat(replay.execution.claims()).isEqualTo(plain.execution.claims());
@@ -66,7 +67,7 @@ class ReplayTest {
     var expected = new ArrayList<Outcome>();
     try (var histories = Files.newOutputStream(folder.resolve("histories"))) {
       for (var type : PROGRAM.types()) {
-        var plain = new Stage(PROGRAM, type, space());
+        var plain = new ExecutionHarness(PROGRAM, type, space());
         var result = plain.result();
         for (var history : historiesAtEveryWait(type)) {
           history.history().writeDelimitedTo(histories);
@@ -90,7 +91,7 @@ class ReplayTest {
 
   @Test
   void aDamagedCheckpointIsDetectedAndTheJournalStillServes() {
-    var stage = new Stage(PROGRAM.resumingAtEveryWait(), "races", space());
+    var stage = new ExecutionHarness(PROGRAM.resumingAtEveryWait(), "races", space());
     var result = stage.result();
     var history = stage.history(4, stage.length());
     byte[] state = history.getCheckpoint().getState().toByteArray();
@@ -103,25 +104,26 @@ class ReplayTest {
           .isInstanceOf(Execution.DamagedCheckpoint.class);
       state[i] ^= 4;
     }
-    assertThat(new Stage(PROGRAM, stage.history(0, stage.length()), space()).result())
+    assertThat(new ExecutionHarness(PROGRAM, stage.history(0, stage.length()), space()).result())
         .isEqualTo(result);
   }
 
   @Test
   void aReplayThatDivergesSaysWhereAndHow() {
-    var stage = new Stage(PROGRAM, "countedTakes", space());
+    var stage = new ExecutionHarness(PROGRAM, "countedTakes", space());
     stage.finish();
     var other = stage.history().toBuilder();
     other.getStartBuilder().setType("loopsAndLambdas");
 
-    var replay = new Stage(PROGRAM, other.build(), space());
+    var replay = new ExecutionHarness(PROGRAM, other.build(), space());
     assertThat(replay.result())
         .startsWith("diverged: Cannot replay event 0: it recorded match(a) in branch 0")
         .contains("call(echo) in branch 0", "Repertoire.java:");
     assertThat(replay.sent).isEmpty();
 
     other.getStartBuilder().setType("patterns");
-    assertThat(new Stage(PROGRAM, other.build(), space()).result()).startsWith("diverged");
+    assertThat(new ExecutionHarness(PROGRAM, other.build(), space()).result())
+        .startsWith("diverged");
   }
 
   private record Saved(History history, int journalBytes) {}
@@ -133,7 +135,7 @@ class ReplayTest {
   }
 
   private static List<Saved> historiesAtEveryWait(String type) {
-    var stage = new Stage(PROGRAM.resumingAtEveryWait(), type, space());
+    var stage = new ExecutionHarness(PROGRAM.resumingAtEveryWait(), type, space());
     var saved = new ArrayList<Saved>();
     stage.afterDrain =
         progress -> {
@@ -154,7 +156,7 @@ class ReplayTest {
       var lines = new ArrayList<String>();
       try (var histories = Files.newInputStream(Path.of(arguments[0], "histories"))) {
         for (History history; (history = History.parseDelimitedFrom(histories)) != null; ) {
-          var stage = new Stage(PROGRAM, history, space());
+          var stage = new ExecutionHarness(PROGRAM, history, space());
           assertThat(stage.execution.replayed()).isZero();
           lines.add(new Outcome(stage.result(), stage.journal()).line());
         }

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RunawayTest {
-  private static final Program PROGRAM = Stage.load(Runaways.class);
+  private static final Program PROGRAM = ExecutionHarness.load(Runaways.class);
 
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -36,7 +36,7 @@ class RunawayTest {
           entangled               | entangled | Branch 1 was cancelled, but branch 0
           """)
   void endsWithNothingCommittedAndSaysWhere(String type, String reason, String detail) {
-    var ending = new Stage(PROGRAM, type, new FakeSpace().with("a", 1, 1)).finish();
+    var ending = new ExecutionHarness(PROGRAM, type, new FakeSpace().with("a", 1, 1)).finish();
 
     assertThat(ending.getCommitted()).isFalse();
     assertThat(ending.getReason()).as(ending.getDetail()).isEqualTo(reason);
@@ -45,14 +45,14 @@ class RunawayTest {
 
   @Test
   void aResultMustBeJson() {
-    assertThat(new Stage(PROGRAM, "resultThatIsNotJson", new FakeSpace()).result())
+    assertThat(new ExecutionHarness(PROGRAM, "resultThatIsNotJson", new FakeSpace()).result())
         .startsWith("failed")
         .contains("StringBuilder cannot travel as JSON");
   }
 
   @Test
   void aRefusedCheckpointIsOnlyAWarning() {
-    var stage = new Stage(PROGRAM.resumingAtEveryWait(), "unsavable", new FakeSpace());
+    var stage = new ExecutionHarness(PROGRAM.resumingAtEveryWait(), "unsavable", new FakeSpace());
 
     assertThat(stage.result()).isEqualTo("2");
     assertThat(stage.checkpoints).isEmpty();
@@ -63,7 +63,7 @@ class RunawayTest {
   void aJarIsRefusedWithEveryProblem() {
     assertThatThrownBy(() -> Program.load(ByteString.copyFromUtf8("no JAR")))
         .isInstanceOf(Program.Refused.class);
-    assertThatThrownBy(() -> Program.load(Program.pack(List.of(Vocabulary.class))))
+    assertThatThrownBy(() -> Program.load(Program.pack(List.of(SharedTypes.class))))
         .hasMessageContaining("no workflow");
     assertThatThrownBy(() -> Program.load(Program.pack(List.of(Misdeclared.class))))
         .hasMessageContainingAll(

@@ -1,15 +1,15 @@
 package dev.fermata.core.workflow;
 
-import static dev.fermata.core.workflow.Vocabulary.A;
-import static dev.fermata.core.workflow.Vocabulary.B;
-import static dev.fermata.core.workflow.Vocabulary.ECHO;
-import static dev.fermata.core.workflow.Vocabulary.FAIL;
+import static dev.fermata.core.workflow.SharedTypes.A;
+import static dev.fermata.core.workflow.SharedTypes.B;
+import static dev.fermata.core.workflow.SharedTypes.ECHO;
+import static dev.fermata.core.workflow.SharedTypes.FAIL;
 
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
-import dev.fermata.core.workflow.Vocabulary.Item;
-import dev.fermata.core.workflow.Vocabulary.None;
+import dev.fermata.core.workflow.SharedTypes.Item;
+import dev.fermata.core.workflow.SharedTypes.None;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.fermata.core.workflow;
 
-import static dev.fermata.core.workflow.Vocabulary.A;
+import static dev.fermata.core.workflow.SharedTypes.A;
 
 import dev.fermata.api.Copies;
 import dev.fermata.api.Flow;
@@ -9,7 +9,7 @@ import dev.fermata.api.Is;
 import dev.fermata.api.Match;
 import dev.fermata.api.Pattern;
 import dev.fermata.api.Workflow;
-import dev.fermata.core.workflow.Vocabulary.Item;
+import dev.fermata.core.workflow.SharedTypes.Item;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -18,7 +18,8 @@ class TransactionTest {
   @Test
   void aVagueTakeLeavesAPickyOneItsTuple() {
     var body = Map.of("take", List.of(op("match", Map.of()), op("match", Map.of("n", 1))));
-    var returned = (Pause.Returned) new Stage(TRANSACTIONS, TRANSACTION, body, space).settle();
+    var returned =
+        (Pause.Returned) new ExecutionHarness(TRANSACTIONS, TRANSACTION, body, space).settle();
 
     assertThat(returned.deltas()).extracting(Delta::getChange).containsExactly(-1L, -1L);
   }
@@ -27,7 +28,7 @@ class TransactionTest {
   void itsOwnPutsDoNotServeItsTakes() {
     var three = Map.of("n", 3);
     var body = Map.of("put", List.of(op("tuple", three)), "take", List.of(op("match", three)));
-    var stage = new Stage(TRANSACTIONS, TRANSACTION, body, space);
+    var stage = new ExecutionHarness(TRANSACTIONS, TRANSACTION, body, space);
 
     assertThat(stage.finish().getReason()).isEqualTo("no-match");
     space.with("a", 3, 1);

@@ -21,10 +21,10 @@ final class Callbacks implements AutoCloseable {
   /** Answers beyond these wait here, and not in the cluster's buffers. */
   private static final int MAX_IN_FLIGHT = 8192;
 
-  private record Answer(Visit visit, int termsBytes) {}
+  private record Answer(ReceivedCall call, int termsBytes) {}
 
   private final AnyNode cluster;
-  private final Witness witness;
+  private final StubListener stubListener;
   private final AtomicInteger owed = new AtomicInteger();
 
   /** An event loop's timers are up to 1 ms late, which would be measured as the cluster's. */
@@ -36,9 +36,9 @@ final class Callbacks implements AutoCloseable {
   private List<Answer> held = new ArrayList<>();
   private int inFlight;
 
-  Callbacks(AnyNode cluster, Witness witness) {
+  Callbacks(AnyNode cluster, StubListener stubListener) {
     this.cluster = cluster;
-    this.witness = witness;
+    this.stubListener = stubListener;
   }
 
   void preferHomes() {
@@ -66,23 +66,23 @@ final class Callbacks implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  void postAt(long micros, Visit visit, int termsBytes) {
+  void postAt(long micros, ReceivedCall call, int termsBytes) {
     owed.incrementAndGet();
-    var answer = new Answer(visit, termsBytes);
+    var answer = new Answer(call, termsBytes);
     alarm.schedule(() -> post(answer), micros - Clock.LOCAL.now(), TimeUnit.MICROSECONDS);
   }
 
-  synchronized void hold(Visit visit, int termsBytes) {
+  synchronized void hold(ReceivedCall call, int termsBytes) {
     owed.incrementAndGet();
-    held.add(new Answer(visit, termsBytes));
+    held.add(new Answer(call, termsBytes));
   }
 
-  synchronized int release(Predicate<Visit> which) {
+  synchronized int release(Predicate<ReceivedCall> which) {
     var all = held;
     var released = new ConcurrentLinkedQueue<Runnable>();
     held = new ArrayList<>();
     for (var answer : all) {
-      if (which.test(answer.visit())) {
+      if (which.test(answer.call())) {
         released.add(() -> post(answer));
       } else {
         held.add(answer);
@@ -109,14 +109,14 @@ final class Callbacks implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A request is sent until it is answered.
   private void send(Answer answer) {
-    var visit = answer.visit();
+    var call = answer.call();
     long sentAt = Clock.LOCAL.now();
-    var reply = Request.post("/v1/replies/" + visit.token(), visit.answer(answer.termsBytes()));
+    var reply = Request.post("/v1/replies/" + call.token(), call.answer(answer.termsBytes()));
     cluster
-        .send(reply.about(visit.workflow()))
+        .send(reply.about(call.workflow()))
         .thenAccept(
             response -> {
-              witness.replied(visit, sentAt, Clock.LOCAL.now(), response.status() == 200);
+              stubListener.replied(call, sentAt, Clock.LOCAL.now(), response.status() == 200);
               owed.decrementAndGet();
               sendNext();
             });

@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Microseconds that start out as the wall clock's. Only a {@link Timekeeper} moves them. */
+/** Microseconds that start out as the wall clock's. Only a {@link ClockSync} moves them. */
 public final class Clock {
   @SuppressWarnings("TimeInStaticInitializer") // Any moment serves to align the two clocks.
   public static final Clock LOCAL =

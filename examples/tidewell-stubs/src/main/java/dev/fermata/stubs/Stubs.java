@@ -1,13 +1,13 @@
 package dev.fermata.stubs;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.http.ConnectionLoop;
 import dev.fermata.http.Port;
 import dev.fermata.http.Request;
 import dev.fermata.http.Server;
-import dev.fermata.http.Turns;
 import dev.fermata.stubs.http.AnyNode;
-import dev.fermata.stubs.http.Dialect;
-import dev.fermata.stubs.http.Pass;
+import dev.fermata.stubs.http.ApiPaths;
+import dev.fermata.stubs.http.NodeAccess;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.vertx.core.Vertx;
@@ -39,28 +39,36 @@ import java.util.function.Supplier;
  */
 public final class Stubs implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int MOST_SOCKETS = 100_000;
+  private static final int MAX_SOCKETS = 100_000;
 
   private final VertxInternal vertx;
   private final Callbacks callbacks;
-  private final Witness witness;
-  private final Tally tally = new Tally();
-  private final Map<String, Desk> desks = new HashMap<>();
+  private final StubListener stubListener;
+  private final RequestCounts requestCounts = new RequestCounts();
+  private final Map<String, StubService> stubServices = new HashMap<>();
   private final String host;
   private final int loops;
   private volatile int port;
 
   private Stubs(
-      String host, int loops, List<URI> nodes, Dialect dialect, Pass pass, Witness witness) {
+      String host,
+      int loops,
+      List<URI> nodes,
+      ApiPaths apiPaths,
+      NodeAccess access,
+      StubListener stubListener) {
     this.host = host;
     this.loops = loops;
-    this.witness = witness;
+    this.stubListener = stubListener;
     this.vertx =
         (VertxInternal)
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-    this.callbacks = new Callbacks(new AnyNode(vertx, loops, nodes, dialect, pass), witness);
+    this.callbacks =
+        new Callbacks(new AnyNode(vertx, loops, nodes, apiPaths, access), stubListener);
     for (var service : Service.values()) {
-      desks.put(path(service), new Desk(service, Manners.POLITE, callbacks, tally, witness));
+      stubServices.put(
+          path(service),
+          new StubService(service, Manners.POLITE, callbacks, requestCounts, stubListener));
     }
   }
 
@@ -71,8 +79,13 @@ public final class Stubs implements AutoCloseable {
    * @param nodes where to post the answers that go by callback
    */
   public static Stubs start(
-      String host, int port, int loops, List<URI> nodes, Pass pass, Witness witness) {
-    return start(host, port, loops, nodes, Dialect.FERMATA, pass, witness);
+      String host,
+      int port,
+      int loops,
+      List<URI> nodes,
+      NodeAccess access,
+      StubListener stubListener) {
+    return start(host, port, loops, nodes, ApiPaths.FERMATA, access, stubListener);
   }
 
   /** Starts stubs whose callbacks go to another system than Fermata. */
@@ -81,10 +94,10 @@ public final class Stubs implements AutoCloseable {
       int port,
       int loops,
       List<URI> nodes,
-      Dialect dialect,
-      Pass pass,
-      Witness witness) {
-    var stubs = new Stubs(host, loops, nodes, dialect, pass, witness);
+      ApiPaths apiPaths,
+      NodeAccess access,
+      StubListener stubListener) {
+    var stubs = new Stubs(host, loops, nodes, apiPaths, access, stubListener);
     try {
       stubs.listen(port);
       return stubs;
@@ -126,7 +139,7 @@ public final class Stubs implements AutoCloseable {
   }
 
   public void behave(Service service, Behaviour behaviour) {
-    Objects.requireNonNull(desks.get(path(service))).behave(behaviour);
+    Objects.requireNonNull(stubServices.get(path(service))).behave(behaviour);
   }
 
   /**
@@ -137,13 +150,19 @@ public final class Stubs implements AutoCloseable {
   public URI openSupplier(
       Behaviour behaviour, Manners manners, Supplier<SslHandler> tls, int connections)
       throws IOException {
-    var desk = new Desk(Service.SUPPLIER, manners, callbacks, tally, witness);
-    desk.behave(behaviour);
+    var stubService =
+        new StubService(Service.SUPPLIER, manners, callbacks, requestCounts, stubListener);
+    stubService.behave(behaviour);
     var servers = new ArrayList<Server>();
     while (servers.size() < loops) {
       var loop = vertx.nettyEventLoopGroup().next();
       var limits = Server.Limits.lenient(Math.ceilDiv(connections, loops));
-      servers.add(new Server(Turns.on(loop), new Counter(loop, desk::serve), tls, limits));
+      servers.add(
+          new Server(
+              ConnectionLoop.on(loop),
+              new RequestAggregator(loop, stubService::serve),
+              tls,
+              limits));
     }
     var address =
         Port.open(vertx.acceptorEventLoopGroup().next(), new InetSocketAddress(host, 0), servers);
@@ -151,7 +170,7 @@ public final class Stubs implements AutoCloseable {
   }
 
   /** Posts these of the held answers, all at once, and returns how many there are. */
-  public int release(Predicate<Visit> which) {
+  public int release(Predicate<ReceivedCall> which) {
     return callbacks.release(which);
   }
 
@@ -164,8 +183,8 @@ public final class Stubs implements AutoCloseable {
     return callbacks.owed();
   }
 
-  public Tally tally() {
-    return tally;
+  public RequestCounts requestCounts() {
+    return requestCounts;
   }
 
   @Override
@@ -184,10 +203,10 @@ public final class Stubs implements AutoCloseable {
       var loop = vertx.nettyEventLoopGroup().next();
       servers.add(
           new Server(
-              Turns.on(loop),
-              new Counter(loop, this::route),
+              ConnectionLoop.on(loop),
+              new RequestAggregator(loop, this::route),
               null,
-              Server.Limits.lenient(MOST_SOCKETS)));
+              Server.Limits.lenient(MAX_SOCKETS)));
     }
     port =
         Port.open(
@@ -196,11 +215,11 @@ public final class Stubs implements AutoCloseable {
   }
 
   private void route(Request request, byte[] body, EventLoop loop) throws IOException {
-    var desk = desks.get(request.target());
-    if (desk != null) {
-      desk.serve(request, body, loop);
+    var stubService = stubServices.get(request.target());
+    if (stubService != null) {
+      stubService.serve(request, body, loop);
     } else {
-      Counter.respond(request, 200, JSON.writeValueAsString(steer(request, body)));
+      RequestAggregator.respond(request, 200, JSON.writeValueAsString(steer(request, body)));
     }
   }
 
@@ -209,7 +228,7 @@ public final class Stubs implements AutoCloseable {
     var rest = parts.length > 2 ? parts[2] : "";
     return switch (request.method() + " " + (parts.length > 1 ? parts[1] : "")) {
       case "GET clock" -> Clock.LOCAL.now();
-      case "GET counts" -> rest.isEmpty() ? counts() : tally.requests(rest);
+      case "GET counts" -> rest.isEmpty() ? counts() : requestCounts.requests(rest);
       case "POST release" -> release(_ -> true);
       case "PUT behaviour" -> {
         var service =
@@ -225,9 +244,9 @@ public final class Stubs implements AutoCloseable {
   private Map<String, Long> counts() {
     var counts = new LinkedHashMap<String, Long>();
     for (var service : Service.values()) {
-      counts.put(service.label(), tally.requests(service));
+      counts.put(service.label(), requestCounts.requests(service));
     }
-    counts.put("repeats", tally.repeats());
+    counts.put("repeats", requestCounts.repeats());
     counts.put("held", (long) held());
     counts.put("owed", (long) owed());
     return counts;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fermata.stubs.Behaviour.Delivery;
-import dev.fermata.stubs.http.Pass;
+import dev.fermata.stubs.http.NodeAccess;
 import io.vertx.core.Vertx;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-class StubsTest implements Witness {
+class StubsTest implements StubListener {
   private static final String QUOTE =
       """
       {"order": "po-1", "supplier": "s1", "lines": [{"item": "i", "quantity": 2, "price": 500}]}""";
@@ -32,7 +32,7 @@ class StubsTest implements Witness {
   private final Vertx vertx = Vertx.vertx();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final BlockingQueue<Visit> visits = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ReceivedCall> calls = new LinkedBlockingQueue<>();
   private final BlockingQueue<Long> repliesSentAt = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> recorded = new LinkedBlockingQueue<>();
   private final AtomicInteger unknownsLeft = new AtomicInteger();
@@ -61,7 +61,7 @@ class StubsTest implements Witness {
             .listen(0, "127.0.0.1")
             .await();
     var nodes = List.of(local(liveNode.actualPort()), local(frozenNode.getLocalPort()));
-    stubs = Stubs.start("127.0.0.1", 0, 2, nodes, Pass.NONE, this);
+    stubs = Stubs.start("127.0.0.1", 0, 2, nodes, NodeAccess.NONE, this);
   }
 
   @AfterEach
@@ -78,9 +78,9 @@ class StubsTest implements Witness {
 
     assertThat(first.path("amount").asLong()).isBetween(900L, 1100L);
     assertThat(first.path("ref")).isNotEqualTo(second.path("ref"));
-    assertThat(visits.take().ref()).isEqualTo(first.path("ref").asText());
-    assertThat(stubs.tally().requests("key")).isEqualTo(2);
-    assertThat(stubs.tally().repeats()).isEqualTo(1);
+    assertThat(calls.take().ref()).isEqualTo(first.path("ref").asText());
+    assertThat(stubs.requestCounts().requests("key")).isEqualTo(2);
+    assertThat(stubs.requestCounts().repeats()).isEqualTo(1);
   }
 
   @Test
@@ -116,12 +116,12 @@ class StubsTest implements Witness {
   }
 
   @Override
-  public void visited(Visit visit) {
-    visits.add(visit);
+  public void visited(ReceivedCall call) {
+    calls.add(call);
   }
 
   @Override
-  public void replied(Visit visit, long sentAt, long endedAt, boolean recorded) {
+  public void replied(ReceivedCall call, long sentAt, long endedAt, boolean recorded) {
     repliesSentAt.add(sentAt);
   }
 

@@ -1,7 +1,7 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.Outside;
 import dev.fermata.core.tuple.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,7 @@ final class AccessTokens {
 
   private final OAuthClient client;
   private final Loop loop;
-  private final Outside server;
+  private final CallTransport server;
   private List<Waiter> waiting = new ArrayList<>();
   private @Nullable String token;
   private long expiresAt;
@@ -36,7 +36,7 @@ final class AccessTokens {
   private boolean fetching;
   private String lastError = "";
 
-  AccessTokens(OAuthClient client, Loop loop, Outside server) {
+  AccessTokens(OAuthClient client, Loop loop, CallTransport server) {
     this.client = client;
     this.loop = loop;
     this.server = server;
@@ -59,8 +59,8 @@ final class AccessTokens {
   }
 
   /** Passes a call's result on. A 401 drops the token, but never sends the call again. */
-  void observe(String used, Outside.Result result, Consumer<Outside.Result> then) {
-    if (result instanceof Outside.Responded response
+  void observe(String used, CallTransport.Result result, Consumer<CallTransport.Result> then) {
+    if (result instanceof CallTransport.Responded response
         && response.status() == UNAUTHORIZED
         && used.equals(token)) {
       token = null;
@@ -69,10 +69,10 @@ final class AccessTokens {
     then.accept(result);
   }
 
-  private void onFetched(long askedAt, Outside.Result result) {
+  private void onFetched(long askedAt, CallTransport.Result result) {
     fetching = false;
-    var fresh = result instanceof Outside.Responded response ? read(askedAt, response) : null;
-    if (result instanceof Outside.Broken broken) {
+    var fresh = result instanceof CallTransport.Responded response ? read(askedAt, response) : null;
+    if (result instanceof CallTransport.Broken broken) {
       lastError = client + ": " + broken.why();
     }
     if (fresh == null) {
@@ -89,7 +89,7 @@ final class AccessTokens {
     }
   }
 
-  private @Nullable String read(long askedAt, Outside.Responded response) {
+  private @Nullable String read(long askedAt, CallTransport.Responded response) {
     var json = parse(response);
     if (response.status() / 100 != 2
         || !(json.at(List.of("access_token")) instanceof Json.Text(var text))
@@ -117,7 +117,7 @@ final class AccessTokens {
     };
   }
 
-  private static Json parse(Outside.Responded response) {
+  private static Json parse(CallTransport.Responded response) {
     try {
       return Json.parse(response.body());
     } catch (Json.Malformed _) {

@@ -3,7 +3,7 @@ package dev.fermata.node.calls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.port.Outside.Post;
+import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.schema.HttpOptions;
 import java.net.URI;
 import java.net.URLEncoder;

@@ -13,8 +13,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.program.ServiceSettings;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
@@ -26,9 +26,9 @@ import java.util.function.Function;
 
 /** What operators and their probes ask. */
 final class AdminRoutes {
-  private static final int MOST_JAR_BYTES = 32 << 20;
-  private static final int MOST_PIECE_BYTES = 16 << 20;
-  private static final int MOST_REPLICAS = 5;
+  private static final int MAX_JAR_BYTES = 32 << 20;
+  private static final int MAX_PIECE_BYTES = 16 << 20;
+  private static final int MAX_REPLICAS = 5;
 
   private final Admin admin;
 
@@ -42,8 +42,8 @@ final class AdminRoutes {
         new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
         new Route(ANYONE, GET, "/health/ready", this::ready),
         new Route(ADMIN, POST, "/v1/admin/founding", this::found),
-        new Route(ADMIN, POST, "/v1/admin/programs", MOST_JAR_BYTES, this::deploy),
-        new Route(ADMIN, POST, "/v1/admin/backups", MOST_PIECE_BYTES, this::backup),
+        new Route(ADMIN, POST, "/v1/admin/programs", MAX_JAR_BYTES, this::deploy),
+        new Route(ADMIN, POST, "/v1/admin/backups", MAX_PIECE_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
         new Route(ADMIN, PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
         new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
@@ -72,12 +72,13 @@ final class AdminRoutes {
   }
 
   private void found(Exchange exchange) {
-    var form = Form.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
-    var peers = form.items("peers").stream().map(peer -> Address.parse(Form.text("peers", peer)));
+    var form = JsonBody.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
+    var peers =
+        form.items("peers").stream().map(peer -> Address.parse(JsonBody.text("peers", peer)));
     admin.found(
         peers.map(Address::toString).toList(),
         form.count("shards", 8, ShardMap.MAX_SHARDS),
-        form.count("replicas", 3, MOST_REPLICAS),
+        form.count("replicas", 3, MAX_REPLICAS),
         form.has("origin") ? Backups.parse(form.text("origin")) : null,
         answering(exchange, id -> json -> json.writeStringField("id", id)));
   }
@@ -138,7 +139,7 @@ final class AdminRoutes {
   }
 
   private void reshard(Exchange exchange) {
-    var form = Form.ofBody(exchange.body(), List.of("shards"));
+    var form = JsonBody.ofBody(exchange.body(), List.of("shards"));
     admin.reshard(
         form.count("shards", 1, ShardMap.MAX_SHARDS),
         answering(exchange, serving -> json -> json.writeNumberField("serving", serving)));

@@ -9,7 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
-import dev.fermata.core.desk.Desk;
+import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.schema.CallReport;
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists, resends and discards the calls that are still owed after their workflow has moved on. */
 final class CallRoutes {
-  private final Desk desk;
+  private final ClientService clientService;
   private final Inspector inspector;
 
-  CallRoutes(Desk desk, Inspector inspector) {
-    this.desk = desk;
+  CallRoutes(ClientService clientService, Inspector inspector) {
+    this.clientService = clientService;
     this.inspector = inspector;
   }
 
@@ -80,7 +80,7 @@ final class CallRoutes {
             .setWorkflow(exchange.subject())
             .setIdempotencyKey(requireNonNullElse(exchange.parameter("key"), ""))
             .setDiscard(discard);
-    desk.resolveCalls(
+    clientService.resolveCalls(
         resolve.build(),
         exchange.whenDone(status -> exchange.answer(200, Documents.status(status))));
   }

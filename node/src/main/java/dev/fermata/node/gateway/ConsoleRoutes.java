@@ -9,10 +9,10 @@ import java.util.List;
 
 /** The static files. They say nothing about the cluster. */
 final class ConsoleRoutes {
-  private final BackRoom backRoom;
+  private final InspectionExecutor inspectionExecutor;
 
-  ConsoleRoutes(BackRoom backRoom) {
-    this.backRoom = backRoom;
+  ConsoleRoutes(InspectionExecutor inspectionExecutor) {
+    this.inspectionExecutor = inspectionExecutor;
   }
 
   List<Route> routes() {
@@ -23,7 +23,7 @@ final class ConsoleRoutes {
   }
 
   private void serve(Exchange exchange, String name) {
-    backRoom.prepare(
+    inspectionExecutor.prepare(
         exchange,
         () -> Asset.named(name),
         found ->

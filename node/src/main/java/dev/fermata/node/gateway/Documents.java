@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.control.Views;
-import dev.fermata.core.lane.Overview;
+import dev.fermata.core.lane.ClusterOverview;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
@@ -127,7 +127,7 @@ final class Documents {
     return merged.values();
   }
 
-  static ByteString cluster(Overview overview) {
+  static ByteString cluster(ClusterOverview overview) {
     var view = overview.view();
     return object(
         json -> {
@@ -168,7 +168,8 @@ final class Documents {
         });
   }
 
-  private static void writeGroup(JsonGenerator json, Overview.Group group) throws IOException {
+  private static void writeGroup(JsonGenerator json, ClusterOverview.Group group)
+      throws IOException {
     json.writeStringField("leader", group.leader());
     writeTexts(json, "replicas", group.replicas());
     json.writeObjectFieldStart("lag");

@@ -1,7 +1,7 @@
 package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import io.netty.util.AsciiString;

@@ -2,7 +2,7 @@ package dev.fermata.node.gateway;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.fermata.core.desk.Desk;
+import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.migration.Migrator;
@@ -19,12 +19,12 @@ import java.util.function.Supplier;
  * request is read, routed and answered on one thread.
  */
 public final class Gateway implements Request.Handler {
-  private static final int MOST_OPEN_REQUESTS = 250_000;
+  private static final int MAX_OPEN_REQUESTS = 250_000;
 
   private final LaneLoop loop;
-  private final Door door;
+  private final AccessMode accessMode;
   private final Meters meters;
-  private final Intake intake = new Intake();
+  private final BodyAggregator bodyAggregator = new BodyAggregator();
   private final List<Route> routes = new ArrayList<>();
   private int openRequests;
 
@@ -33,30 +33,31 @@ public final class Gateway implements Request.Handler {
    */
   public Gateway(
       LaneLoop loop,
-      Door door,
-      Desk desk,
+      AccessMode accessMode,
+      ClientService clientService,
       Admin admin,
       Inspector inspector,
       Migrator migrator,
       Meters meters,
       Supplier<Guard> guards) {
     this.loop = loop;
-    this.door = door;
+    this.accessMode = accessMode;
     this.meters = meters;
-    routes.addAll(new DeskRoutes(desk).routes());
+    routes.addAll(new ClientRoutes(clientService).routes());
     routes.addAll(new AdminRoutes(admin).routes());
-    var backRoom = new BackRoom(loop);
-    routes.addAll(new InspectRoutes(inspector, backRoom, guards).routes());
-    routes.addAll(new CallRoutes(desk, inspector).routes());
-    routes.addAll(new RepairRoutes(desk, inspector, migrator, backRoom, guards).routes());
-    routes.addAll(new ConsoleRoutes(backRoom).routes());
+    var inspectionExecutor = new InspectionExecutor(loop);
+    routes.addAll(new InspectRoutes(inspector, inspectionExecutor, guards).routes());
+    routes.addAll(new CallRoutes(clientService, inspector).routes());
+    routes.addAll(
+        new RepairRoutes(clientService, inspector, migrator, inspectionExecutor, guards).routes());
+    routes.addAll(new ConsoleRoutes(inspectionExecutor).routes());
     routes.add(meters.route(loop));
   }
 
   /** What a port needs to deal connections to this lane, up to this many. */
-  public Server server(int mostSockets) {
-    var tls = door instanceof Door.Locked(var security) ? security.serving() : null;
-    return new Server(loop, this, tls, Server.Limits.of(mostSockets));
+  public Server server(int maxSockets) {
+    var tls = accessMode instanceof AccessMode.Locked(var security) ? security.serving() : null;
+    return new Server(loop, this, tls, Server.Limits.of(maxSockets));
   }
 
   @Override
@@ -81,13 +82,13 @@ public final class Gateway implements Request.Handler {
               meters.answered(route, status, System.nanoTime() - since);
             });
     openRequests++;
-    var objection = Porter.objection(door, request, route.role());
+    var objection = RequestAuthorizer.objection(accessMode, request, route.role());
     if (objection != null) {
       exchange.refuse(objection);
-    } else if (openRequests > MOST_OPEN_REQUESTS) {
+    } else if (openRequests > MAX_OPEN_REQUESTS) {
       exchange.refuse(new Problem(429, "This node holds too many open requests."));
     } else {
-      return intake.gather(request, route, exchange);
+      return bodyAggregator.gather(request, route, exchange);
     }
     return Request.Body.IGNORED;
   }

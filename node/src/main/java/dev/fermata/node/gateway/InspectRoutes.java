@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Inspector;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.schema.Browse;
 import java.time.DateTimeException;
@@ -22,16 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** What the console and the commands ask in order to look inside. */
 final class InspectRoutes {
   private static final int USUAL_WORKFLOWS = 50;
-  private static final int MOST_WORKFLOWS = 250;
+  private static final int MAX_WORKFLOWS = 250;
 
   private final Inspector inspector;
-  private final BackRoom backRoom;
+  private final InspectionExecutor inspectionExecutor;
   private final Supplier<Guard> guards;
 
-  InspectRoutes(Inspector inspector, BackRoom backRoom, Supplier<Guard> guards) {
+  InspectRoutes(
+      Inspector inspector, InspectionExecutor inspectionExecutor, Supplier<Guard> guards) {
     this.guards = guards;
     this.inspector = inspector;
-    this.backRoom = backRoom;
+    this.inspectionExecutor = inspectionExecutor;
   }
 
   List<Route> routes() {
@@ -65,7 +66,7 @@ final class InspectRoutes {
   private void inspect(Exchange exchange) {
     inspector.inspect(
         exchange.subject(),
-        answering(exchange, dossier -> Reports.inspection(dossier, guards.get())));
+        answering(exchange, workflowExport -> Reports.inspection(workflowExport, guards.get())));
   }
 
   private void activity(Exchange exchange) {
@@ -76,13 +77,14 @@ final class InspectRoutes {
     Consumer<ByteString> send = bytes -> exchange.answer(200, "application/x-protobuf", bytes);
     inspector.export(
         exchange.subject(),
-        exchange.whenDone(export -> backRoom.prepare(exchange, export::toByteString, send)));
+        exchange.whenDone(
+            export -> inspectionExecutor.prepare(exchange, export::toByteString, send)));
   }
 
   private <T> Consumer<Outcome<T>> answering(Exchange exchange, Function<T, ByteString> report) {
     return exchange.whenDone(
         found ->
-            backRoom.prepare(
+            inspectionExecutor.prepare(
                 exchange, () -> report.apply(found), json -> exchange.answer(200, json)));
   }
 
@@ -123,8 +125,8 @@ final class InspectRoutes {
     if (text == null) {
       return USUAL_WORKFLOWS;
     }
-    if (!text.matches("[1-9][0-9]{0,2}") || Integer.parseInt(text) > MOST_WORKFLOWS) {
-      throw new IllegalArgumentException("'limit' must be from 1 to " + MOST_WORKFLOWS + ".");
+    if (!text.matches("[1-9][0-9]{0,2}") || Integer.parseInt(text) > MAX_WORKFLOWS) {
+      throw new IllegalArgumentException("'limit' must be from 1 to " + MAX_WORKFLOWS + ".");
     }
     return Integer.parseInt(text);
   }

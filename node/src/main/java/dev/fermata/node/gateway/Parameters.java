@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what a request says outside its body. Bad input is an {@link IllegalArgumentException}. */
 final class Parameters {
-  private static final long MOST_WAIT_MILLIS = 60_000;
+  private static final long MAX_WAIT_MILLIS = 60_000;
   private static final Pattern WAIT = Pattern.compile("([0-9]{1,12}(?:\\.[0-9]{1,9})?)(ms|s|m|h|)");
   private static final Pattern ORIGIN = Pattern.compile("^[A-Za-z]+://[^/]*/?");
   private static final Pattern TRACE =
@@ -81,7 +81,7 @@ final class Parameters {
           case "h" -> 3_600_000;
           default -> 1_000;
         };
-    return Math.min(Math.round(Double.parseDouble(wait.group(1)) * unitMillis), MOST_WAIT_MILLIS);
+    return Math.min(Math.round(Double.parseDouble(wait.group(1)) * unitMillis), MAX_WAIT_MILLIS);
   }
 
   static int replyStatus(@Nullable String text) {

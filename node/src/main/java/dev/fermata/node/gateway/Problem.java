@@ -1,7 +1,7 @@
 package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Outcome;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** An error as a client is told it: an RFC 9457 problem document. A 4xx has changed nothing. */

@@ -6,16 +6,16 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.calls.ReplyToken;
-import dev.fermata.core.desk.Desk;
-import dev.fermata.core.inspect.Dossier;
+import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Usage;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -23,7 +23,11 @@ import java.util.function.Supplier;
 
 /** What an operator does for a workflow in trouble: pause, resume, migrate, answer its call. */
 record RepairRoutes(
-    Desk desk, Inspector inspector, Migrator migrator, BackRoom backRoom, Supplier<Guard> guards) {
+    ClientService clientService,
+    Inspector inspector,
+    Migrator migrator,
+    InspectionExecutor inspectionExecutor,
+    Supplier<Guard> guards) {
 
   List<Route> routes() {
     return List.of(
@@ -34,17 +38,17 @@ record RepairRoutes(
   }
 
   private void pause(Exchange exchange) {
-    desk.pause(exchange.subject(), DeskRoutes.withStatus(exchange, 200));
+    clientService.pause(exchange.subject(), ClientRoutes.withStatus(exchange, 200));
   }
 
   private void resume(Exchange exchange) {
-    desk.resume(exchange.subject(), DeskRoutes.withStatus(exchange, 200));
+    clientService.resume(exchange.subject(), ClientRoutes.withStatus(exchange, 200));
   }
 
   private void migrate(Exchange exchange) {
-    var form = Form.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
+    var form = JsonBody.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
     migrator.migrate(
-        form.items("ids").stream().map(id -> Form.text("ids", id)).toList(),
+        form.items("ids").stream().map(id -> JsonBody.text("ids", id)).toList(),
         new Migrator.Options(form.flag("dryRun"), form.flag("allowRepeats")),
         exchange.whenDone(results -> exchange.answer(200, document(results))));
   }
@@ -79,33 +83,40 @@ record RepairRoutes(
     inspector.inspect(
         exchange.subject(),
         exchange.whenDone(
-            dossier ->
-                backRoom.prepare(
-                    exchange, () -> plan(exchange, dossier, key, status, body), Runnable::run)));
+            workflowExport ->
+                inspectionExecutor.prepare(
+                    exchange,
+                    () -> plan(exchange, workflowExport, key, status, body),
+                    Runnable::run)));
   }
 
   /** Runs the program, and returns what the lane is to do. */
   private Runnable plan(
-      Exchange exchange, Dossier dossier, String key, int status, ByteString body) {
-    var call = dossier.findCall(key);
+      Exchange exchange, WorkflowExport workflowExport, String key, int status, ByteString body) {
+    var call = workflowExport.findCall(key);
     if (call == null) {
       return () -> exchange.refuse(new Problem(404, "The workflow has no call with that key."));
     }
-    var problem = status / 100 == 2 ? problemWith(dossier, call, body) : Optional.<String>empty();
+    var problem =
+        status / 100 == 2 ? problemWith(workflowExport, call, body) : Optional.<String>empty();
     if (problem.isPresent()) {
       // The first answer stands, so a slip must be turned away while it can be put right.
       var why = "The program could not read this answer, so it is not recorded. " + problem.get();
       return () -> exchange.refuse(new Problem(400, why));
     }
-    var token = new ReplyToken(dossier.status().getWorkflow(), call).text();
-    return () -> desk.reply(token, status, body, DeskRoutes.withReceipt(exchange));
+    var token = new ReplyToken(workflowExport.status().getWorkflow(), call).text();
+    return () -> clientService.reply(token, status, body, ClientRoutes.withReceipt(exchange));
   }
 
-  private Optional<String> problemWith(Dossier dossier, ByteString call, ByteString body) {
+  private Optional<String> problemWith(
+      WorkflowExport workflowExport, ByteString call, ByteString body) {
     try {
       return guards
           .get()
-          .call(new Usage(""), Reports.REPLAY_LIMITS, () -> dossier.problemWithAnswer(call, body));
+          .call(
+              new Usage(""),
+              Reports.REPLAY_LIMITS,
+              () -> workflowExport.problemWithAnswer(call, body));
     } catch (Overrun _) {
       return Optional.empty();
     }

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Activity;
-import dev.fermata.core.inspect.Dossier;
 import dev.fermata.core.inspect.Page;
+import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.sandbox.Overrun;
@@ -57,19 +57,20 @@ final class Reports {
   }
 
   /** Fields are picked one by one, since a start also holds the workflow's secret. */
-  static ByteString inspection(Dossier dossier, Guard guard) {
+  static ByteString inspection(WorkflowExport workflowExport, Guard guard) {
     var start =
-        Objects.requireNonNullElse(dossier.history(), History.getDefaultInstance()).getStart();
+        Objects.requireNonNullElse(workflowExport.history(), History.getDefaultInstance())
+            .getStart();
     return Documents.object(
         json -> {
-          Documents.writeStatus(json, dossier.status());
-          writeStarted(json, dossier.status().getStartedWallMillis());
-          json.writeBooleanField("committing", dossier.committing());
+          Documents.writeStatus(json, workflowExport.status());
+          writeStarted(json, workflowExport.status().getStartedWallMillis());
+          json.writeBooleanField("committing", workflowExport.committing());
           Documents.writeRaw(json, "input", start.getInput());
           Documents.writeIfAny(json, "program", Jars.name(start.getProgram()));
           Documents.writeIfAny(json, "trace", start.getTrace());
           json.writeArrayFieldStart("log");
-          for (var line : dossier.log()) {
+          for (var line : workflowExport.log()) {
             json.writeStartObject();
             json.writeStringField("time", Instant.ofEpochMilli(line.getWallMillis()).toString());
             json.writeStringField("level", line.getLevel());
@@ -78,20 +79,21 @@ final class Reports {
           }
           json.writeEndArray();
           json.writeArrayFieldStart("incidents");
-          for (var incident : inJournalOrder(dossier.incidents())) {
+          for (var incident : inJournalOrder(workflowExport.incidents())) {
             write(json, incident);
           }
           json.writeEndArray();
-          CallRoutes.write(json, "calls", dossier.calls());
-          writePortrait(json, dossier, guard);
+          CallRoutes.write(json, "calls", workflowExport.calls());
+          writePortrait(json, workflowExport, guard);
         });
   }
 
-  private static void writePortrait(JsonGenerator json, Dossier dossier, Guard guard)
+  private static void writePortrait(JsonGenerator json, WorkflowExport workflowExport, Guard guard)
       throws IOException {
     try {
       var portrait =
-          guard.call(new Usage(""), REPLAY_LIMITS, () -> Optional.ofNullable(dossier.portray()));
+          guard.call(
+              new Usage(""), REPLAY_LIMITS, () -> Optional.ofNullable(workflowExport.portray()));
       write(json, "portrait", portrait.orElse(null));
     } catch (Overrun overrun) {
       json.writeNullField("portrait");

@@ -12,11 +12,11 @@ import java.util.function.Consumer;
  * @param handler refuses bad input by throwing an {@link IllegalArgumentException}
  */
 record Route(
-    Role role, HttpMethod method, String template, int mostBodyBytes, Consumer<Exchange> handler) {
-  static final int MOST_JSON_BYTES = 1 << 20;
+    Role role, HttpMethod method, String template, int maxBodyBytes, Consumer<Exchange> handler) {
+  static final int MAX_JSON_BYTES = 1 << 20;
 
   Route(Role role, HttpMethod method, String template, Consumer<Exchange> handler) {
-    this(role, method, template, MOST_JSON_BYTES, handler);
+    this(role, method, template, MAX_JSON_BYTES, handler);
   }
 
   boolean matches(String path) {

@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class JvmFlags {
   /** Far more than a node needs, and few enough mappings for Linux's default limit. */
-  private static final long MOST_HEAP_BYTES = 24L << 30;
+  private static final long MAX_HEAP_BYTES = 24L << 30;
 
   /** Any node's pause is in the tail of every commit, but this needs spare cores and memory. */
   private static final List<String> WITHOUT_PAUSES =
@@ -38,7 +38,7 @@ public final class JvmFlags {
    */
   static List<String> forOneOf(int nodes, int cores, List<String> own) {
     long percentOfMemory =
-        Math.clamp(Math.min(60 / nodes, 100 * MOST_HEAP_BYTES / memoryBytes()), 2, 40);
+        Math.clamp(Math.min(60 / nodes, 100 * MAX_HEAP_BYTES / memoryBytes()), 2, 40);
     var flags =
         new ArrayList<>(
             List.of(

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Turns a plan into each node's addresses, files and command. */
 final class Layout {
-  private static final int MOST_SEEDS = 5;
+  private static final int MAX_SEEDS = 5;
 
   private final Plan plan;
   private final Path dir;
@@ -31,9 +31,9 @@ final class Layout {
     return new Authority(dir.resolve("security"));
   }
 
-  Roster roster() {
+  ClusterFile clusterFile() {
     var members = IntStream.range(0, plan.nodes()).mapToObj(this::member).toList();
-    return new Roster(null, plan.shards(), plan.replicas(), members);
+    return new ClusterFile(null, plan.shards(), plan.replicas(), members);
   }
 
   private Member member(int index) {
@@ -83,7 +83,7 @@ final class Layout {
   }
 
   private String seeds() {
-    int count = Math.min(plan.nodes(), MOST_SEEDS);
+    int count = Math.min(plan.nodes(), MAX_SEEDS);
     return IntStream.range(0, count).mapToObj(this::peer).collect(joining(","));
   }
 

@@ -35,20 +35,20 @@ public final class LocalCluster implements AutoCloseable {
   /** Those that were started here, and are expected to be running. */
   private final Map<String, Process> started = new ConcurrentHashMap<>();
 
-  private volatile Roster roster;
+  private volatile ClusterFile clusterFile;
 
-  private LocalCluster(Path dir, Roster roster) {
+  private LocalCluster(Path dir, ClusterFile clusterFile) {
     this.dir = dir;
-    this.roster = roster;
+    this.clusterFile = clusterFile;
     this.probe = new Probe(authority());
   }
 
   public static boolean existsIn(Path dir) {
-    return Files.exists(Roster.fileIn(dir));
+    return Files.exists(ClusterFile.fileIn(dir));
   }
 
   public static LocalCluster open(Path dir) {
-    return new LocalCluster(dir, Roster.read(dir));
+    return new LocalCluster(dir, ClusterFile.read(dir));
   }
 
   /**
@@ -56,13 +56,13 @@ public final class LocalCluster implements AutoCloseable {
    * down. Returns once every shard has a leader.
    */
   public static LocalCluster up(Plan plan) {
-    return up(plan, cluster -> cluster.probe.found(cluster.roster));
+    return up(plan, cluster -> cluster.probe.found(cluster.clusterFile));
   }
 
   /** Like {@link #up(Plan)}, with a founder that is given the blank nodes and returns their id. */
   public static LocalCluster up(Plan plan, Function<LocalCluster, String> founder) {
     var cluster = existsIn(plan.dir()) ? open(plan.dir()) : lay(plan);
-    boolean founding = cluster.roster.id() == null;
+    boolean founding = cluster.clusterFile.id() == null;
     try {
       cluster.startThoseDown();
       if (founding) {
@@ -81,8 +81,8 @@ public final class LocalCluster implements AutoCloseable {
   private static LocalCluster lay(Plan plan) {
     plan.check();
     var dir = plan.dir().toAbsolutePath().normalize();
-    var roster = new Layout(plan, dir).roster();
-    for (var member : roster.nodes()) {
+    var clusterFile = new Layout(plan, dir).clusterFile();
+    for (var member : clusterFile.nodes()) {
       Ports.requireFree(member);
       var files = Path.of(member.data()).toFile().list();
       if (files != null && files.length > 0) {
@@ -99,8 +99,8 @@ public final class LocalCluster implements AutoCloseable {
     if (plan.tls()) {
       plan.hosts().forEach(host -> Layout.authorityIn(dir).certify(host, Authority.NODE_LIFETIME));
     }
-    roster.write(dir);
-    return new LocalCluster(dir, roster);
+    clusterFile.write(dir);
+    return new LocalCluster(dir, clusterFile);
   }
 
   private void startThoseDown() {
@@ -123,18 +123,18 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private synchronized void note(Member member) {
-    roster = roster.with(member);
-    roster.write(dir);
+    clusterFile = clusterFile.with(member);
+    clusterFile.write(dir);
   }
 
   private synchronized void found(Function<LocalCluster, String> founder) {
     awaitAll(probe::whyNotLive);
-    roster = roster.foundedAs(founder.apply(this));
-    roster.write(dir);
+    clusterFile = clusterFile.foundedAs(founder.apply(this));
+    clusterFile.write(dir);
   }
 
   public List<Member> members() {
-    return roster.nodes();
+    return clusterFile.nodes();
   }
 
   public Member member(String id) {
@@ -211,7 +211,7 @@ public final class LocalCluster implements AutoCloseable {
     authority()
         .filter(authority -> !Files.exists(authority.folderOf(host)))
         .ifPresent(authority -> authority.certify(host, Authority.NODE_LIFETIME));
-    roster = roster.plus(newcomer);
+    clusterFile = clusterFile.plus(newcomer);
     launch(newcomer);
     return member(id);
   }

@@ -65,14 +65,15 @@ final class Probe {
   }
 
   /** Founds the cluster unless an interrupted try has, and returns its id. */
-  String found(Roster roster) {
-    var first = roster.nodes().getFirst();
+  String found(ClusterFile clusterFile) {
+    var first = clusterFile.nodes().getFirst();
     var known = ask(first, "/v1/cluster", null).body();
     if (known.hasNonNull("id")) {
       return known.path("id").asText();
     }
-    var peers = roster.nodes().stream().map(Member::peer).toList();
-    var order = Map.of("peers", peers, "shards", roster.shards(), "replicas", roster.replicas());
+    var peers = clusterFile.nodes().stream().map(Member::peer).toList();
+    var order =
+        Map.of("peers", peers, "shards", clusterFile.shards(), "replicas", clusterFile.replicas());
     var response = ask(first, "/v1/admin/founding", order);
     if (response.status() != 200) {
       throw new IllegalStateException("Cannot found the cluster. " + detail(first, response));

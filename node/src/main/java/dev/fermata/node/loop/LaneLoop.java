@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
-import dev.fermata.http.Turns;
+import dev.fermata.http.ConnectionLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayDeque;
@@ -18,12 +18,12 @@ import java.util.random.RandomGenerator;
 /**
  * One lane's thread. It reads every socket that is ready, then takes a <i>turn</i>: the tasks that
  * this gave rise to, and last the writes that those gave rise to. The busier it is, the more each
- * write carries, and the {@link Pace} adds to that. Only {@link #execute} may be called from other
- * threads.
+ * write carries, and the {@link BatchWindow} adds to that. Only {@link #execute} may be called from
+ * other threads.
  */
 // A task cannot fail, since a failure halts the process, so Netty's futures have nothing to tell.
 @SuppressWarnings("FutureReturnValueIgnored")
-public final class LaneLoop implements Loop, Turns, Executor {
+public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   /** How long a turn may keep the sockets waiting. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(8);
 
@@ -35,10 +35,10 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private static final long LAG_PROBE_MILLIS = 25;
 
   private final SingleThreadEventLoop thread;
-  private final Pace pace;
+  private final BatchWindow batchWindow;
   private final Executor helpers;
   private final Consumer<Throwable> onFailure;
-  private final RandomGenerator chance = new Chance();
+  private final RandomGenerator chance = new BufferedSecureRandom();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> lateTasks = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
@@ -49,12 +49,13 @@ public final class LaneLoop implements Loop, Turns, Executor {
   private long lastLateness;
   private volatile long lagMillis;
 
-  LaneLoop(EventLoop thread, Pace pace, Executor helpers, Consumer<Throwable> onFailure) {
+  LaneLoop(
+      EventLoop thread, BatchWindow batchWindow, Executor helpers, Consumer<Throwable> onFailure) {
     this.thread = (SingleThreadEventLoop) thread;
-    this.pace = pace;
+    this.batchWindow = batchWindow;
     this.helpers = helpers;
     this.onFailure = onFailure;
-    execute(() -> pace.watch(Thread.currentThread()));
+    execute(() -> batchWindow.watch(Thread.currentThread()));
     execute(this::probeLag);
   }
 
@@ -131,7 +132,7 @@ public final class LaneLoop implements Loop, Turns, Executor {
       // Netty runs an executed task before it looks at the sockets again, and a scheduled one
       // after.
       thread.schedule(() -> run(this::turn), 0, NANOSECONDS);
-    } else if (!restIsDue && pace.turnNanos() > 0) {
+    } else if (!restIsDue && batchWindow.turnNanos() > 0) {
       restIsDue = true;
       thread.executeAfterEventLoopIteration(this::rest);
     }
@@ -144,13 +145,13 @@ public final class LaneLoop implements Loop, Turns, Executor {
   /** Comes after Netty's own tasks, so that nothing that is ready to be written waits for it. */
   private void rest() {
     restIsDue = false;
-    pace.restAfterTurn(wokeAtNanos);
+    batchWindow.restAfterTurn(wokeAtNanos);
     wokeAtNanos = System.nanoTime();
   }
 
   /** How long a write that nobody waits for may wait for another to share. */
   public long leisureMillis() {
-    return pace.leisureMillis();
+    return batchWindow.leisureMillis();
   }
 
   @Override

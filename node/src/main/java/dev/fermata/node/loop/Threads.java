@@ -27,20 +27,20 @@ public final class Threads implements AutoCloseable {
    * @param onFailure is given whatever escapes from a task; in a node, {@link Halt#because}
    */
   public Threads(int lanes, Consumer<Throwable> onFailure) {
-    this(lanes, new Pace(), onFailure);
+    this(lanes, new BatchWindow(), onFailure);
   }
 
   /** Starts threads that set this pace, for others to keep to. */
-  public Threads(int lanes, Pace pace, Consumer<Throwable> onFailure) {
+  public Threads(int lanes, BatchWindow batchWindow, Consumer<Throwable> onFailure) {
     laneThreads = Netty.eventLoops("lane", lanes);
     var named = Thread.ofPlatform().daemon().name("helper-", 0).factory();
     helpers = Executors.newFixedThreadPool(HELPERS, named);
     loops =
-        Stream.generate(() -> new LaneLoop(laneThreads.next(), pace, helpers, onFailure))
+        Stream.generate(() -> new LaneLoop(laneThreads.next(), batchWindow, helpers, onFailure))
             .limit(lanes)
             .toList();
     var first = loops.getFirst();
-    first.execute(() -> first.every(Pace.MILLIS_BETWEEN_LOOKS, pace::look));
+    first.execute(() -> first.every(BatchWindow.MILLIS_BETWEEN_LOOKS, batchWindow::look));
   }
 
   /** The thread that accepts HTTP connections, and deals them to the lanes. */

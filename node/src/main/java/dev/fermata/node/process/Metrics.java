@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.lane.Admin;
-import dev.fermata.core.lane.Commons;
+import dev.fermata.core.lane.NodeState;
 import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Census;
@@ -90,27 +90,27 @@ final class Metrics implements Monitor {
   }
 
   /** Adds the gauges of the node as a whole. */
-  void watch(Commons commons, Admin admin, LaneLoop loop) {
+  void watch(NodeState nodeState, Admin admin, LaneLoop loop) {
     loop.execute(
         () -> loop.every(READINESS_MILLIS, () -> admin.whyNotReady(why -> ready = why.isEmpty())));
-    watchSlowness(commons);
+    watchSlowness(nodeState);
     gauge("fermata.ready", "1 if /health/ready would say so", () -> ready ? 1 : 0);
     gauge(
         "fermata.cluster.format",
         "The newest format that is switched on",
-        () -> commons.view().getFormat());
+        () -> nodeState.view().getFormat());
     gauge(
         "fermata.cluster.read.only",
         "1 while the cluster refuses writes",
-        () -> commons.view().getWriteMode().getReadOnly() ? 1 : 0);
+        () -> nodeState.view().getWriteMode().getReadOnly() ? 1 : 0);
     gauge(
         "fermata.cluster.shards",
         "Shards in the cluster",
-        () -> Math.max(0, commons.view().getGroupsCount() - 1));
+        () -> Math.max(0, nodeState.view().getGroupsCount() - 1));
     gauge(
         "fermata.cluster.nodes.down",
         "Nodes that the control group takes for down",
-        () -> commons.view().getNodesList().stream().filter(node -> !node.getUp()).count());
+        () -> nodeState.view().getNodesList().stream().filter(node -> !node.getUp()).count());
   }
 
   void watch(Transport transport) {
@@ -138,14 +138,15 @@ final class Metrics implements Monitor {
     commands.increment();
   }
 
-  private void watchSlowness(Commons commons) {
+  private void watchSlowness(NodeState nodeState) {
     measurement(Indicator.LAG, "lag.seconds", "How late this node's timers run");
     measurement(Indicator.SYNC, "sync.seconds", "How long this node's log takes to sync");
     measurement(Indicator.ROUND_TRIP, "round.trip.seconds", "To most of this node's peers");
     measurement(Indicator.LOSS, "loss.ratio", "Retransmissions to or from most of its peers");
     for (var reason :
         List.of(Indicator.LAG, Indicator.SYNC, Indicator.ROUND_TRIP, Indicator.LOSS)) {
-      Gauge.builder("fermata.node.slow", () -> commons.slowness().getIndicator() == reason ? 1 : 0)
+      Gauge.builder(
+              "fermata.node.slow", () -> nodeState.slowness().getIndicator() == reason ? 1 : 0)
           .description("1 while this node is set aside, as it is far slower than its peers")
           .tag("reason", reason.name().toLowerCase(Locale.ROOT))
           .register(registry);

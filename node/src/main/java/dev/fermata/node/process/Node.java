@@ -4,18 +4,18 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.fermata.core.lane.Commons;
 import dev.fermata.core.lane.Lane;
+import dev.fermata.core.lane.NodeState;
 import dev.fermata.core.schema.View;
 import dev.fermata.http.Port;
 import dev.fermata.http.Server;
-import dev.fermata.node.calls.HttpOutside;
+import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceHeaders;
-import dev.fermata.node.gateway.Door;
+import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
+import dev.fermata.node.loop.BatchWindow;
 import dev.fermata.node.loop.Halt;
-import dev.fermata.node.loop.Pace;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.sandbox.Containment;
 import dev.fermata.node.sandbox.Watchdog;
@@ -23,9 +23,9 @@ import dev.fermata.node.storage.Storage;
 import dev.fermata.node.transport.Address;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
-import dev.fermata.prelude.Prelude;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.Settings;
+import dev.fermata.warmup.Warmup;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -49,10 +49,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final long MOST_HAND_OVER_MILLIS = 4_000;
+  private static final long MAX_HAND_OVER_MILLIS = 4_000;
 
   /** Most of it is for a cluster that is slow to record what the calls have brought. */
-  private static final long MOST_CALL_MILLIS = 20_000;
+  private static final long MAX_CALL_MILLIS = 20_000;
 
   /** For the answers that are on their way when the last lead has gone. */
   private static final long PARTING_MILLIS = 200;
@@ -67,10 +67,10 @@ final class Node {
   private static final Duration MAX_WARM_UP = Duration.ofSeconds(25);
 
   private final Options options;
-  private final Door door;
+  private final AccessMode accessMode;
   private final ServiceHeaders serviceHeaders;
   private final Directory directory;
-  private final Commons commons;
+  private final NodeState nodeState;
   private final Threads threads;
   private final ReplicaMetrics replicaMetrics;
   private final Containment containment;
@@ -80,18 +80,19 @@ final class Node {
   Node(Options options) throws IOException {
     this.options = options;
     var settings = options.settings();
-    Commons.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
+    NodeState.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
     var own = options.ownAddress();
-    door = options.locks.door(own, options.host);
-    serviceHeaders = options.locks.serviceHeaders();
-    var pace = new Pace((double) options.cores() / options.lanes().count());
+    accessMode = options.securityOptions.accessMode(own, options.host);
+    serviceHeaders = options.securityOptions.serviceHeaders();
+    var batchWindow = new BatchWindow((double) options.cores() / options.lanes().count());
     // These three take a few hundred milliseconds each, and need nothing of one another.
     var opening =
         supplyAsync(
-            () -> Storage.open(options.data, pace::restAfterSync), Thread.ofPlatform()::start);
+            () -> Storage.open(options.data, batchWindow::restAfterSync),
+            Thread.ofPlatform()::start);
     Thread.ofPlatform().start(Watchdog::prepare);
     var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
-    threads = new Threads(options.lanes().count(), pace, Halt::because);
+    threads = new Threads(options.lanes().count(), batchWindow, Halt::because);
 
     var storage = outcomeOf(opening);
     var metrics = new Metrics(outcomeOf(metering).registry());
@@ -101,13 +102,13 @@ final class Node {
         new Containment(options.data, options.sandboxes(), outcomeOf(metering).registry());
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
-    commons = new Commons(settings, new SecureRandom().nextLong(), storage, news(storage));
-    commons.setWarming(options.playsPrelude());
-    directory.trustViewWhile(commons::isViewCurrent);
+    nodeState = new NodeState(settings, new SecureRandom().nextLong(), storage, news(storage));
+    nodeState.setWarming(options.runsWarmup());
+    directory.trustViewWhile(nodeState::isViewCurrent);
     if (refusal.isDone()) {
       throw new IllegalStateException(refusal.join());
     }
-    var security = door instanceof Door.Locked locked ? locked.security() : null;
+    var security = accessMode instanceof AccessMode.Locked locked ? locked.security() : null;
     var transport = new Transport(threads, options.lanes(), directory, own, security);
     try {
       transport.listen(options.peer().port());
@@ -115,18 +116,18 @@ final class Node {
       throw cannotListen(own, options.peer().port(), e);
     }
     for (int lane = 0; lane < options.lanes().count(); lane++) {
-      lanes.add(startLane(lane, commons, storage, transport));
+      lanes.add(startLane(lane, nodeState, storage, transport));
       metrics.watch(lane, lanes.getLast().scheduler());
     }
     serve(own, outcomeOf(metering));
     metrics.watch(transport);
     metrics.watch(storage);
-    metrics.watch(commons, lanes.getFirst().admin(), threads.loops().getFirst());
+    metrics.watch(nodeState, lanes.getFirst().admin(), threads.loops().getFirst());
     storage.scrub(options.scrubBytesPerSecond(), BETWEEN_SCRUBS);
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }
 
-  private Lane startLane(int index, Commons commons, Storage storage, Transport transport) {
+  private Lane startLane(int index, NodeState nodeState, Storage storage, Transport transport) {
     var loop = threads.loops().get(index);
     var started = new CompletableFuture<Lane>();
     loop.execute(
@@ -135,9 +136,9 @@ final class Node {
           var replication = Settings.DEFAULT.withTrustDiskAfter(options.trustDiskAfterMillis());
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
-          var outside = new HttpOutside(loop, serviceHeaders, shareOfSockets());
+          var outside = new HttpCallTransport(loop, serviceHeaders, shareOfSockets());
           var lane =
-              new Lane(commons, index, loop, network, logs, outside, containment.forLane(loop));
+              new Lane(nodeState, index, loop, network, logs, outside, containment.forLane(loop));
           if (index == 0) {
             lane.announceSuspects(containment.suspects());
           }
@@ -156,8 +157,8 @@ final class Node {
       var gateway =
           new Gateway(
               loop,
-              door,
-              lane.desk(),
+              accessMode,
+              lane.clientService(),
               lane.admin(),
               lane.inspector(),
               lane.migrator(),
@@ -196,8 +197,8 @@ final class Node {
     }
   }
 
-  private Commons.Listener news(Storage storage) {
-    return new Commons.Listener() {
+  private NodeState.Listener news(Storage storage) {
+    return new NodeState.Listener() {
       private boolean claimed;
 
       @Override
@@ -229,11 +230,11 @@ final class Node {
     var over = new CompletableFuture<Boolean>();
     var _ =
         over.completeOnTimeout(false, MAX_WARM_UP.toMillis(), MILLISECONDS)
-            .thenRun(() -> commons.setWarming(false));
-    Backstage.play(
+            .thenRun(() -> nodeState.setWarming(false));
+    WarmupThread.play(
         () -> {
           try {
-            Prelude.play();
+            Warmup.play();
           } finally {
             over.complete(true);
           }
@@ -250,9 +251,9 @@ final class Node {
     if (refusal.isDone()) {
       return;
     }
-    await(MOST_HAND_OVER_MILLIS, Stream.of(on(0, lanes.getFirst().admin()::handOverLeads)));
+    await(MAX_HAND_OVER_MILLIS, Stream.of(on(0, lanes.getFirst().admin()::handOverLeads)));
     await(
-        MOST_CALL_MILLIS,
+        MAX_CALL_MILLIS,
         IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::finishCalls)));
     LockSupport.parkNanos(MILLISECONDS.toNanos(PARTING_MILLIS));
     await(
@@ -267,9 +268,9 @@ final class Node {
     return done;
   }
 
-  private static void await(long mostMillis, Stream<CompletableFuture<Boolean>> tasks) {
+  private static void await(long maxMillis, Stream<CompletableFuture<Boolean>> tasks) {
     tasks
-        .map(task -> task.completeOnTimeout(false, mostMillis, MILLISECONDS))
+        .map(task -> task.completeOnTimeout(false, maxMillis, MILLISECONDS))
         .toList()
         .forEach(CompletableFuture::join);
   }

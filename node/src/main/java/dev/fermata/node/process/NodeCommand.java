@@ -47,7 +47,7 @@ public final class NodeCommand implements Callable<Integer> {
     try {
       var node = new Node(options);
       Runtime.getRuntime().addShutdownHook(new Thread(node::takeLeave, "leaving"));
-      if (options.playsPrelude()) {
+      if (options.runsWarmup()) {
         node.warmUp();
       }
       refusal = node.awaitRefusal();

@@ -1,9 +1,9 @@
 package dev.fermata.node.process;
 
 import dev.fermata.core.control.Formats;
-import dev.fermata.core.home.Policy;
+import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.lane.Settings;
-import dev.fermata.core.route.Lanes;
+import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.node.sandbox.SandboxPool;
@@ -26,11 +26,11 @@ import picocli.CommandLine.TypeConversionException;
 
 /** What a node is told on its command line. */
 final class Options {
-  private static final int MOST_LANES = 64;
-  private static final int MOST_DEFAULT_LANES = 4;
+  private static final int MAX_LANES = 64;
+  private static final int MAX_DEFAULT_LANES = 4;
 
   /** With fewer, it and its compiling would take the cores that the first requests need. */
-  private static final int FEWEST_CORES_FOR_PRELUDE = 3;
+  private static final int MIN_CORES_FOR_WARMUP = 3;
 
   @Option(
       names = "--id",
@@ -108,14 +108,14 @@ final class Options {
       paramLabel = "TIME",
       converter = Times.class,
       description = "How long a finished workflow's journal is kept, such as 90s, 15m, 6h or 2d.")
-  Duration journalRetention = Policy.DEFAULT.journalRetention();
+  Duration journalRetention = HomePolicy.DEFAULT.journalRetention();
 
   @Option(
       names = "--outcome-retention",
       paramLabel = "TIME",
       converter = Times.class,
       description = "How long its outcome is kept. After that, its id starts a new workflow.")
-  Duration outcomeRetention = Policy.DEFAULT.outcomeRetention();
+  Duration outcomeRetention = HomePolicy.DEFAULT.outcomeRetention();
 
   @Option(
       names = "--scrub-rate",
@@ -187,7 +187,7 @@ final class Options {
           "The heap of such a process. Default: a quarter of the node's, from 256 to 1024.")
   @Nullable Integer sandboxHeap;
 
-  @Mixin Locks locks = new Locks();
+  @Mixin SecurityOptions securityOptions = new SecurityOptions();
 
   @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
   @Nullable Path log;
@@ -199,7 +199,7 @@ final class Options {
   boolean verbose;
 
   String url() {
-    return locks.scheme() + "://" + new Address(host, port);
+    return securityOptions.scheme() + "://" + new Address(host, port);
   }
 
   Address peer() {
@@ -223,9 +223,9 @@ final class Options {
   Lanes lanes() {
     // Fewer lanes would cost less CPU, but a commit waits for some twenty turns of them.
     int cores = cores();
-    int count = lanes == null ? (cores <= 2 ? 1 : Math.min(cores, MOST_DEFAULT_LANES)) : lanes;
-    if (count < 1 || count > MOST_LANES) {
-      throw new IllegalArgumentException("--lanes must be from 1 to " + MOST_LANES + ".");
+    int count = lanes == null ? (cores <= 2 ? 1 : Math.min(cores, MAX_DEFAULT_LANES)) : lanes;
+    if (count < 1 || count > MAX_LANES) {
+      throw new IllegalArgumentException("--lanes must be from 1 to " + MAX_LANES + ".");
     }
     return new Lanes(count, count, count);
   }
@@ -252,8 +252,8 @@ final class Options {
     return trustDiskAfter == null ? 0 : Math.max(1, trustDiskAfter.toMillis());
   }
 
-  boolean playsPrelude() {
-    return prelude == null ? cores() >= FEWEST_CORES_FOR_PRELUDE : prelude;
+  boolean runsWarmup() {
+    return prelude == null ? cores() >= MIN_CORES_FOR_WARMUP : prelude;
   }
 
   Settings settings() {
@@ -276,7 +276,7 @@ final class Options {
             .build();
     var addresses = seeds.stream().map(seed -> Address.parse(seed).toString()).toList();
     var homes =
-        new Policy(
+        new HomePolicy(
             journalRetention, outcomeRetention, maxJournalBytes, maxOutcomeBytes, runElsewhere);
     return Settings.of(self, addresses, lanes())
         .withRebuildAfterMillis(rebuildAfter.toMillis())

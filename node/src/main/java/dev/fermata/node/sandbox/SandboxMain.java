@@ -1,6 +1,6 @@
 package dev.fermata.node.sandbox;
 
-import dev.fermata.core.program.Loading;
+import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.sandbox.SandboxServer;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
@@ -21,7 +21,7 @@ public final class SandboxMain {
     // Standard input tells too, but is not read while a program runs.
     var _ = ProcessHandle.current().parent().map(node -> node.onExit().thenRun(SandboxMain::halt));
     var watchdog = new Watchdog((_, _) -> halt());
-    var server = new SandboxServer(watchdog.guard(), Loading::of, Long.parseLong(arguments[0]));
+    var server = new SandboxServer(watchdog.guard(), LoadResult::of, Long.parseLong(arguments[0]));
     var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
     for (SandboxRequest request;
         (request = SandboxRequest.parseDelimitedFrom(System.in)) != null; ) {

@@ -35,7 +35,7 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   final Path folder;
 
-  private final Findings findings;
+  private final DamageReports damageReports;
   private final RocksDB db;
   private final WriteOptions writing;
 
@@ -47,10 +47,10 @@ final class Database implements Disk.Reader, AutoCloseable {
   private boolean closed;
 
   /** A write is durable only after a flush. */
-  Database(Path folder, Options options, Findings findings) throws IOException {
+  Database(Path folder, Options options, DamageReports damageReports) throws IOException {
     this.folder = folder;
-    this.findings = findings;
-    db = Salvage.open(folder, options, findings);
+    this.damageReports = damageReports;
+    db = DatabaseRecovery.open(folder, options, damageReports);
     writing = new WriteOptions().setDisableWAL(true);
   }
 
@@ -181,7 +181,7 @@ final class Database implements Disk.Reader, AutoCloseable {
   /** Reports the first damage that is found in it, and remembers that. */
   void onDamage(String description) {
     if (damage.compareAndSet(null, new Disk.Damage(description, false))) {
-      findings.report(folder, description);
+      damageReports.report(folder, description);
     }
   }
 
@@ -202,7 +202,7 @@ final class Database implements Disk.Reader, AutoCloseable {
       }
       return call.run();
     } catch (RocksDBException e) {
-      if (Salvage.isDamage(e)) {
+      if (DatabaseRecovery.isDamage(e)) {
         String description = String.valueOf(e.getMessage());
         onDamage(description);
         throw new Disk.UnreadableException(description);

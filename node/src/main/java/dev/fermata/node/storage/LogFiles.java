@@ -37,7 +37,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   private static final int MOVE_BYTES = 128 << 10;
 
   private final Path folder;
-  private final Findings findings;
+  private final DamageReports damageReports;
   private final int segmentBytes;
   private final DirectIo io;
   private final LogIndex index = new LogIndex();
@@ -50,7 +50,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   private volatile boolean nextIsWanted;
   private volatile boolean closed;
 
-  LogFiles(Path folder, int segmentBytes, Findings findings) throws IOException {
+  LogFiles(Path folder, int segmentBytes, DamageReports damageReports) throws IOException {
     if (Files.exists(folder.resolve("IDENTITY"))) {
       throw new IllegalStateException(
           folder
@@ -58,11 +58,11 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
               + " backup with that version, and restore it with this one.");
     }
     this.folder = Files.createDirectories(folder);
-    this.findings = findings;
+    this.damageReports = damageReports;
     this.segmentBytes = segmentBytes;
     io = DirectIo.in(folder);
     var files = new SegmentFiles(folder);
-    var replay = new LogReplay(io, index, findings);
+    var replay = new LogReplay(io, index, damageReports);
     for (var segment : files.list()) {
       replay.read(segment);
     }
@@ -205,7 +205,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
 
   private void onUnreadable(LogSegment segment, long frameAt) {
     if (!segment.dropped && !segment.damaged.getAndSet(true)) {
-      findings.report(segment.path, "the records at byte " + frameAt + " cannot be read");
+      damageReports.report(segment.path, "the records at byte " + frameAt + " cannot be read");
     }
     for (var key : index.lose(segment, frameAt)) {
       groupsWithLosses.add(ByteBuffer.wrap(Arrays.copyOf(key, Integer.BYTES)).getInt());

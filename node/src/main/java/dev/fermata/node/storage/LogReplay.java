@@ -22,13 +22,13 @@ final class LogReplay {
 
   private final DirectIo io;
   private final LogIndex index;
-  private final Findings findings;
+  private final DamageReports damageReports;
   private long lastBatch;
 
-  LogReplay(DirectIo io, LogIndex index, Findings findings) {
+  LogReplay(DirectIo io, LogIndex index, DamageReports damageReports) {
     this.io = io;
     this.index = index;
-    this.findings = findings;
+    this.damageReports = damageReports;
   }
 
   long lastBatch() {
@@ -80,7 +80,7 @@ final class LogReplay {
   private void apply(LogSegment segment, List<Found> batch) {
     long number = batch.getFirst().frame.batch();
     if (!isWhole(batch) || (lastBatch > 0 && number != lastBatch + 1)) {
-      findings.report(segment.path, "records are missing before byte " + batch.getLast().end);
+      damageReports.report(segment.path, "records are missing before byte " + batch.getLast().end);
     }
     batch.forEach(found -> index.apply(segment, found.at, found.frame.changes()));
     segment.length = DirectIo.alignUp(batch.getLast().end);

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.disk.Checksummed;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** The node's own few records, a file each, so that they outlive damage to the databases. */
 final class RecordFiles {
   private final Path folder;
-  private final Findings findings;
+  private final DamageReports damageReports;
 
   /** What each file was last known to hold. */
   private final Map<String, byte[]> known = new HashMap<>();
 
-  RecordFiles(Path folder, Findings findings) throws IOException {
-    this.findings = findings;
+  RecordFiles(Path folder, DamageReports damageReports) throws IOException {
+    this.damageReports = damageReports;
     this.folder = Files.createDirectories(folder);
   }
 
@@ -35,9 +35,9 @@ final class RecordFiles {
     if (!Files.exists(file)) {
       return null;
     }
-    BytesValue record = Seal.open(Files.readAllBytes(file), BytesValue.parser());
+    BytesValue record = Checksummed.open(Files.readAllBytes(file), BytesValue.parser());
     if (record == null) {
-      findings.report(file, "it fails its checksum");
+      damageReports.report(file, "it fails its checksum");
       return null;
     }
     known.put(name, record.getValue().toByteArray());
@@ -55,7 +55,7 @@ final class RecordFiles {
 
   synchronized void write(String name, byte[] value) throws IOException {
     Path next = folder.resolve(name + ".next");
-    Files.write(next, Seal.seal(BytesValue.of(ByteString.copyFrom(value))));
+    Files.write(next, Checksummed.seal(BytesValue.of(ByteString.copyFrom(value))));
     sync(next, WRITE);
     Files.move(next, folder.resolve(name), ATOMIC_MOVE);
     sync(folder, READ);

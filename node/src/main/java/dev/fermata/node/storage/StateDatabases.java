@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.StateHead;
 import dev.fermata.replication.store.Keys;
 import java.io.IOException;
@@ -63,17 +63,19 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
 
   private final Path folder;
   private final Options options;
-  private final Findings findings;
-  private final Trash trash;
+  private final DamageReports damageReports;
+  private final BackgroundDeleter deleter;
 
   /** Youngest first. The lists are replaced, and never changed. */
   private final Map<Integer, List<Generation>> groups = new ConcurrentHashMap<>();
 
-  StateDatabases(Path folder, Options options, Findings findings, Trash trash) throws IOException {
+  StateDatabases(
+      Path folder, Options options, DamageReports damageReports, BackgroundDeleter deleter)
+      throws IOException {
     this.folder = Files.createDirectories(folder);
     this.options = options;
-    this.findings = findings;
-    this.trash = trash;
+    this.damageReports = damageReports;
+    this.deleter = deleter;
     List<Matcher> names;
     try (var files = Files.list(folder)) {
       names =
@@ -98,7 +100,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
   private Database open(int group, long age, long number) {
     try {
       Path own = folder.resolve("%d-%d-%x".formatted(group, age, number));
-      var opened = new Generation(group, age, number, new Database(own, options, findings));
+      var opened = new Generation(group, age, number, new Database(own, options, damageReports));
       RecordFiles.sync(folder, READ);
       groups.merge(
           group,
@@ -196,7 +198,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     int group = Keys.group(change.key());
     long number = Keys.number(change.key());
     if (number == 0 && change instanceof Change.Put head) {
-      number = requireNonNull(Seal.open(head.value(), StateHead.parser())).getGeneration();
+      number = requireNonNull(Checksummed.open(head.value(), StateHead.parser())).getGeneration();
     }
     Database known = find(group, number);
     if (known != null) {
@@ -216,7 +218,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
             generation.group,
             (_, all) -> all.stream().filter(it -> !it.equals(generation)).toList());
         generation.database.close();
-        trash.add(generation.database.folder);
+        deleter.add(generation.database.folder);
       }
     }
   }

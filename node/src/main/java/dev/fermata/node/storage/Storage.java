@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.BytesValue;
-import dev.fermata.core.port.Records;
+import dev.fermata.core.port.NodeRecords;
 import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * state, which has no log of its own. A write that fails ends the process. Damage does not: it is
  * reported, and repaired for the replicas that it concerns.
  */
-public final class Storage implements Records, AutoCloseable {
+public final class Storage implements NodeRecords, AutoCloseable {
   /** A copy is sent uncompressed, and may be this many times as large as the state on disk. */
   private static final int STATE_COMPRESSION = 4;
 
@@ -36,8 +36,8 @@ public final class Storage implements Records, AutoCloseable {
   private final Tuning tuning;
   private final Marks marks;
   private final RecordFiles records;
-  private final Findings findings = new Findings();
-  private final Trash trash;
+  private final DamageReports damageReports = new DamageReports();
+  private final BackgroundDeleter deleter;
   private final LogFiles log;
   private final StateDatabases state;
   private final Scrubber scrubber;
@@ -51,15 +51,16 @@ public final class Storage implements Records, AutoCloseable {
     NativeLibrary.load();
     tuning = new Tuning();
     marks = Marks.open(folder);
-    records = new RecordFiles(folder.resolve("node"), findings);
-    trash = new Trash(folder.resolve("trash"));
-    log = new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, findings);
-    state = new StateDatabases(folder.resolve("state"), tuning.state, findings, trash);
+    records = new RecordFiles(folder.resolve("node"), damageReports);
+    deleter = new BackgroundDeleter(folder.resolve("trash"));
+    log = new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, damageReports);
+    state = new StateDatabases(folder.resolve("state"), tuning.state, damageReports, deleter);
     scrubber = new Scrubber(log, state, records);
     // The folders may be new, and a power cut must not take their names away.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
-    logSyncs = new DiskThread<>("log-sync", folder, Urgency::raiseForThisThread, log::write, rest);
+    logSyncs =
+        new DiskThread<>("log-sync", folder, SchedulerHint::raiseForThisThread, log::write, rest);
     stateWrites = new DiskThread<>("state-write", folder, state::write, _ -> {});
     stateFlushes = new DiskThread<>("state-flush", folder, this::flush, _ -> {});
   }
@@ -114,7 +115,7 @@ public final class Storage implements Records, AutoCloseable {
   public static byte @Nullable [] peek(Path dataFolder, String name) {
     try {
       var record =
-          Seal.open(
+          Checksummed.open(
               Files.readAllBytes(dataFolder.resolve("node").resolve(name)), BytesValue.parser());
       return record == null ? null : record.getValue().toByteArray();
     } catch (IOException _) {
@@ -165,7 +166,8 @@ public final class Storage implements Records, AutoCloseable {
 
   public Health health() {
     long damaged = state.all().stream().filter(database -> database.damage() != null).count();
-    return new Health(findings.count(), damaged, scrubber.bytesRead(), scrubber.sinceLastPass());
+    return new Health(
+        damageReports.count(), damaged, scrubber.bytesRead(), scrubber.sinceLastPass());
   }
 
   /** The disk for one loop. The executor is called from other threads, and runs tasks on it. */
@@ -197,7 +199,7 @@ public final class Storage implements Records, AutoCloseable {
   public void close() {
     scrubber.close();
     List.of(logSyncs, stateWrites, stateFlushes).forEach(DiskThread::close);
-    trash.close();
+    deleter.close();
     log.close();
     state.close();
     tuning.close();

@@ -28,7 +28,7 @@ final class Tuning implements AutoCloseable {
   private static final long MB = 1 << 20;
 
   /** Beyond this many times the size of the live files, old ones are deleted at once after all. */
-  private static final double MOST_TRASH = 3;
+  private static final double MAX_TRASH = 3;
 
   private final SstFileManager files = gentleDeletions();
   private final LRUCache cache = new LRUCache(64 * MB, 3);
@@ -67,7 +67,7 @@ final class Tuning implements AutoCloseable {
    */
   private static SstFileManager gentleDeletions() {
     try {
-      return new SstFileManager(Env.getDefault(), null, 96 * MB, MOST_TRASH, 4 * MB);
+      return new SstFileManager(Env.getDefault(), null, 96 * MB, MAX_TRASH, 4 * MB);
     } catch (RocksDBException e) {
       throw new IllegalStateException("RocksDB refused its settings", e);
     }

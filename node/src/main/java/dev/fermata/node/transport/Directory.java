@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Who this node is, whom it talks to, and where they are. All lanes share it. */
 public final class Directory {
-  private static final int MOST_ADDRESSES = 100_000;
+  private static final int MAX_ADDRESSES = 100_000;
 
   private final String self;
   private final Address advertised;
@@ -117,7 +117,7 @@ public final class Directory {
     if (isTwin(hello)) {
       return hello.getAddress();
     }
-    if (addresses.size() < MOST_ADDRESSES) {
+    if (addresses.size() < MAX_ADDRESSES) {
       addresses.putIfAbsent(from, hello.getAddress());
     }
     return from;

@@ -29,8 +29,8 @@ record Frame(Kind kind, byte[] body) {
     BYE
   }
 
-  static final int MOST_HELLO_BYTES = 2 << 10;
-  static final int MOST_PACKET_BYTES = 32 << 20;
+  static final int MAX_HELLO_BYTES = 2 << 10;
+  static final int MAX_PACKET_BYTES = 32 << 20;
 
   /**
    * The oldest format whose nodes it can talk to, with high bits set so that no text protocol
@@ -82,7 +82,7 @@ record Frame(Kind kind, byte[] body) {
   }
 
   /** Takes the next frame if all of it has arrived. Nothing is allocated on a header's word. */
-  static @Nullable Frame read(ByteBuf in, int mostBytes) throws ProtocolException {
+  static @Nullable Frame read(ByteBuf in, int maxBytes) throws ProtocolException {
     if (in.isReadable() && in.getByte(in.readerIndex()) != VERSION) {
       throw new ProtocolException("it does not speak this version of Fermata's peer protocol");
     }
@@ -91,7 +91,7 @@ record Frame(Kind kind, byte[] body) {
     }
     int kind = in.getUnsignedByte(in.readerIndex() + 1);
     int length = in.getInt(in.readerIndex() + 2);
-    if (kind >= KINDS.length || length < 0 || length > mostBytes) {
+    if (kind >= KINDS.length || length < 0 || length > maxBytes) {
       throw new ProtocolException("it sent a frame of kind " + kind + " and length " + length);
     }
     if (in.readableBytes() < HEAD_BYTES + length + Integer.BYTES) {

@@ -211,7 +211,7 @@ final class Link extends ByteToMessageDecoder {
     awaitsWord = !greeted;
     silentTicks = 0;
     while (!closed) {
-      var frame = Frame.read(in, greeted ? Frame.MOST_PACKET_BYTES : Frame.MOST_HELLO_BYTES);
+      var frame = Frame.read(in, greeted ? Frame.MAX_PACKET_BYTES : Frame.MAX_HELLO_BYTES);
       if (frame == null) {
         // A long frame over a slow network must not pass for silence.
         owesNod |= greeted && in.isReadable();

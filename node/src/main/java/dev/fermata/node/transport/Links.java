@@ -72,7 +72,7 @@ final class Links implements Link.Owner {
     int size = packet.getSerializedSize();
     boolean bulk = askedForBulk || size > Network.MAX_PROMPT_BYTES;
     var link = current(bulk).get(node);
-    if (size > Frame.MOST_PACKET_BYTES) {
+    if (size > Frame.MAX_PACKET_BYTES) {
       counters.dropped().increment();
       LOG.error("Dropped a {} of {} bytes", packet.getBodyCase(), size);
     } else if (link != null && link.unsentBytes() + size > MAX_UNSENT_BYTES) {

@@ -1,7 +1,7 @@
 package dev.fermata.node.transport;
 
 import dev.fermata.core.port.Network;
-import dev.fermata.core.route.Lanes;
+import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
@@ -60,7 +60,8 @@ public final class Transport {
   }
 
   public void listen(int port) throws IOException {
-    sockets.listen(endpoint(0).loop, port, () -> new Reception(directory, sockets, this::showIn));
+    sockets.listen(
+        endpoint(0).loop, port, () -> new InboundHandshake(directory, sockets, this::showIn));
   }
 
   /** Moves a connection to the thread of the lane that matches the caller's. */
@@ -88,7 +89,7 @@ public final class Transport {
     private final int lane;
     private final LaneLoop loop;
     private final Links links;
-    private final List<Courier> couriers = new ArrayList<>();
+    private final List<LaneMailbox> mailboxs = new ArrayList<>();
     private Receiver receiver = NOBODY;
 
     private Endpoint(int lane, List<LaneLoop> loops) {
@@ -104,8 +105,8 @@ public final class Transport {
               Transport.this::tellAllOfLoss,
               counters);
       for (var other : loops) {
-        int index = couriers.size();
-        couriers.add(new Courier(other, () -> endpoint(index).receiver));
+        int index = mailboxs.size();
+        mailboxs.add(new LaneMailbox(other, () -> endpoint(index).receiver));
       }
     }
 
@@ -137,7 +138,7 @@ public final class Transport {
 
     private void route(String node, Packet packet, boolean bulk) {
       if (node.equals(directory.self())) {
-        couriers.get(lanes.of(packet)).carry(node, packet);
+        mailboxs.get(lanes.of(packet)).carry(node, packet);
       } else {
         links.send(node, packet, bulk);
       }
@@ -148,7 +149,7 @@ public final class Transport {
       if (to == lane) {
         loop.run(() -> receiver.receive(node, packet));
       } else {
-        couriers.get(to).carry(node, packet);
+        mailboxs.get(to).carry(node, packet);
       }
     }
   }

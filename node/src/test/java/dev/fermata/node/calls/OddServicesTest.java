@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.port.Outside.Broken;
-import dev.fermata.core.port.Outside.Post;
-import dev.fermata.core.port.Outside.Responded;
-import dev.fermata.core.port.Outside.Result;
+import dev.fermata.core.port.CallTransport.Broken;
+import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.port.CallTransport.Responded;
+import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -48,7 +48,7 @@ class OddServicesTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
-  private final HttpOutside outside = new HttpOutside(loop, ServiceHeaders.NONE, 8);
+  private final HttpCallTransport outside = new HttpCallTransport(loop, ServiceHeaders.NONE, 8);
   private final Vertx service = Vertx.vertx();
 
   @AfterEach

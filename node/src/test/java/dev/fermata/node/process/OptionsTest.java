@@ -13,9 +13,9 @@ class OptionsTest {
     "--neighbours 10000 --prelude, true",
     "--no-prelude,                 false",
   })
-  void aNodeThatIsShortOfCoresPlaysThePreludeOnlyIfItIsToldTo(String flags, boolean plays) {
+  void aNodeThatIsShortOfCoresPlaysTheWarmupOnlyIfItIsToldTo(String flags, boolean plays) {
     var options =
         CommandLine.populateCommand(new Options(), ("--id n --data d " + flags).split(" "));
-    assertThat(options.playsPrelude()).isEqualTo(plays);
+    assertThat(options.runsWarmup()).isEqualTo(plays);
   }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.StateHead;
 import dev.fermata.replication.store.Keys;
@@ -78,7 +78,7 @@ class DamageTest {
   @Test
   void everyBitOfEveryStateFileIsCovered() throws Exception {
     try (var tuning = new Tuning();
-        var database = new Database(root.resolve("one"), tuning.state, new Findings())) {
+        var database = new Database(root.resolve("one"), tuning.state, new DamageReports())) {
       var _ = database.write(List.of(new Change.Put(key(HURT, 1, 1), value(1))));
       database.flush();
       assertThat(database.liveFiles()).hasSize(4);
@@ -194,7 +194,7 @@ class DamageTest {
 
   private static Change head(int group, long generation) {
     var head = StateHead.newBuilder().setGeneration(generation).build();
-    return new Change.Put(Keys.head(group), Seal.seal(head));
+    return new Change.Put(Keys.head(group), Checksummed.seal(head));
   }
 
   private void expectWhole(int group, long generation) {
@@ -209,7 +209,8 @@ class DamageTest {
       changes.add(new Change.Put(Keys.of(group, index), value(index)));
     }
     changes.add(
-        new Change.Put(Keys.head(group), Seal.seal(LogHead.newBuilder().setLast(count).build())));
+        new Change.Put(
+            Keys.head(group), Checksummed.seal(LogHead.newBuilder().setLast(count).build())));
     run(done -> disk.syncLog(changes, done));
   }
 

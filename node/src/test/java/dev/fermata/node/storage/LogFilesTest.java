@@ -31,14 +31,14 @@ class LogFilesTest {
   private static final byte[] END = {127};
 
   @TempDir Path folder;
-  private final Findings findings = new Findings();
+  private final DamageReports damageReports = new DamageReports();
   private final NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
   private final Random random = new Random(1);
   private LogFiles log;
 
   @BeforeEach
   void open() throws IOException {
-    log = new LogFiles(folder, SEGMENT_BYTES, findings);
+    log = new LogFiles(folder, SEGMENT_BYTES, damageReports);
   }
 
   @AfterEach
@@ -65,7 +65,7 @@ class LogFilesTest {
         assertThat(contents()).isEqualTo(expected());
       }
     }
-    assertThat(findings.count()).isZero();
+    assertThat(damageReports.count()).isZero();
   }
 
   @Test
@@ -89,7 +89,7 @@ class LogFilesTest {
     while (segments().size() > 6) {
       Thread.sleep(10);
     }
-    assertThat(findings.count()).isZero();
+    assertThat(damageReports.count()).isZero();
   }
 
   @Test
@@ -112,7 +112,7 @@ class LogFilesTest {
       assertThat(contents()).isEqualTo(before);
       close();
     }
-    assertThat(findings.count()).isZero();
+    assertThat(damageReports.count()).isZero();
     open();
   }
 
@@ -129,7 +129,7 @@ class LogFilesTest {
       leaveOnly(file, damaged);
       open();
       assertThat(contents()).isEqualTo(expected());
-      assertThat(findings.count()).isEqualTo(at - BLOCK + 1);
+      assertThat(damageReports.count()).isEqualTo(at - BLOCK + 1);
       close();
     }
     open();
@@ -151,7 +151,7 @@ class LogFilesTest {
   @Test
   void theLogOfAnOlderVersionIsNotTakenForAnEmptyOne(@TempDir Path old) throws IOException {
     Files.writeString(old.resolve("IDENTITY"), "");
-    assertThatThrownBy(() -> new LogFiles(old, SEGMENT_BYTES, findings))
+    assertThatThrownBy(() -> new LogFiles(old, SEGMENT_BYTES, damageReports))
         .hasMessageContaining("older version");
   }
 

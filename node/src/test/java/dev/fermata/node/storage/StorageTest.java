@@ -45,12 +45,12 @@ class StorageTest {
   }
 
   @TempDir Path root;
-  private final Map<String, Holder> group = new ConcurrentHashMap<>();
+  private final Map<String, SingleReplica> group = new ConcurrentHashMap<>();
   private int added;
 
   @AfterEach
   void closeAll() {
-    List.copyOf(group.values()).forEach(Holder::close);
+    List.copyOf(group.values()).forEach(SingleReplica::close);
   }
 
   @ParameterizedTest
@@ -85,7 +85,7 @@ class StorageTest {
     THREE.forEach(name -> start(name, THREE, true));
     add(1);
     closeAll();
-    new Holder("c", root.resolve("elsewhere"), group, THREE, false).close();
+    new SingleReplica("c", root.resolve("elsewhere"), group, THREE, false).close();
     assertThat(startAlone("c").report().proven()).isFalse();
   }
 
@@ -94,7 +94,7 @@ class StorageTest {
     start("a", List.of("a"), true);
     add(50);
     closeAll();
-    Holder again = start("a", List.of("a"), false);
+    SingleReplica again = start("a", List.of("a"), false);
     await(again::leads);
     assertThat(again.keys()).isEqualTo(50);
   }
@@ -112,14 +112,14 @@ class StorageTest {
     }
   }
 
-  private Holder start(String name, List<String> founders, boolean founds) {
-    return new Holder(name, root.resolve(name), group, founders, founds);
+  private SingleReplica start(String name, List<String> founders, boolean founds) {
+    return new SingleReplica(name, root.resolve(name), group, founders, founds);
   }
 
-  private Holder startAlone(String name) throws InterruptedException {
-    Holder holder = start(name, THREE, false);
-    await(() -> !holder.report().waitingFor().equals("reading its log"));
-    return holder;
+  private SingleReplica startAlone(String name) throws InterruptedException {
+    SingleReplica singleReplica = start(name, THREE, false);
+    await(() -> !singleReplica.report().waitingFor().equals("reading its log"));
+    return singleReplica;
   }
 
   private interface Meddling {
@@ -140,10 +140,11 @@ class StorageTest {
   private void add(int count) throws InterruptedException {
     int first = added;
     added += count;
-    await(() -> group.values().stream().filter(Holder::leads).anyMatch(h -> takes(h, first)));
+    await(
+        () -> group.values().stream().filter(SingleReplica::leads).anyMatch(h -> takes(h, first)));
   }
 
-  private boolean takes(Holder leader, int first) {
+  private boolean takes(SingleReplica leader, int first) {
     var all = IntStream.range(first, added).mapToObj(i -> leader.add("a rather long key " + i));
     return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new))
         .thenApply(_ -> true)

@@ -1,7 +1,7 @@
 package dev.fermata.node.transport;
 
 import dev.fermata.core.port.Network;
-import dev.fermata.core.route.Lanes;
+import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;

@@ -249,9 +249,9 @@ class TransportTest {
   void noFlippedBitOfAFrameGoesUnnoticed() {
     var frame = hello("c", b.address);
     for (int bit = 0; bit < frame.length * 8; bit++) {
-      var flipped = Unpooled.buffer().writeBytes(frame).writeZero(Frame.MOST_HELLO_BYTES);
+      var flipped = Unpooled.buffer().writeBytes(frame).writeZero(Frame.MAX_HELLO_BYTES);
       flipped.setByte(bit / 8, frame[bit / 8] ^ (1 << bit % 8));
-      assertThatThrownBy(() -> Frame.read(flipped, Frame.MOST_HELLO_BYTES))
+      assertThatThrownBy(() -> Frame.read(flipped, Frame.MAX_HELLO_BYTES))
           .isInstanceOf(ProtocolException.class);
     }
   }

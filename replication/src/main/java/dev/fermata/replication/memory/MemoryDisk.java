@@ -3,8 +3,8 @@ package dev.fermata.replication.memory;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.schema.Mark;
 import dev.fermata.replication.schema.StateHead;
 import java.nio.ByteBuffer;
@@ -216,7 +216,7 @@ public final class MemoryDisk {
     var place = Generation.of(last.key());
     var head =
         place.number == 0 && last instanceof Change.Put put
-            ? Seal.open(put.value(), StateHead.parser())
+            ? Checksummed.open(put.value(), StateHead.parser())
             : null;
     return losesWrites(
         head == null ? last.key() : new Generation(place.group, head.getGeneration()).firstKey());

@@ -2,7 +2,7 @@ package dev.fermata.replication.store;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.replication.disk.Change;
-import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Chunk;
 import dev.fermata.replication.schema.Envelope;
@@ -18,8 +18,8 @@ import java.util.function.Consumer;
  */
 public final class CopyReceiver {
   private static final long FIRST_RETRY_MILLIS = 400;
-  private static final long MIN_PATIENCE_MILLIS = 10_000;
-  private static final long MAX_PATIENCE_MILLIS = 60_000;
+  private static final long MIN_TIMEOUT_MILLIS = 10_000;
+  private static final long MAX_TIMEOUT_MILLIS = 60_000;
   private static final ByteString LOWEST_BYTE = ByteString.copyFrom(new byte[1]);
 
   public final String source;
@@ -55,7 +55,7 @@ public final class CopyReceiver {
   }
 
   public void onChunk(ByteString sealed) {
-    Chunk chunk = Seal.open(sealed.toByteArray(), Chunk.parser());
+    Chunk chunk = Checksummed.open(sealed.toByteArray(), Chunk.parser());
     if (chunk == null
         || writing
         || chunk.getCopy() != generation
@@ -97,8 +97,7 @@ public final class CopyReceiver {
   private void ask() {
     retryAt =
         host.now()
-            + Math.clamp(
-                (host.now() - progressAt) / 2, FIRST_RETRY_MILLIS, MIN_PATIENCE_MILLIS / 2);
+            + Math.clamp((host.now() - progressAt) / 2, FIRST_RETRY_MILLIS, MIN_TIMEOUT_MILLIS / 2);
     host.send(source, group, Envelope.newBuilder().setFetch(wanted).build(), false);
   }
 
@@ -109,17 +108,17 @@ public final class CopyReceiver {
   }
 
   /** How long a copy that has taken this long is waited for, before it is begun again. */
-  static long patienceAfter(long millis) {
-    return Math.clamp(millis, MIN_PATIENCE_MILLIS, MAX_PATIENCE_MILLIS);
+  static long timeoutAfter(long millis) {
+    return Math.clamp(millis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
   }
 
   /** If there is {@code aBetterSource}, a copy that has only just begun is given up sooner. */
   public boolean isStuck(boolean aBetterSource) {
     long taken = progressAt - beganAt;
     long patience =
-        aBetterSource && taken < MIN_PATIENCE_MILLIS
+        aBetterSource && taken < MIN_TIMEOUT_MILLIS
             ? Math.max(taken, 2 * FIRST_RETRY_MILLIS)
-            : patienceAfter(taken);
+            : timeoutAfter(taken);
     return !writing && host.now() - progressAt > patience;
   }
 

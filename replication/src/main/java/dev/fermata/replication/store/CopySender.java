@@ -1,8 +1,8 @@
 package dev.fermata.replication.store;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Chunk;
 import dev.fermata.replication.schema.Envelope;
@@ -131,7 +131,7 @@ public final class CopySender {
           chunk.setLast(bytes[0] < host.settings.batchBytes());
           return chunk.getLast();
         });
-    byte[] sealed = Seal.seal(chunk.build());
+    byte[] sealed = Checksummed.seal(chunk.build());
     return Envelope.newBuilder().setChunk(UnsafeByteOperations.unsafeWrap(sealed)).build();
   }
 
@@ -148,7 +148,7 @@ public final class CopySender {
       dropIf(
           copy ->
               host.now() - copy.askedAt
-                  > GRACE_MILLIS + CopyReceiver.patienceAfter(copy.askedAt - copy.beganAt));
+                  > GRACE_MILLIS + CopyReceiver.timeoutAfter(copy.askedAt - copy.beganAt));
     }
   }
 

@@ -4,7 +4,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.replication.disk.Change;
-import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.schema.Diff;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
@@ -32,14 +32,14 @@ public final class Diffs {
           }
         });
     return Envelope.newBuilder()
-        .setDiff(unsafeWrap(Seal.seal(diff.build())))
+        .setDiff(unsafeWrap(Checksummed.seal(diff.build())))
         .build()
         .toByteString();
   }
 
   /** Null if it is damaged. */
   public static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> placeOf) {
-    Diff diff = Seal.openInPlace(sealed, Diff.parser());
+    Diff diff = Checksummed.openInPlace(sealed, Diff.parser());
     if (diff == null || diff.getKeysCount() != diff.getValuesCount()) {
       return null;
     }

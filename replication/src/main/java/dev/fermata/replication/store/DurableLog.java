@@ -3,7 +3,7 @@ package dev.fermata.replication.store;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.replication.disk.Change;
-import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Candidacy;
@@ -131,14 +131,14 @@ public final class DurableLog {
     return head.getLastTerm();
   }
 
-  /** See {@link Farewells}. */
+  /** See {@link Tombstones}. */
   public Candidacy farewell() {
     return head.getFarewell();
   }
 
   /** What is to be kept if the log is erased now. */
   public LogHead remains() {
-    return Farewells.after(head);
+    return Tombstones.after(head);
   }
 
   public long durableIndex() {
@@ -176,7 +176,7 @@ public final class DurableLog {
             Keys.of(group, first),
             Keys.of(group, last + 1),
             (key, value) -> {
-              Entry entry = Seal.open(value, Entry.parser());
+              Entry entry = Checksummed.open(value, Entry.parser());
               if (entry == null
                   || Keys.number(key) != first + entries.size()
                   || (!entries.isEmpty() && entry.getPriorTerm() != entries.getLast().getTerm())) {
@@ -193,7 +193,7 @@ public final class DurableLog {
   public void rewriteRecent() {
     Write write = write();
     for (long index = last(); index > floor() && recent.has(index); index--) {
-      write.changes.add(new Change.Put(Keys.of(group, index), Seal.seal(recent.get(index))));
+      write.changes.add(new Change.Put(Keys.of(group, index), Checksummed.seal(recent.get(index))));
     }
   }
 
@@ -281,7 +281,7 @@ public final class DurableLog {
     invariant(
         index == last() + 1 && entry.getPriorTerm() == lastTerm(),
         "an entry does not continue the log");
-    byte[] sealed = Seal.seal(entry);
+    byte[] sealed = Checksummed.seal(entry);
     Write write = write();
     write.changes.add(new Change.Put(Keys.of(group, index), sealed));
     write.bytes += sealed.length;
@@ -385,7 +385,7 @@ public final class DurableLog {
     write.fences = fences();
     if (!closed) {
       changes.addAll(write.changes);
-      changes.add(new Change.Put(Keys.head(group), Seal.seal(head.setMark(mark).build())));
+      changes.add(new Change.Put(Keys.head(group), Checksummed.seal(head.setMark(mark).build())));
     }
     return () -> onDurable(mark);
   }

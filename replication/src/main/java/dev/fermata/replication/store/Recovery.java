@@ -1,6 +1,6 @@
 package dev.fermata.replication.store;
 
-import dev.fermata.replication.disk.Seal;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Entry;
@@ -47,7 +47,7 @@ public final class Recovery {
     reached = applied.getIndex();
     reachedTerm = applied.getTerm();
     founds = founding && found == null && reached == StateStore.GENESIS;
-    if (found != null && !Farewells.isAllThatIsLeft(found)) {
+    if (found != null && !Tombstones.isAllThatIsLeft(found)) {
       head = found.toBuilder().clearInherited();
       checkMark(found);
     } else {
@@ -92,7 +92,7 @@ public final class Recovery {
 
   /** What is to be kept if the log is erased unread. */
   public LogHead remains() {
-    return Farewells.after(head);
+    return Tombstones.after(head);
   }
 
   /** Applies the committed entries that the state lacks, and returns the log. */
@@ -106,7 +106,8 @@ public final class Recovery {
           .scan(
               Keys.of(group, applied + 1),
               Keys.of(group, head.getLast() + 1),
-              (key, value) -> take(Keys.number(key), Seal.open(value, Entry.parser()), apply));
+              (key, value) ->
+                  take(Keys.number(key), Checksummed.open(value, Entry.parser()), apply));
     }
     if (reached != head.getLast() || reachedTerm != head.getLastTerm()) {
       cutShort(applied);

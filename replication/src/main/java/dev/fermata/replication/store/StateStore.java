@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
-import dev.fermata.replication.disk.Seal;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;
@@ -28,7 +28,7 @@ public final class StateStore implements Store {
   private static final long MAX_DIFF_BYTES = 8 << 20;
 
   /** Who is sent what a leader saves. */
-  public interface Audience {
+  public interface SaveListener {
     void share(long from, ByteString diff);
   }
 
@@ -59,7 +59,7 @@ public final class StateStore implements Store {
   /** A group's head, or null if it is missing or damaged. */
   public static @Nullable StateHead headIn(Disk.Reader state, int group) {
     try {
-      return Seal.open(state.get(Keys.head(group)), StateHead.parser());
+      return Checksummed.open(state.get(Keys.head(group)), StateHead.parser());
     } catch (Disk.UnreadableException _) {
       return null;
     }
@@ -173,17 +173,18 @@ public final class StateStore implements Store {
   }
 
   /** Saves the writes so far as the state at this point. No other save may be under way. */
-  public void save(Point applied, DurableLog log, @Nullable Audience audience, Runnable saved) {
+  public void save(
+      Point applied, DurableLog log, @Nullable SaveListener saveListener, Runnable saved) {
     Overlay writes = unsaved;
     long from = savedIndex;
-    boolean shared = audience != null && writes.bytes() <= MAX_DIFF_BYTES;
+    boolean shared = saveListener != null && writes.bytes() <= MAX_DIFF_BYTES;
     unsaved = new Overlay(writes);
     saving = true;
     host.loop.offload(
         () -> new Packed(changesOf(writes), shared ? Diffs.pack(from, applied, writes) : null),
         packed -> {
-          if (audience != null && packed.diff != null) {
-            audience.share(from, packed.diff);
+          if (saveListener != null && packed.diff != null) {
+            saveListener.share(from, packed.diff);
           }
           write(packed.changes, applied, log, saved);
         });
@@ -213,7 +214,7 @@ public final class StateStore implements Store {
       return;
     }
     var head = StateHead.newBuilder().setGeneration(generation).setApplied(applied).build();
-    changes.add(new Change.Put(Keys.head(group), Seal.seal(head)));
+    changes.add(new Change.Put(Keys.head(group), Checksummed.seal(head)));
     Runnable readable =
         () -> {
           unsaved.restOn(onDisk);

@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.Receipt;
@@ -85,7 +85,8 @@ class AfterCommitTest {
     assertThat(cluster.status("o").hasAfterCommit()).isFalse();
 
     var token = cluster.arrivals.getFirst().post().replyToken();
-    cluster.<Receipt>done(then -> cluster.lane().desk().reply(token, 503, ByteString.EMPTY, then));
+    cluster.<Receipt>done(
+        then -> cluster.lane().clientService().reply(token, 503, ByteString.EMPTY, then));
     cluster.pass(ofMinutes(2));
     assertThat(cluster.status("o").getAfterCommit()).isEqualTo(afterCommit(0, 1));
     assertThat(cluster.arrivals).hasSize(1);
@@ -148,12 +149,12 @@ class AfterCommitTest {
 
   private Status resolve(String id, boolean discard) {
     var resolve = ResolveCalls.newBuilder().setWorkflow(id).setDiscard(discard).build();
-    return cluster.done(then -> cluster.lane().desk().resolveCalls(resolve, then));
+    return cluster.done(then -> cluster.lane().clientService().resolveCalls(resolve, then));
   }
 
   private void assertPurgedSoon(String id) {
     cluster.pass(ofSeconds(25));
-    assertThat(cluster.<Status>ask(then -> cluster.lane().desk().status(id, 0, then)))
+    assertThat(cluster.<Status>ask(then -> cluster.lane().clientService().status(id, 0, then)))
         .isInstanceOf(Outcome.Refused.class);
   }
 

@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.port.Outside;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
 import java.util.List;
@@ -45,7 +45,7 @@ class RetryTest {
   @Test
   void attemptsAndRetryAfterOutlastAFailover() {
     var header = HttpHeader.newBuilder().setName("retry-after").setValue("20").build();
-    cluster.service = _ -> new Outside.Responded(429, ByteString.EMPTY, List.of(header));
+    cluster.service = _ -> new CallTransport.Responded(429, ByteString.EMPTY, List.of(header));
     cluster.start("w", "ship", 2);
     cluster.pass(ofSeconds(1));
     cluster.failOver();
@@ -57,14 +57,16 @@ class RetryTest {
 
   @Test
   void aBrokenConnectionUsesUpNoAttempt() {
-    cluster.service = _ -> cluster.arrivals.size() < 4 ? new Outside.Broken("reset") : status(200);
+    cluster.service =
+        _ -> cluster.arrivals.size() < 4 ? new CallTransport.Broken("reset") : status(200);
     cluster.start("w", "ship", 1);
     assertThat(cluster.result("w")).isEqualTo("answered");
   }
 
   @Test
   void aOnceCallIsTriedAgainOnlyWhileNothingHasLeft() {
-    cluster.service = _ -> new Outside.Broken("refused or reset", cluster.arrivals.size() < 3);
+    cluster.service =
+        _ -> new CallTransport.Broken("refused or reset", cluster.arrivals.size() < 3);
     cluster.start("w", "ask", 0);
     assertThat(cluster.result("w")).isEqualTo("LOST 0");
     assertThat(cluster.arrivals).hasSize(3);
@@ -82,7 +84,7 @@ class RetryTest {
 
   @Test
   void newCallsWaitWhileTheirServiceIsDown() {
-    cluster.service = _ -> new Outside.Broken("refused", true);
+    cluster.service = _ -> new CallTransport.Broken("refused", true);
     for (int n = 0; n < 100; n++) {
       cluster.start("early" + n, "ship", 1);
     }
@@ -149,6 +151,6 @@ class RetryTest {
   private void reply(int status) {
     var token = cluster.arrivals.getFirst().post().replyToken();
     var body = ByteString.copyFromUtf8("{}");
-    cluster.<Receipt>done(then -> cluster.lane().desk().reply(token, status, body, then));
+    cluster.<Receipt>done(then -> cluster.lane().clientService().reply(token, status, body, then));
   }
 }

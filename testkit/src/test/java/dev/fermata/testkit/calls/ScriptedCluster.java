@@ -3,18 +3,18 @@ package dev.fermata.testkit.calls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.fermata.core.home.Policy;
+import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.lane.Lane;
 import dev.fermata.core.lane.Settings;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
-import dev.fermata.core.port.Machine;
-import dev.fermata.core.port.Outside;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
-import dev.fermata.core.route.Lanes;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.Status;
@@ -38,16 +38,16 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedCluster {
   static final ByteString JAR = Program.pack(List.of(Shipping.class));
 
-  private static final Policy BRIEF =
-      new Policy(Duration.ofSeconds(10), Duration.ofSeconds(20), false);
+  private static final HomePolicy BRIEF =
+      new HomePolicy(Duration.ofSeconds(10), Duration.ofSeconds(20), false);
 
-  record Arrival(long millis, Outside.Post post) {}
+  record Arrival(long millis, CallTransport.Post post) {}
 
   final Scheduler scheduler = new Scheduler(1);
   final List<Arrival> arrivals = new ArrayList<>();
-  Function<Outside.Post, Outside.Result> service = _ -> status(200);
+  Function<CallTransport.Post, CallTransport.Result> service = _ -> status(200);
   long latencyMillis = 1;
-  int mostInFlight;
+  int maxInFlight;
   long commands;
 
   /** Keys that were fetched or visited. */
@@ -70,8 +70,8 @@ final class ScriptedCluster {
     this.<String>done(then -> lane().admin().found(List.of(self.getPeer()), shards, 1, then));
   }
 
-  static Outside.Result status(int status) {
-    return new Outside.Responded(status, ByteString.copyFromUtf8("{}"));
+  static CallTransport.Result status(int status) {
+    return new CallTransport.Responded(status, ByteString.copyFromUtf8("{}"));
   }
 
   ScriptedCluster deploy(Map<String, String> services) {
@@ -85,15 +85,15 @@ final class ScriptedCluster {
 
   void start(String id, String type, int attempts) {
     var input = ByteString.copyFromUtf8("{\"attempts\":" + attempts + "}");
-    this.<Status>done(then -> lane().desk().start(id, type, input, "", then));
+    this.<Status>done(then -> lane().clientService().start(id, type, input, "", then));
   }
 
   Status status(String id) {
-    return done(then -> lane().desk().status(id, 0, then));
+    return done(then -> lane().clientService().status(id, 0, then));
   }
 
   String result(String id) {
-    Status status = done(then -> lane().desk().status(id, 60_000, then));
+    Status status = done(then -> lane().clientService().status(id, 60_000, then));
     return status.getEnding().getResult().toStringUtf8().replace("\"", "");
   }
 
@@ -129,9 +129,9 @@ final class ScriptedCluster {
     throw new AssertionError(outcome);
   }
 
-  private void receive(Outside.Post post, Consumer<Outside.Result> then) {
+  private void receive(CallTransport.Post post, Consumer<CallTransport.Result> then) {
     arrivals.add(new Arrival(scheduler.millis(), post));
-    mostInFlight = Math.max(mostInFlight, ++inFlight);
+    maxInFlight = Math.max(maxInFlight, ++inFlight);
     var result = service.apply(post);
     scheduler.after(
         latencyMillis,
@@ -150,7 +150,7 @@ final class ScriptedCluster {
           List<String> founders,
           boolean founding,
           Parser<C> parser,
-          BiFunction<Log<C, R>, Store, Machine<C, R>> machines) {
+          BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
         return real.open(
             group,
             founders,
@@ -170,8 +170,8 @@ final class ScriptedCluster {
     };
   }
 
-  private <C, R> Machine<C, R> counted(Machine<C, R> real) {
-    return new Machine<>() {
+  private <C, R> StateMachine<C, R> counted(StateMachine<C, R> real) {
+    return new StateMachine<>() {
       @Override
       public R apply(C command) {
         commands++;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.lane.Admin;
 import dev.fermata.core.program.ServiceSettings;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.workflow.Program;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,7 @@ class ServiceSettingsTest {
       cluster.start("w" + n, List.of("ask", "ship", "order").get(n % 3), 1);
     }
     cluster.pass(ofSeconds(10));
-    assertThat(cluster.mostInFlight).isEqualTo(7);
+    assertThat(cluster.maxInFlight).isEqualTo(7);
     assertThat(cluster.arrivals).hasSize(150);
   }
 

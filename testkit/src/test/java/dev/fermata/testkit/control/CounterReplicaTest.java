@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.control.CounterReplica;
 import dev.fermata.core.port.Log;
-import dev.fermata.core.route.Groups;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class CounterReplicaTest {
   private static final Offer NO_PART = Offer.getDefaultInstance();
 
-  private final Stage stage = new Stage();
+  private final ControlHarness stage = new ControlHarness();
   private final ScriptedLog<Object, Object> log = new ScriptedLog<>();
   private final CounterReplica counter = new CounterReplica(stage.router);
 

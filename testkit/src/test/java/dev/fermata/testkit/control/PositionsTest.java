@@ -2,7 +2,7 @@ package dev.fermata.testkit.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.Offers;
+import dev.fermata.core.control.CounterQuorum;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class PositionsTest {
   private static final List<String> REPLICAS = List.of("x", "y", "z");
 
-  private final Stage stage = new Stage();
+  private final ControlHarness stage = new ControlHarness();
   private final Positions positions = new Positions(stage.router, stage.loop);
   private final List<String> got = new ArrayList<>();
 
@@ -46,14 +46,14 @@ class PositionsTest {
 
   @Test
   void thoseAtLeisureWaitForTheRequestThatIsOutOrForSomebodyInAHurry() {
-    askAtLeisure("first");
-    askAtLeisure("b");
-    askAtLeisure("c");
+    askBatched("first");
+    askBatched("b");
+    askBatched("c");
     assertThat(increments("x")).hasSize(1);
 
     agree(0, 10);
     assertThat(got).containsExactly("first 1:10y");
-    askAtLeisure("d");
+    askBatched("d");
     ask("hurried");
     stage.settle();
     assertThat(increments("x")).extracting(Increment::getTicks).containsExactly(1, 2, 2);
@@ -74,7 +74,7 @@ class PositionsTest {
 
   @Test
   void theMedianOfAllOffersNeedsNoSecondRound() {
-    askAtLeisure("a");
+    askBatched("a");
     offer(0, "x", offer(1, 9));
     offer(0, "y", offer(1, 5));
     assertThat(got).isEmpty();
@@ -84,7 +84,7 @@ class PositionsTest {
 
   @Test
   void withOneReplicaSilentTheHigherOfferIsFirstWrittenBack() {
-    askAtLeisure("a");
+    askBatched("a");
     offer(0, "x", offer(1, 9));
     offer(0, "y", offer(1, 5));
     stage.scheduler.runFor(2);
@@ -98,7 +98,7 @@ class PositionsTest {
 
   @Test
   void offersOfDifferentMembershipsMakeNoMajority() {
-    askAtLeisure("a");
+    askBatched("a");
     offer(0, "x", offer(1, 5).setMembership(2));
     offer(0, "y", offer(1, 5));
     stage.scheduler.runFor(2);
@@ -112,7 +112,7 @@ class PositionsTest {
 
   @Test
   void theOldMachineOfAReplacedNodeDoesNotCountWhicheverAnswersFirst() {
-    askAtLeisure("a");
+    askBatched("a");
     offer(0, "x", offer(1, 5));
     offer(0, "y", offer(1, 5).setIncarnations(0, 3));
     offer(0, "x", offer(1, 5));
@@ -126,20 +126,20 @@ class PositionsTest {
     positions.next(position -> note(name, position.getTerm(), position.getCounter()));
   }
 
-  private void askAtLeisure(String name) {
-    positions.nextAtLeisure(position -> note(name, position.getTerm(), position.getCounter()));
+  private void askBatched(String name) {
+    positions.nextBatched(position -> note(name, position.getTerm(), position.getCounter()));
     stage.settle();
   }
 
   private void note(String name, long epoch, long value) {
-    var voter = REPLICAS.get((int) (value % Offers.MAX_VOTERS));
-    got.add("%s %d:%d%s".formatted(name, epoch, value / Offers.MAX_VOTERS, voter));
+    var voter = REPLICAS.get((int) (value % CounterQuorum.MAX_VOTERS));
+    got.add("%s %d:%d%s".formatted(name, epoch, value / CounterQuorum.MAX_VOTERS, voter));
   }
 
   private List<Packet> sentTo(String node) {
     return stage.sent.stream()
         .filter(sent -> sent.node().equals(node) && sent.packet().hasIncrement())
-        .map(Stage.Sent::packet)
+        .map(ControlHarness.Sent::packet)
         .toList();
   }
 

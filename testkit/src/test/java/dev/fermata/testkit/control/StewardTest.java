@@ -2,8 +2,8 @@ package dev.fermata.testkit.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.Steward;
-import dev.fermata.core.port.Machine;
+import dev.fermata.core.control.GroupReconciler;
+import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
@@ -16,14 +16,15 @@ import org.junit.jupiter.api.Test;
 class StewardTest {
   private static final int GROUP = 1;
 
-  private final Stage stage = new Stage();
+  private final ControlHarness stage = new ControlHarness();
   private final ScriptedLog<String, String> log = new ScriptedLog<>();
-  private final Steward steward = new Steward(GROUP, stage.router, false, 20_000);
+  private final GroupReconciler reconciler =
+      new GroupReconciler(GROUP, stage.router, false, 20_000);
 
   @BeforeEach
   void electedWithAViewInWhichCIsToJoin() {
     stage.router.see(moving(2, "a", "b", "c"));
-    steward.watching(new Idle()).lead(7);
+    reconciler.watching(new Idle()).lead(7);
     tick();
   }
 
@@ -61,7 +62,7 @@ class StewardTest {
     }
     assertThat(log.dropped).isEmpty();
 
-    var machine = steward.watching(new Idle());
+    var machine = reconciler.watching(new Idle());
     machine.follow();
     machine.lead(8);
     for (int i = 0; i < 10; i++) {
@@ -78,7 +79,7 @@ class StewardTest {
   }
 
   private void tick() {
-    steward.tick(log, false);
+    reconciler.tick(log, false);
     stage.settle();
   }
 
@@ -91,7 +92,7 @@ class StewardTest {
         .build();
   }
 
-  private static final class Idle implements Machine<String, String> {
+  private static final class Idle implements StateMachine<String, String> {
     @Override
     public String apply(String command) {
       return command;

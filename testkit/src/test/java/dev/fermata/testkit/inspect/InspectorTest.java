@@ -4,22 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.home.Policy;
+import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.inspect.Activity;
-import dev.fermata.core.inspect.Dossier;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.inspect.Replay;
-import dev.fermata.core.journal.Catalogue;
+import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.lane.Admin;
-import dev.fermata.core.port.Outside;
-import dev.fermata.core.route.Outcome;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
-import dev.fermata.core.workflow.Portrait;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.WorkflowSummary;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,9 +35,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InspectorTest {
   private static final long LONG_ENOUGH_TO_PARK = 3_000;
   private static final Shard.Settings RETENTION =
-      new Shard.Settings(new Policy(Duration.ofMinutes(10), Duration.ofDays(1), false));
+      new Shard.Settings(new HomePolicy(Duration.ofMinutes(10), Duration.ofDays(1), false));
 
-  private final List<Consumer<Outside.Result>> calls = new ArrayList<>();
+  private final List<Consumer<CallTransport.Result>> calls = new ArrayList<>();
   private final SoloCluster cluster =
       new SoloCluster(1, 3, RETENTION, _ -> (_, then) -> calls.add(then));
   private final Inspector inspector = cluster.lane().inspector();
@@ -58,15 +58,15 @@ class InspectorTest {
       var id = "w" + i * 7 % 300;
       ids.addFirst(id);
       start(id, "sell", 0);
-      Status status = cluster.done(then -> cluster.lane().desk().status(id, 0, then));
+      Status status = cluster.done(then -> cluster.lane().clientService().status(id, 0, then));
       middle = i == 150 ? status.getStartedWallMillis() : middle;
       cluster.scheduler().runFor(i == 200 ? LONG_ENOUGH_TO_PARK : 1);
     }
     for (int i = 0; i < 300; i += 10) {
       var paused = ids.get(i);
       var cancelled = ids.get(i + 1);
-      cluster.<Status>done(then -> cluster.lane().desk().pause(paused, then));
-      cluster.<Status>done(then -> cluster.lane().desk().cancel(cancelled, then));
+      cluster.<Status>done(then -> cluster.lane().clientService().pause(paused, then));
+      cluster.<Status>done(then -> cluster.lane().clientService().cancel(cancelled, then));
     }
     var newest = Browse.newBuilder().setNewestFirst(true).setLimit(7).build();
 
@@ -99,18 +99,18 @@ class InspectorTest {
       if (i % 100 < 2) {
         running.add(id);
       } else {
-        cluster.<Status>done(then -> cluster.lane().desk().cancel(id, then));
+        cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
       }
       cluster.scheduler().runFor(i == 600 ? LONG_ENOUGH_TO_PARK : 0);
     }
-    running.sort(Catalogue.ID_ORDER);
+    running.sort(WorkflowListing.ID_ORDER);
 
     assertThat(list(Browse.newBuilder().setState(Browse.State.RUNNING).setLimit(4)))
         .isEqualTo(running);
     assertThat(list(Browse.newBuilder().setLimit(250)))
         .hasSize(900)
         .doesNotHaveDuplicates()
-        .isSortedAccordingTo(Catalogue.ID_ORDER);
+        .isSortedAccordingTo(WorkflowListing.ID_ORDER);
     assertThat(list(Browse.newBuilder().setState(Browse.State.ABORTED).setLimit(7))).hasSize(882);
     assertThat(list(Browse.newBuilder().setType("count").setLimit(7))).isEmpty();
     assertThat(list(Browse.newBuilder().setPrefix("\uFFFD88").setLimit(2))).hasSize(6);
@@ -127,17 +127,17 @@ class InspectorTest {
     start("w", "sell", 1);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
 
-    var portrait = inspect("w").portray();
+    var summary = inspect("w").portray();
 
-    assertThat(portrait.branches())
-        .extracting(Portrait.Strand::waitingFor)
+    assertThat(summary.branches())
+        .extracting(WorkflowSummary.BranchSummary::waitingFor)
         .allMatch(need -> need.at().matches("Shop.java:\\d+"))
-        .extracting(Portrait.Need::verb, Portrait.Need::subject)
+        .extracting(WorkflowSummary.Need::verb, WorkflowSummary.Need::subject)
         .containsExactly(tuple("join", "branch 1"), tuple("call", "till/price"));
-    assertThat(portrait.staged())
+    assertThat(summary.staged())
         .map(Object::toString)
         .containsExactly("-1 × {\"number\":7} on tickets/a", "+1 × {\"number\":7} on sold/a");
-    assertThat(portrait.claims()).containsExactly("at least 1 × {\"number\":7} on tickets/a");
+    assertThat(summary.claims()).containsExactly("at least 1 × {\"number\":7} on tickets/a");
     assertThat(calls).hasSize(1);
   }
 
@@ -146,7 +146,7 @@ class InspectorTest {
     transact("put", "tuple", "a", 7);
     start("w", "sell", 1);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
-    cluster.<Status>done(then -> cluster.lane().desk().cancel("w", then));
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel("w", then));
 
     assertThat(inspect("w").portray().branches().getLast().waitingFor().verb()).isEqualTo("call");
     assertThat(replay("w").difference()).isEmpty();
@@ -161,22 +161,24 @@ class InspectorTest {
     transact("put", "tuple", "a", 8);
     calls
         .getFirst()
-        .accept(new Outside.Responded(200, ByteString.copyFromUtf8("{\"number\":950}")));
+        .accept(new CallTransport.Responded(200, ByteString.copyFromUtf8("{\"number\":950}")));
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
 
-    var dossier = inspect("w");
+    var workflowExport = inspect("w");
 
-    assertThat(dossier.incidents()).anyMatch(incident -> incident.getResumes() == 1);
-    assertThat(dossier.incidents())
+    assertThat(workflowExport.incidents()).anyMatch(incident -> incident.getResumes() == 1);
+    assertThat(workflowExport.incidents())
         .anyMatch(
             incident ->
                 incident.getRewinds() == 1 && incident.getAt() == 0 && incident.getUndone() > 0);
-    assertThat(dossier.portray().journal())
-        .extracting(Portrait.Entry::outcome)
+    assertThat(workflowExport.portray().journal())
+        .extracting(WorkflowSummary.Entry::outcome)
         .containsExactly("1 × {\"number\":8}", "{\"number\":950}", "");
     assertThat(replay("w").difference()).isEmpty();
     assertThat(activity().answerToAckMillis()).isNotNull();
-    assertThat(activity().hottest()).extracting(Activity.Heat::channel).contains("tickets", "sold");
+    assertThat(activity().hottest())
+        .extracting(Activity.HotChannel::channel)
+        .contains("tickets", "sold");
   }
 
   @ParameterizedTest
@@ -189,7 +191,7 @@ class InspectorTest {
 
     calls
         .getFirst()
-        .accept(new Outside.Responded(200, ByteString.copyFromUtf8("{\"number\":950}")));
+        .accept(new CallTransport.Responded(200, ByteString.copyFromUtf8("{\"number\":950}")));
     loop.pause();
     cluster.scheduler().runFor(1_200);
     if (leaderChanges) {
@@ -206,10 +208,10 @@ class InspectorTest {
     start("w", "count", 60_500);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
 
-    var portrait = inspect("w").portray();
-    assertThat(portrait.from()).isEqualTo(60_000);
-    assertThat(portrait.until()).isEqualTo(60_500);
-    assertThat(portrait.branches().getFirst().waitingFor().subject())
+    var summary = inspect("w").portray();
+    assertThat(summary.from()).isEqualTo(60_000);
+    assertThat(summary.until()).isEqualTo(60_500);
+    assertThat(summary.branches().getFirst().waitingFor().subject())
         .isEqualTo("take 1 × any tuple on tickets/late");
 
     transact("put", "tuple", "late", 3);
@@ -226,10 +228,10 @@ class InspectorTest {
     start("w", "crowd", 2_000);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
 
-    var portrait = inspect("w").portray();
+    var summary = inspect("w").portray();
 
-    assertThat(portrait.forked()).isEqualTo(2_001);
-    assertThat(portrait.branches()).hasSize(300);
+    assertThat(summary.forked()).isEqualTo(2_001);
+    assertThat(summary.branches()).hasSize(300);
   }
 
   @Test
@@ -247,7 +249,7 @@ class InspectorTest {
 
   private void start(String id, String type, int size) {
     var input = ByteString.copyFromUtf8("{\"size\":" + size + "}");
-    cluster.<Status>done(then -> cluster.lane().desk().start(id, type, input, "", then));
+    cluster.<Status>done(then -> cluster.lane().clientService().start(id, type, input, "", then));
   }
 
   private void transact(String verb, String field, String key, int number) {
@@ -256,7 +258,7 @@ class InspectorTest {
             .formatted(verb, key, field, number);
     var id = "t" + transactions++;
     cluster.<Status>done(
-        then -> cluster.lane().desk().transact(id, ByteString.copyFromUtf8(body), then));
+        then -> cluster.lane().clientService().transact(id, ByteString.copyFromUtf8(body), then));
   }
 
   private List<String> list(Browse.Builder browse) {
@@ -271,7 +273,7 @@ class InspectorTest {
     return ids;
   }
 
-  private Dossier inspect(String id) {
+  private WorkflowExport inspect(String id) {
     return cluster.done(then -> inspector.inspect(id, then));
   }
 

@@ -2,8 +2,8 @@ package dev.fermata.testkit.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.route.Detours;
-import dev.fermata.core.route.Lanes;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.rpc.RelayNetwork;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Ping;
@@ -31,8 +31,8 @@ class DetoursTest {
   private String relay = "";
   private int scouts;
 
-  private final class Node implements Detours.User {
-    final Detours detours;
+  private final class Node implements RelayNetwork.User {
+    final RelayNetwork relayNetwork;
     int pongs;
     int lostLinks;
     int reroutings;
@@ -42,14 +42,14 @@ class DetoursTest {
       NAMES.forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id)));
       var loop = scheduler.newLoop();
       var socket = network.plugIn(name, name + ":1", Lanes.ONE, () -> "");
-      detours = new Detours(name, 0, loop, socket, view::build, this);
-      socket.listen(0, loop, detours);
+      relayNetwork = new RelayNetwork(name, 0, loop, socket, view::build, this);
+      socket.listen(0, loop, relayNetwork);
     }
 
     @Override
     public void receive(String node, Packet packet) {
       if (packet.hasPing()) {
-        detours.send(node, Packet.newBuilder().setPong(packet.getPing()).build());
+        relayNetwork.send(node, Packet.newBuilder().setPong(packet.getPing()).build());
       } else if (node.equals("b")) {
         pongs++;
       }
@@ -76,7 +76,7 @@ class DetoursTest {
           return broken.contains(from + to) ? new long[0] : new long[] {1_000};
         });
     var ping = Packet.newBuilder().setPing(Ping.getDefaultInstance()).build();
-    scheduler.newLoop().every(100, () -> a.detours.send("b", ping));
+    scheduler.newLoop().every(100, () -> a.relayNetwork.send("b", ping));
     scheduler.runFor(1_010);
   }
 
@@ -120,12 +120,12 @@ class DetoursTest {
   void aFailedCallMeansNothingWhileADetourWorks() {
     broken.add("ab");
     scheduler.runFor(1_000);
-    a.detours.linkLost("b");
+    a.relayNetwork.linkLost("b");
     assertThat(a.lostLinks).isZero();
 
     broken.addAll(List.of("cb", "db"));
     scheduler.runFor(1_000);
-    a.detours.linkLost("b");
+    a.relayNetwork.linkLost("b");
     assertThat(a.lostLinks).isOne();
   }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Network;
-import dev.fermata.core.route.Lanes;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Chunk;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Owner;

@@ -3,9 +3,9 @@ package dev.fermata.testkit.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Network;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Lanes;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;

@@ -6,10 +6,10 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Activity;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.lane.Admin;
-import dev.fermata.core.port.Outside;
-import dev.fermata.core.route.Groups;
-import dev.fermata.core.route.Outcome;
-import dev.fermata.core.route.ShardMap;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
@@ -46,7 +46,7 @@ class ReshardingTest {
           _ ->
               (post, then) -> {
                 replyTokens.add(post.replyToken());
-                then.accept(new Outside.Responded(202, ByteString.EMPTY));
+                then.accept(new CallTransport.Responded(202, ByteString.EMPTY));
               });
   private int transactions;
 
@@ -71,7 +71,8 @@ class ReshardingTest {
     for (int n = 0; n < KEYS; n++) {
       var id = "w" + n;
       var input = note(n);
-      cluster.<Status>done(then -> cluster.lane().desk().start(id, "sleep", input, "", then));
+      cluster.<Status>done(
+          then -> cluster.lane().clientService().start(id, "sleep", input, "", then));
     }
     cluster.scheduler().runFor(5_000);
 
@@ -87,7 +88,7 @@ class ReshardingTest {
     IntStream.range(0, KEYS).forEach(n -> put("box" + n, n));
     for (var token : replyTokens) {
       Receipt receipt =
-          cluster.done(then -> cluster.lane().desk().reply(token, 200, note(1), then));
+          cluster.done(then -> cluster.lane().clientService().reply(token, 200, note(1), then));
       assertThat(receipt).isEqualTo(Receipt.RECORDED);
     }
     assertThat(status("w0").hasEnding()).as("before its timer").isFalse();
@@ -138,15 +139,15 @@ class ReshardingTest {
         "{\"put\":[{\"channel\":\"mail\",\"key\":\"%s\",\"tuple\":{\"n\":%d}}]}".formatted(key, n);
     var id = "t" + transactions++;
     cluster.<Status>done(
-        then -> cluster.lane().desk().transact(id, ByteString.copyFromUtf8(body), then));
+        then -> cluster.lane().clientService().transact(id, ByteString.copyFromUtf8(body), then));
   }
 
   private Snapshots.Reading read(int limit, @Nullable String after) {
-    return cluster.done(then -> cluster.lane().desk().read(ALL_MAIL, limit, after, then));
+    return cluster.done(then -> cluster.lane().clientService().read(ALL_MAIL, limit, after, then));
   }
 
   private Status status(String id) {
-    return cluster.done(then -> cluster.lane().desk().status(id, 0, then));
+    return cluster.done(then -> cluster.lane().clientService().status(id, 0, then));
   }
 
   private static ByteString note(int n) {

@@ -34,7 +34,7 @@ public final class Channels {
 
   private static final class Channel {
     final ChannelId id;
-    Contents contents = new Few(List.of());
+    Contents contents = new InlineContents(List.of());
     long total;
     boolean hasRecord;
 
@@ -118,12 +118,13 @@ public final class Channels {
     channel.total += change;
     changed.add(channel);
     if (channel.total == 0) {
-      channel.contents = new Few(List.of());
-    } else if (channel.contents instanceof Few few && few.isCrowded()) {
-      var empty = StoredMany.newBuilder().setHead(few.all().getFirst().getAge()).build();
-      var many = new Many(store, id, empty);
-      few.all().forEach(many::adopt);
-      channel.contents = many;
+      channel.contents = new InlineContents(List.of());
+    } else if (channel.contents instanceof InlineContents inlineContents
+        && inlineContents.isCrowded()) {
+      var empty = StoredMany.newBuilder().setHead(inlineContents.all().getFirst().getAge()).build();
+      var indexedContents = new IndexedContents(store, id, empty);
+      inlineContents.all().forEach(indexedContents::adopt);
+      channel.contents = indexedContents;
     }
   }
 
@@ -133,14 +134,14 @@ public final class Channels {
    * @param forRead a client's read asks, which may use up only some of a channel's indexes
    */
   public @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
-    var many = manyToSearch(pattern);
-    return many == null ? null : many.lackingIndex(pattern, forRead);
+    var indexedContents = manyToSearch(pattern);
+    return indexedContents == null ? null : indexedContents.lackingIndex(pattern, forRead);
   }
 
   /** The next step towards a counter, if counting the pattern would take more than a slice. */
   public @Nullable ExtendIndex lackingCounter(Pattern pattern, int maxTuples, int maxBytes) {
-    var many = manyToSearch(pattern);
-    return many == null || !many.lacksCounter(pattern, maxTuples, maxBytes)
+    var indexedContents = manyToSearch(pattern);
+    return indexedContents == null || !indexedContents.lacksCounter(pattern, maxTuples, maxBytes)
         ? null
         : ExtendIndex.newBuilder()
             .setChannel(pattern.getChannel())
@@ -150,25 +151,26 @@ public final class Channels {
 
   public void extend(ExtendIndex step) {
     var channel = channel(step.getChannel());
-    if (channel.contents instanceof Many many) {
+    if (channel.contents instanceof IndexedContents indexedContents) {
       var slice =
           step.getMaxTuples() == 0
               ? new Slice(USUAL_STEP_TUPLES, Long.MAX_VALUE)
               : new Slice(step.getMaxTuples(), step.getMaxBytes());
       if (step.getCountedCount() > 0) {
-        many.extendCounter(
+        indexedContents.extendCounter(
             Pattern.newBuilder().addAllConditions(step.getCountedList()).build(), slice);
       } else {
-        many.extendIndex(step, slice);
+        indexedContents.extendIndex(step, slice);
       }
       changed.add(channel);
     }
   }
 
-  private @Nullable Many manyToSearch(Pattern pattern) {
+  private @Nullable IndexedContents manyToSearch(Pattern pattern) {
     boolean hasConditions = !Patterns.isExact(pattern) && !Patterns.isWildcard(pattern);
-    return hasConditions && channel(pattern.getChannel()).contents instanceof Many many
-        ? many
+    return hasConditions
+            && channel(pattern.getChannel()).contents instanceof IndexedContents indexedContents
+        ? indexedContents
         : null;
   }
 
@@ -206,7 +208,9 @@ public final class Channels {
       channel.hasRecord = true;
       channel.total = record.getTotal();
       channel.contents =
-          record.hasMany() ? new Many(store, id, record.getMany()) : new Few(record.getFewList());
+          record.hasMany()
+              ? new IndexedContents(store, id, record.getMany())
+              : new InlineContents(record.getFewList());
     }
     return channel;
   }

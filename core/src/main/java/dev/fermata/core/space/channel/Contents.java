@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The tuples of one channel. A visitor says whether to go on, and must not change any. */
-sealed interface Contents permits Few, Many {
+sealed interface Contents permits InlineContents, IndexedContents {
   long distinct();
 
   @Nullable StoredTuple find(ByteString tuple);

@@ -24,8 +24,8 @@ final class FieldIndex {
   /** Above every age. */
   static final long ALL = Long.MAX_VALUE;
 
-  private static final int MOST_TEXT_BYTES = 128;
-  private static final int MOST_RUNS = 64;
+  private static final int MAX_TEXT_BYTES = 128;
+  private static final int MAX_RUNS = 64;
   private static final int MAX_SORTED = 8_192;
   private static final byte[] NUMBERS = {1};
   private static final byte[] TEXTS = {2};
@@ -75,7 +75,7 @@ final class FieldIndex {
     var range =
         runs.computeIfAbsent(
             ByteString.copyFrom(key.bytes()), _ -> new AgeRange(store, key, oldestAge));
-    if (runs.size() > MOST_RUNS) {
+    if (runs.size() > MAX_RUNS) {
       runs.pollFirstEntry();
     }
     return range;
@@ -131,7 +131,7 @@ final class FieldIndex {
         var bytes = text.getBytes(UTF_8);
         yield prefix
             .andRaw(TEXTS)
-            .and(Arrays.copyOf(bytes, Math.min(bytes.length, MOST_TEXT_BYTES)));
+            .and(Arrays.copyOf(bytes, Math.min(bytes.length, MAX_TEXT_BYTES)));
       }
       default ->
           prefix.andRaw(OTHERS).andRaw(TupleName.ofTuple(value.canonical()).bytes().toByteArray());

@@ -27,7 +27,7 @@ final class Indexes {
   /** So many tuples are quicker to look through than to index. */
   static final int GLANCE = 32;
 
-  private static final int MOST = 24;
+  private static final int MAX = 24;
 
   /** Reads get no new index once there are this many, so workflows always have 16 to choose. */
   private static final int MAX_FOR_READS = 8;
@@ -67,7 +67,7 @@ final class Indexes {
   @Nullable ExtendIndex lacking(Pattern pattern, boolean forRead) {
     for (var condition : telling(pattern)) {
       var index = byField.get(Field.of(condition));
-      if (index == null ? byField.size() < (forRead ? MAX_FOR_READS : MOST) : !index.isComplete()) {
+      if (index == null ? byField.size() < (forRead ? MAX_FOR_READS : MAX) : !index.isComplete()) {
         return ExtendIndex.newBuilder()
             .setChannel(channel)
             .addAllPath(condition.getPathList())
@@ -81,7 +81,7 @@ final class Indexes {
   /** Takes one step in building the index of a field. */
   void extend(ExtendIndex wanted, Function<byte[], StoredTuple> tupleNamed, Slice slice) {
     var field = new Field(wanted.getPathList(), wanted.getOrder());
-    if (!byField.containsKey(field) && byField.size() < MOST) {
+    if (!byField.containsKey(field) && byField.size() < MAX) {
       open(StoredIndex.newBuilder().addAllPath(field.path()).setOrder(field.order()).build());
     }
     var index = byField.get(field);

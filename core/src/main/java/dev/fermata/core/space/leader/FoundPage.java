@@ -12,8 +12,8 @@ import java.util.List;
 
 /** One page of a {@code Find}, as it fills. */
 final class FoundPage {
-  private static final int MOST_ROWS = 256;
-  private static final int MOST_BYTES = 256 << 10;
+  private static final int MAX_ROWS = 256;
+  private static final int MAX_BYTES = 256 << 10;
 
   private final Find find;
   private final List<StoredTuple> tuples = new ArrayList<>();
@@ -50,7 +50,7 @@ final class FoundPage {
 
   boolean isFull() {
     boolean enough = find.getCopies() > 0 && copies >= find.getCopies();
-    return enough || tuples.size() >= MOST_ROWS || bytes >= MOST_BYTES;
+    return enough || tuples.size() >= MAX_ROWS || bytes >= MAX_BYTES;
   }
 
   Found found(boolean steered) {

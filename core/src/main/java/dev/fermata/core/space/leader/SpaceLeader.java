@@ -3,7 +3,7 @@ package dev.fermata.core.space.leader;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.route.Router;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
@@ -31,15 +31,15 @@ public final class SpaceLeader {
   private final Space space;
   private final Loop loop;
   private final Host host;
-  private final Agenda agenda;
+  private final DeadlineQueue deadlines;
   private final Indexer indexer;
-  private final Finder finder;
-  private final Footprints footprints;
-  private final Readers readers;
+  private final MatchFinder finder;
+  private final TimestampCache timestampCache;
+  private final SnapshotReader snapshotReader;
   private final Watchers watchers;
   private final Subscribers subscribers;
-  private final Inquiries inquiries;
-  private final Turns turns;
+  private final InDoubtResolver inDoubtResolver;
+  private final ConflictQueue conflictQueue;
   private final Deque<Release> releases = new ArrayDeque<>();
   private boolean closed;
 
@@ -54,15 +54,15 @@ public final class SpaceLeader {
     this.space = space;
     this.loop = loop;
     this.host = host;
-    this.agenda = new Agenda(loop);
+    this.deadlines = new DeadlineQueue(loop);
     this.indexer = new Indexer(space.channels, scheduler, host);
-    this.finder = new Finder(space, agenda, scheduler.budgets());
-    this.footprints = new Footprints(sequencer);
-    this.readers = new Readers(space, agenda, scheduler, footprints);
-    this.watchers = new Watchers(space, agenda);
-    this.subscribers = new Subscribers(watchers, agenda, loop);
-    this.inquiries = new Inquiries(space.holds, agenda, router, events);
-    this.turns = new Turns(space, agenda, inquiries::isStuck);
+    this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
+    this.timestampCache = new TimestampCache(sequencer);
+    this.snapshotReader = new SnapshotReader(space, deadlines, scheduler, timestampCache);
+    this.watchers = new Watchers(space, deadlines);
+    this.subscribers = new Subscribers(watchers, deadlines, loop);
+    this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
+    this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
     space.observe(events);
   }
 
@@ -73,20 +73,20 @@ public final class SpaceLeader {
 
   /** A backup reads everything, at a position that is not known when it begins. */
   public void backupBegins() {
-    footprints.blur();
+    timestampCache.blur();
   }
 
   public void backupEnds() {
-    footprints.renew();
+    timestampCache.renew();
   }
 
   /** Drops every open request; their askers go on to the next leader. */
   public void close() {
     closed = true;
     space.observe(Space.NOBODY);
-    agenda.close();
-    readers.close();
-    inquiries.close();
+    deadlines.close();
+    snapshotReader.close();
+    inDoubtResolver.close();
   }
 
   private void answer(SpaceRequest request, long timeoutMillis, Consumer<SpaceResponse> reply) {
@@ -96,12 +96,12 @@ public final class SpaceLeader {
       case CHECK ->
           host.confirm(
               () ->
-                  readers.check(
+                  snapshotReader.check(
                       request.getCheck(), it -> reply.accept(response.setChecked(it).build())));
       case READ ->
           host.confirm(
               () ->
-                  readers.read(
+                  snapshotReader.read(
                       request.getRead(),
                       timeoutMillis,
                       it -> reply.accept(response.setPage(it).build())));
@@ -112,7 +112,8 @@ public final class SpaceLeader {
           subscribers.poll(
               request.getAwaitFired(), it -> reply.accept(response.setSubscription(it).build()));
       case TURN ->
-          turns.request(request.getTurn(), it -> reply.accept(response.setTurn(it).build()));
+          conflictQueue.request(
+              request.getTurn(), it -> reply.accept(response.setTurn(it).build()));
       case PREPARE ->
           prepare(request.getPrepare(), it -> reply.accept(vote(request.getPrepare(), it)));
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
@@ -123,14 +124,14 @@ public final class SpaceLeader {
   private void prepare(Prepare prepare, Consumer<Verdict> reply) {
     Consumer<Verdict> judged =
         verdict -> {
-          turns.judged(prepare, verdict);
+          conflictQueue.judged(prepare, verdict);
           reply.accept(verdict);
         };
     // What has been applied is durable, so a repeat needs no entry of its own.
     var standing = space.standing(prepare.getAttempt());
     if (standing != null) {
       reply.accept(standing);
-    } else if (turns.admits(prepare)) {
+    } else if (conflictQueue.admits(prepare)) {
       host.propose(SpaceCommand.newBuilder().setPrepare(prepare).build(), judged);
     } else {
       judged.accept(Verdict.BUSY);
@@ -140,7 +141,7 @@ public final class SpaceLeader {
   private SpaceResponse vote(Prepare prepare, Verdict verdict) {
     var vote = SpaceResponse.newBuilder().setVerdict(verdict);
     var hold = space.holds.get(prepare.getAttempt());
-    var footprint = hold == null ? null : footprints.under(hold);
+    var footprint = hold == null ? null : timestampCache.under(hold);
     return (footprint == null ? vote : vote.setFootprint(footprint)).build();
   }
 
@@ -154,24 +155,24 @@ public final class SpaceLeader {
       return;
     }
     for (var release = releases.poll(); release != null; release = releases.poll()) {
-      readers.released(release.hold());
-      turns.released(release.hold(), release.committed());
+      snapshotReader.released(release.hold());
+      conflictQueue.released(release.hold(), release.committed());
       if (release.committed()) {
         watchers.committed(release.hold());
       }
     }
-    turns.advance();
+    conflictQueue.advance();
   }
 
-  private final class Events implements Space.Observer, Inquiries.Listener {
+  private final class Events implements Space.Observer, InDoubtResolver.Listener {
     @Override
     public void granted() {
-      inquiries.keepWatch();
+      inDoubtResolver.keepWatch();
     }
 
     @Override
     public void committed(Hold hold, Position position) {
-      footprints.committed(hold, position);
+      timestampCache.committed(hold, position);
     }
 
     @Override
@@ -189,7 +190,7 @@ public final class SpaceLeader {
 
     @Override
     public void stuck(Hold hold) {
-      turns.reconsider(hold);
+      conflictQueue.reconsider(hold);
     }
   }
 }

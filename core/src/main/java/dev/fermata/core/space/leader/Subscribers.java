@@ -32,13 +32,13 @@ public final class Subscribers {
   private static final SubscriptionState UNKNOWN = SubscriptionState.getDefaultInstance();
 
   private final Watchers watchers;
-  private final Agenda agenda;
+  private final DeadlineQueue deadlines;
   private final Loop loop;
   private final Map<Integer, Subscriber> byHome = new HashMap<>();
 
-  Subscribers(Watchers watchers, Agenda agenda, Loop loop) {
+  Subscribers(Watchers watchers, DeadlineQueue deadlines, Loop loop) {
     this.watchers = watchers;
-    this.agenda = agenda;
+    this.deadlines = deadlines;
     this.loop = loop;
   }
 
@@ -104,7 +104,7 @@ public final class Subscribers {
 
     Subscriber(int home) {
       this.home = home;
-      agenda.after(LEASE_MILLIS, this::checkLease);
+      deadlines.after(LEASE_MILLIS, this::checkLease);
     }
 
     SubscriptionState update(Subscribe batch) {
@@ -139,7 +139,7 @@ public final class Subscribers {
         fired.remove();
       }
       answerPoll(state());
-      held = new HeldPoll(reply, agenda.after(POLL_MILLIS, this::timeOut));
+      held = new HeldPoll(reply, deadlines.after(POLL_MILLIS, this::timeOut));
       answerPollIfFired();
     }
 
@@ -216,7 +216,7 @@ public final class Subscribers {
         end();
       }
       renewed = false;
-      agenda.after(LEASE_MILLIS, this::checkLease);
+      deadlines.after(LEASE_MILLIS, this::checkLease);
     }
 
     private void removeEarlierEntries() {
@@ -226,7 +226,7 @@ public final class Subscribers {
         }
         watchers.remove(entries.pollFirstEntry().getValue());
       }
-      agenda.nextSlice(this::removeEarlierEntries);
+      deadlines.nextSlice(this::removeEarlierEntries);
     }
   }
 }

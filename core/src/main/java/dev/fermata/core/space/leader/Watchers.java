@@ -37,7 +37,7 @@ final class Watchers {
   private static final int MAX_INTERESTS = 1 << 21;
 
   /** Small enough that sums of copies cannot wrap. */
-  private static final long MAX_COPIES = Bounds.MOST / 4;
+  private static final long MAX_COPIES = Bounds.MAX / 4;
 
   /** How a claim can become false. */
   private enum Role {
@@ -91,7 +91,7 @@ final class Watchers {
   }
 
   private final Space space;
-  private final Agenda agenda;
+  private final DeadlineQueue deadlines;
   private final Map<ChannelId, PatternMap<Topic>> topics = new HashMap<>();
 
   /** The topics that have yet to be looked at, and for how many copies each may wake takers. */
@@ -102,9 +102,9 @@ final class Watchers {
   private long nextNumber;
   private int interests;
 
-  Watchers(Space space, Agenda agenda) {
+  Watchers(Space space, DeadlineQueue deadlines) {
     this.space = space;
-    this.agenda = agenda;
+    this.deadlines = deadlines;
   }
 
   /** Fires at once if a claim is false already. Returns false if there is no room for the watch. */
@@ -137,10 +137,10 @@ final class Watchers {
   }
 
   void committed(Hold hold) {
-    for (var stake : hold.stakes()) {
-      var watched = topics.get(stake.channel());
+    for (var channelPart : hold.channelParts()) {
+      var watched = topics.get(channelPart.channel());
       if (watched != null) {
-        watched.nets(stake).forEach(this::noteChange);
+        watched.nets(channelPart).forEach(this::noteChange);
       }
     }
     if (!sliceIsDue) {
@@ -162,7 +162,7 @@ final class Watchers {
     }
     sliceIsDue = !changed.isEmpty();
     if (sliceIsDue) {
-      agenda.nextSlice(this::wakeSlice);
+      deadlines.nextSlice(this::wakeSlice);
     }
   }
 
@@ -195,7 +195,7 @@ final class Watchers {
 
   private void scheduleWave(Topic topic, long copies) {
     topic.waveIsDue = true;
-    agenda.after(
+    deadlines.after(
         WAVE_MILLIS,
         () -> {
           topic.waveIsDue = false;

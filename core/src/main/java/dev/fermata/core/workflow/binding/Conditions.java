@@ -63,12 +63,12 @@ public final class Conditions {
     }
   }
 
-  private static Shape.Component component(Class<?> record, String name) {
-    var component = Shape.of(record).component(name);
+  private static RecordShape.Component component(Class<?> record, String name) {
+    var component = RecordShape.of(record).component(name);
     if (component == null) {
       throw new IllegalArgumentException(
           "%s has no field \"%s\". It has %s."
-              .formatted(record.getSimpleName(), name, Shape.of(record).names(Encoding.V0)));
+              .formatted(record.getSimpleName(), name, RecordShape.of(record).names(Encoding.V0)));
     }
     return component;
   }
@@ -123,11 +123,11 @@ public final class Conditions {
         var _ = Decoder.TUPLE.decode(json, field.type, encoding);
       }
       return json;
-    } catch (Misfit misfit) {
+    } catch (TypeMismatch mismatch) {
       throw new IllegalArgumentException(
           "%s, so it can never match %.100s."
-              .formatted(misfit.describe(field.title), json.withScale().toStringUtf8()),
-          misfit);
+              .formatted(mismatch.describe(field.title), json.withScale().toStringUtf8()),
+          mismatch);
     }
   }
 

@@ -24,7 +24,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Turns JSON into a program's record or scalar, or throws a {@link Misfit}. Nothing is coerced. */
+/**
+ * Turns JSON into a program's record or scalar, or throws a {@link TypeMismatch}. Nothing is
+ * coerced.
+ */
 public enum Decoder {
   /** An unknown field is most likely a misspelt optional one, so it is refused. */
   INPUT,
@@ -43,7 +46,7 @@ public enum Decoder {
     try {
       json = Json.parse(text);
     } catch (Json.Malformed e) {
-      throw new Misfit("is not JSON. " + e.getMessage());
+      throw new TypeMismatch("is not JSON. " + e.getMessage());
     }
     return type.cast(decode(json, JsonType.of(type), encoding));
   }
@@ -62,7 +65,7 @@ public enum Decoder {
         return variant;
       }
     }
-    throw new Misfit("must be one of " + names).within("." + sealed.discriminator());
+    throw new TypeMismatch("must be one of " + names).within("." + sealed.discriminator());
   }
 
   /** An object of a sealed type, less the field that names its variant. */
@@ -82,7 +85,7 @@ public enum Decoder {
     if (this == TUPLE && !(type instanceof Scalar scalar && scalar.type.isPrimitive())) {
       return null;
     }
-    throw new Misfit("is missing or null");
+    throw new TypeMismatch("is missing or null");
   }
 
   private Object present(Json json, JsonType type, Encoding encoding) {
@@ -124,7 +127,7 @@ public enum Decoder {
     if (this == INPUT && known < fields.size()) {
       for (var name : shape.undeclared(fields, encoding)) {
         if (!JsonAnnotations.of(type.type()).isRetired(name)) {
-          throw new Misfit("is not one of " + shape.names(encoding)).within("." + name);
+          throw new TypeMismatch("is not one of " + shape.names(encoding)).within("." + name);
         }
       }
     }
@@ -132,15 +135,15 @@ public enum Decoder {
   }
 
   private @Nullable Object component(
-      Json json, RecordOf owner, Shape.Component component, Encoding encoding) {
+      Json json, RecordOf owner, RecordShape.Component component, Encoding encoding) {
     var type = owner.typeOf(component);
     if (json == Json.Literal.NULL && component.omittable() && !(type instanceof OptionalOf)) {
       return Array.get(Array.newInstance(component.field().getType(), 1), 0);
     }
     try {
       return value(json, type, encoding);
-    } catch (Misfit misfit) {
-      throw misfit.within("." + component.name(encoding));
+    } catch (TypeMismatch mismatch) {
+      throw mismatch.within("." + component.name(encoding));
     }
   }
 
@@ -150,11 +153,11 @@ public enum Decoder {
       try {
         var key = present(key(field.getKey(), type.key()), type.key(), encoding);
         if (map.containsKey(key)) {
-          throw new Misfit("is a second spelling of a key");
+          throw new TypeMismatch("is a second spelling of a key");
         }
         map.put(key, value(field.getValue(), type.value(), encoding));
-      } catch (Misfit misfit) {
-        throw misfit.within("." + field.getKey());
+      } catch (TypeMismatch mismatch) {
+        throw mismatch.within("." + field.getKey());
       }
     }
     return map;
@@ -172,13 +175,13 @@ public enum Decoder {
 
   private List<@Nullable Object> items(Json json, JsonType type, Encoding encoding) {
     if (!(json instanceof Json.Items(var items))) {
-      throw new Misfit("must be an array");
+      throw new TypeMismatch("must be an array");
     }
     var list = new ArrayList<@Nullable Object>(items.size());
     try {
       items.forEach(item -> list.add(value(item, type, encoding)));
-    } catch (Misfit misfit) {
-      throw misfit.within("[" + list.size() + "]");
+    } catch (TypeMismatch mismatch) {
+      throw mismatch.within("[" + list.size() + "]");
     }
     return list;
   }
@@ -198,13 +201,13 @@ public enum Decoder {
         }
       }
     }
-    throw new Misfit("must be one of " + names);
+    throw new TypeMismatch("must be one of " + names);
   }
 
   private static SortedMap<String, Json> fields(Json json) {
     if (json instanceof Json.Fields(var fields)) {
       return fields;
     }
-    throw new Misfit("must be an object");
+    throw new TypeMismatch("must be an object");
   }
 }

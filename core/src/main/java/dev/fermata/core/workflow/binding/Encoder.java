@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Encoder {
   /** A small graph can share its way to an enormous tree, so the tree is bounded as it grows. */
-  private static final int MOST_VALUES = 1 << 19;
+  private static final int MAX_VALUES = 1 << 19;
 
   /** A set's item, with what it is sorted by: numbers by value, and all else by its JSON. */
   private record Item(Json json, ByteString canonical, ByteString spelled) {
@@ -130,7 +130,7 @@ public final class Encoder {
   }
 
   private void checkBounds(int depth) {
-    if (depth > Limits.MOST_DEPTH || values > MOST_VALUES) {
+    if (depth > Limits.MAX_DEPTH || values > MAX_VALUES) {
       throw new IllegalArgumentException(
           "This value is too large or too deeply nested for JSON. Does it contain itself?");
     }

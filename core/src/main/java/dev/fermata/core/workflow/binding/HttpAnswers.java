@@ -16,12 +16,12 @@ public final class HttpAnswers {
   private HttpAnswers() {}
 
   /**
-   * Throws a {@link Misfit}. An empty body counts as {@code {}}, and the body is not read at all if
-   * no component comes from it.
+   * Throws a {@link TypeMismatch}. An empty body counts as {@code {}}, and the body is not read at
+   * all if no component comes from it.
    */
   public static Object decode(Answer answer, Class<?> type, Encoding encoding) {
     var shape = HttpShape.of(type);
-    boolean hasFields = Shape.of(type).components.size() > shape.parts().size();
+    boolean hasFields = RecordShape.of(type).components.size() > shape.parts().size();
     // Workflows of the first encoding were told that such a 200 is unreadable, and must replay so.
     boolean strict = encoding == Encoding.V0 && answer.getStatus() == 0;
     if (shape.parts().isEmpty() && (strict || (hasFields && !answer.getBody().isEmpty()))) {
@@ -30,7 +30,7 @@ public final class HttpAnswers {
     var fields = new TreeMap<String, Json>();
     if (hasFields && !answer.getBody().isEmpty()) {
       if (!(parse(answer.getBody()) instanceof Json.Fields(var given))) {
-        throw new Misfit("must be an object");
+        throw new TypeMismatch("must be an object");
       }
       fields.putAll(given);
     }
@@ -86,7 +86,7 @@ public final class HttpAnswers {
     try {
       return Json.parse(body);
     } catch (Json.Malformed e) {
-      throw new Misfit("is not JSON. " + e.getMessage());
+      throw new TypeMismatch("is not JSON. " + e.getMessage());
     }
   }
 }

@@ -82,7 +82,7 @@ public final class HttpRequests {
     var fields = new TreeMap<String, Json>();
     if (isForm(request.http.getHeadersList()) && !shape.has(Place.BODY)) {
       var form = parameters(request.body.toStringUtf8());
-      Shape.of(type)
+      RecordShape.of(type)
           .components
           .forEach(it -> fields.put(it.jsonName(), value(form, it.jsonName(), it)));
     } else if (!shape.has(Place.BODY) && !request.body.isEmpty()) {
@@ -128,7 +128,7 @@ public final class HttpRequests {
   }
 
   private String path(String name) {
-    var used = new ArrayList<Shape.Component>();
+    var used = new ArrayList<RecordShape.Component>();
     var path =
         PLACEHOLDER
             .matcher(name)
@@ -187,7 +187,7 @@ public final class HttpRequests {
     return empty ? ByteString.EMPTY : new Json.Fields(fields).withScale();
   }
 
-  private Json take(Shape.Component component) {
+  private Json take(RecordShape.Component component) {
     var value = fields.remove(component.name(encoding));
     return value == null ? Json.Literal.NULL : value;
   }
@@ -213,7 +213,7 @@ public final class HttpRequests {
 
   /** Takes a component's parameter out of the map. A component that is a map takes all the rest. */
   private static Json value(
-      Map<String, List<String>> parameters, String name, Shape.Component component) {
+      Map<String, List<String>> parameters, String name, RecordShape.Component component) {
     if (HttpShape.present(component.type()) instanceof JsonType.MapOf(_, var item)) {
       var all = new TreeMap<String, Json>();
       parameters.forEach((key, texts) -> all.put(key, HttpShape.value(texts, item)));
@@ -228,8 +228,8 @@ public final class HttpRequests {
         .anyMatch(it -> it.getName().equals(CONTENT_TYPE) && it.getValue().startsWith(FORM));
   }
 
-  private static Shape.Component component(Class<?> type, String name) {
-    var component = Shape.of(type).component(name);
+  private static RecordShape.Component component(Class<?> type, String name) {
+    var component = RecordShape.of(type).component(name);
     if (component == null) {
       throw new IllegalArgumentException(
           "The path has {%s}, but %s has no such component.".formatted(name, type.getSimpleName()));

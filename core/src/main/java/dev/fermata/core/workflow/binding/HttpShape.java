@@ -31,7 +31,7 @@ record HttpShape(List<Part> parts) {
   }
 
   /** {@code name} is that of the parameter, or that of the header in lower case. */
-  record Part(Shape.Component component, Place place, String name) {
+  record Part(RecordShape.Component component, Place place, String name) {
     boolean isText() {
       return present(component.type()) instanceof Scalar scalar && scalar.type == String.class;
     }
@@ -99,7 +99,7 @@ record HttpShape(List<Part> parts) {
   private static HttpShape read(Class<?> type) {
     var parts = new ArrayList<Part>();
     for (var each : type.isRecord() ? type.getRecordComponents() : new RecordComponent[0]) {
-      var component = Objects.requireNonNull(Shape.of(type).component(each.getName()));
+      var component = Objects.requireNonNull(RecordShape.of(type).component(each.getName()));
       var query = each.getAnnotation(Http.Query.class);
       var header = each.getAnnotation(Http.Header.class);
       if (query != null) {

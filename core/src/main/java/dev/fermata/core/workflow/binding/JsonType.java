@@ -45,11 +45,11 @@ sealed interface JsonType
 
   /** An object with a field for each component. */
   record RecordOf(Class<?> type, List<JsonType> arguments) implements JsonType {
-    Shape shape() {
-      return Shape.of(type);
+    RecordShape shape() {
+      return RecordShape.of(type);
     }
 
-    JsonType typeOf(Shape.Component component) {
+    JsonType typeOf(RecordShape.Component component) {
       return arguments.isEmpty()
           ? component.type()
           : resolve(component.field().getGenericType(), type, arguments);

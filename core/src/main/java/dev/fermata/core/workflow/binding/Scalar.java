@@ -102,7 +102,7 @@ final class Scalar implements JsonType {
     try {
       return reader.apply(json);
     } catch (ArithmeticException | DateTimeException e) {
-      throw new Misfit("is not a valid " + type.getSimpleName());
+      throw new TypeMismatch("is not a valid " + type.getSimpleName());
     }
   }
 
@@ -135,26 +135,26 @@ final class Scalar implements JsonType {
     if (json instanceof Json.Text(var text)) {
       return text;
     }
-    throw new Misfit("must be a string");
+    throw new TypeMismatch("must be a string");
   }
 
   static BigDecimal number(Json json) {
     if (json instanceof Json.Decimal(var number)) {
       return number;
     }
-    throw new Misfit("must be a number");
+    throw new TypeMismatch("must be a number");
   }
 
   private static boolean truth(Json json) {
     if (json == Json.Literal.TRUE || json == Json.Literal.FALSE) {
       return json == Json.Literal.TRUE;
     }
-    throw new Misfit("must be true or false");
+    throw new TypeMismatch("must be true or false");
   }
 
   private static char character(String text) {
     if (text.length() != 1) {
-      throw new Misfit("must be one character");
+      throw new TypeMismatch("must be one character");
     }
     return text.charAt(0);
   }
@@ -162,14 +162,14 @@ final class Scalar implements JsonType {
   /** The JDK also reads other spellings, which would not be equal as tuples. */
   private static UUID uuid(String text) {
     if (!UUID_SPELLING.matcher(text).matches()) {
-      throw new Misfit("must be a UUID in lower case");
+      throw new TypeMismatch("must be a UUID in lower case");
     }
     return UUID.fromString(text);
   }
 
   private static double finite(Json json, double number) {
     if (Double.isInfinite(number)) {
-      throw new Misfit("is too large for a floating-point number");
+      throw new TypeMismatch("is too large for a floating-point number");
     }
     return Json.Decimal.isNegativeZero(json) ? -0.0 : number;
   }
@@ -183,7 +183,7 @@ final class Scalar implements JsonType {
     } catch (ArithmeticException _) {
       // It has a fraction, or is too large even for a long.
     }
-    throw new Misfit("must be a whole number from " + (-most - 1) + " to " + most);
+    throw new TypeMismatch("must be a whole number from " + (-most - 1) + " to " + most);
   }
 
   private static void numbers(Function<Json, Object> reader, Class<?>... types) {

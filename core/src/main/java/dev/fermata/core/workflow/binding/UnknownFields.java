@@ -109,7 +109,7 @@ public final class UnknownFields {
         originals
             .computeIfAbsent(seen, _ -> new LinkedHashMap<>())
             .merge(json.withScale(), copies, Math::addExact);
-      } catch (Misfit _) {
+      } catch (TypeMismatch _) {
         // The program has never seen it as this record, so it cannot put it back unchanged.
       }
     }

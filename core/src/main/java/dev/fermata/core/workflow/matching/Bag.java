@@ -24,13 +24,13 @@ final class Bag {
   private static final int FEW = 4;
 
   private final Map<ByteString, Long> counts = new LinkedHashMap<>(2);
-  private final Weight weight;
+  private final SizeEstimate sizeEstimate;
   private final int channelBytes;
   private @Nullable Map<List<String>, Map<ByteString, Set<ByteString>>> indexes;
   private long total;
 
-  Bag(ChannelId channel, Weight weight) {
-    this.weight = weight;
+  Bag(ChannelId channel, SizeEstimate sizeEstimate) {
+    this.sizeEstimate = sizeEstimate;
     channelBytes = channel.getSerializedSize();
   }
 
@@ -59,10 +59,10 @@ final class Bag {
     }
     total = Math.addExact(total, change);
     if (after == 0 && counts.remove(tuple) != null) {
-      weight.remove(channelBytes + tuple.size());
+      sizeEstimate.remove(channelBytes + tuple.size());
       reindex(tuple, false);
     } else if (after != 0 && counts.put(tuple, after) == null) {
-      weight.add(channelBytes + tuple.size());
+      sizeEstimate.add(channelBytes + tuple.size());
       reindex(tuple, true);
     }
   }

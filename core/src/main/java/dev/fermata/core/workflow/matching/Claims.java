@@ -15,11 +15,11 @@ import java.util.Map;
  */
 public final class Claims {
   private final Map<Pattern, Grounded> byPattern = new LinkedHashMap<>(2);
-  private final Weight weight;
+  private final SizeEstimate sizeEstimate;
   private boolean unchecked;
 
-  Claims(Weight weight) {
-    this.weight = weight;
+  Claims(SizeEstimate sizeEstimate) {
+    this.sizeEstimate = sizeEstimate;
   }
 
   public List<Claim> all() {
@@ -49,7 +49,7 @@ public final class Claims {
     var known = byPattern.get(claim.getPattern());
     if (known == null) {
       if (claim.getMin() > 0 || claim.hasMax()) {
-        weight.add(claim.getPattern().getSerializedSize());
+        sizeEstimate.add(claim.getPattern().getSerializedSize());
         keep(claim, event);
       }
       return;

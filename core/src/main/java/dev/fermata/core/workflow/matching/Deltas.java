@@ -19,10 +19,10 @@ final class Deltas {
   // Kept apart, so that a search for what was put never wades through what was taken.
   private final Map<ChannelId, Bag> added = new LinkedHashMap<>(2);
   private final Map<ChannelId, Bag> removed = new LinkedHashMap<>(2);
-  private final Weight weight;
+  private final SizeEstimate sizeEstimate;
 
-  Deltas(Weight weight) {
-    this.weight = weight;
+  Deltas(SizeEstimate sizeEstimate) {
+    this.sizeEstimate = sizeEstimate;
   }
 
   void change(ChannelId channel, ByteString tuple, long change) {
@@ -56,7 +56,7 @@ final class Deltas {
 
   /** Gives up these deltas' weight, after which they must not be used. */
   void discard() {
-    forEach((channel, tuple, _) -> weight.remove(channel.getSerializedSize() + tuple.size()));
+    forEach((channel, tuple, _) -> sizeEstimate.remove(channel.getSerializedSize() + tuple.size()));
   }
 
   List<Contents> save() {
@@ -89,7 +89,7 @@ final class Deltas {
 
   private void adjust(Map<ChannelId, Bag> bags, ChannelId channel, ByteString tuple, long change) {
     if (change != 0) {
-      var bag = bags.computeIfAbsent(channel, _ -> new Bag(channel, weight));
+      var bag = bags.computeIfAbsent(channel, _ -> new Bag(channel, sizeEstimate));
       bag.add(tuple, change);
       if (bag.isEmpty()) {
         bags.remove(channel);

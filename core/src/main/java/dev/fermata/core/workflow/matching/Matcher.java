@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.Sighting;
-import dev.fermata.core.workflow.matching.Lookout.PageWanted;
+import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,15 +20,15 @@ import java.util.Set;
  */
 final class Matcher {
   private final Deltas privateTuples;
-  private final Lookout lookout;
+  private final PageCache pageCache;
   private final List<Want> wants;
   private final Fit fit;
   private final Finding.Builder finding = Finding.newBuilder();
 
-  Matcher(Deltas privateTuples, Lookout lookout, List<Want> wants, Fit fit) {
+  Matcher(Deltas privateTuples, PageCache pageCache, List<Want> wants, Fit fit) {
     this.fit = fit;
     this.privateTuples = privateTuples;
-    this.lookout = lookout;
+    this.pageCache = pageCache;
     this.wants = wants;
   }
 
@@ -44,8 +44,8 @@ final class Matcher {
 
   private void count(Want want) throws PageWanted {
     var sample =
-        want.shared() ? lookout.sample(want, tuple -> fit.test(0, tuple)) : new Candidates();
-    long count = want.shared() ? lookout.count(want.pattern()) : privateTuples.of(want.pattern());
+        want.shared() ? pageCache.sample(want, tuple -> fit.test(0, tuple)) : new Candidates();
+    long count = want.shared() ? pageCache.count(want.pattern()) : privateTuples.of(want.pattern());
     var exactly = sighting(0, ByteString.EMPTY, count, count);
     pinMalformed(0, sample);
     finding.setAlternative(1).setCount(Math.max(0, count - sample.malformedTotal()));
@@ -116,21 +116,21 @@ final class Matcher {
       }
       candidates.put(index, among);
     }
-    var allotment = new Allotment();
+    var assignment = new CopyAssignment();
     for (var rival : candidates.entrySet()) {
       var crowd =
-          allotment.serve(rival.getKey(), wants.get(rival.getKey()).copies(), rival.getValue());
+          assignment.serve(rival.getKey(), wants.get(rival.getKey()).copies(), rival.getValue());
       if (!crowd.isEmpty()) {
         return tooFewForAll(crowd, candidates);
       }
     }
-    candidates.forEach((index, among) -> pickAllotted(index, among, allotment));
+    candidates.forEach((index, among) -> pickAllotted(index, among, assignment));
     return true;
   }
 
-  private void pickAllotted(int index, Candidates among, Allotment allotment) {
+  private void pickAllotted(int index, Candidates among, CopyAssignment assignment) {
     for (var candidate : among.counts().entrySet()) {
-      long copies = allotment.held(index, candidate.getKey());
+      long copies = assignment.held(index, candidate.getKey());
       if (copies > 0) {
         finding.addPicks(sighting(index, candidate.getKey(), copies, candidate.getValue()));
       }
@@ -183,7 +183,7 @@ final class Matcher {
   private Candidates gather(int index, long enough) throws PageWanted {
     var want = wants.get(index);
     return want.shared()
-        ? lookout.gather(want, enough, tuple -> fit.test(index, tuple))
+        ? pageCache.gather(want, enough, tuple -> fit.test(index, tuple))
         : privateTuples.gatherAdded(want.pattern(), enough);
   }
 

@@ -9,7 +9,7 @@ import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SavedChannels;
 import dev.fermata.core.schema.journal.Sighting;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.core.workflow.matching.Lookout.PageWanted;
+import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,26 +28,26 @@ public final class OwnChannels {
     boolean isWithin(int branch);
   }
 
-  private final Weight weight = new Weight();
-  private final Deltas privateTuples = new Deltas(weight);
-  private final Staging staging = new Staging(weight);
-  private final Claims claims = new Claims(weight);
-  private final Lookout lookout;
+  private final SizeEstimate sizeEstimate = new SizeEstimate();
+  private final Deltas privateTuples = new Deltas(sizeEstimate);
+  private final Staging staging = new Staging(sizeEstimate);
+  private final Claims claims = new Claims(sizeEstimate);
+  private final PageCache pageCache;
 
   public OwnChannels(String workflow) {
-    lookout = new Lookout(workflow, staging);
+    pageCache = new PageCache(workflow, staging);
   }
 
   public Claims claims() {
     return claims;
   }
 
-  public Lookout lookout() {
-    return lookout;
+  public PageCache pageCache() {
+    return pageCache;
   }
 
   public long weightBytes() {
-    return weight.bytes();
+    return sizeEstimate.bytes();
   }
 
   public boolean holdsPrivately(ChannelId channel) {
@@ -64,7 +64,7 @@ public final class OwnChannels {
 
   /** What these wants would find now. It is no observation until it is applied. */
   public Finding match(List<Want> wants, Fit fit) throws PageWanted {
-    return new Matcher(privateTuples, lookout, wants, fit).match();
+    return new Matcher(privateTuples, pageCache, wants, fit).match();
   }
 
   /** Makes the claims that a finding rests on, and then takes what it picked. */

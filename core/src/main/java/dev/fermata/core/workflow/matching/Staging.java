@@ -27,13 +27,13 @@ final class Staging {
 
   final Deltas net;
   private final SequencedMap<Integer, Deltas> shares = new LinkedHashMap<>();
-  private final Weight weight;
+  private final SizeEstimate sizeEstimate;
   private Set<Reliance> reliances = new LinkedHashSet<>();
   private long returns;
 
-  Staging(Weight weight) {
-    this.weight = weight;
-    net = new Deltas(weight);
+  Staging(SizeEstimate sizeEstimate) {
+    this.sizeEstimate = sizeEstimate;
+    net = new Deltas(sizeEstimate);
   }
 
   void stage(int branch, ChannelId channel, ByteString tuple, long change) {
@@ -145,6 +145,6 @@ final class Staging {
   }
 
   private Deltas shareOf(int branch) {
-    return shares.computeIfAbsent(branch, _ -> new Deltas(weight));
+    return shares.computeIfAbsent(branch, _ -> new Deltas(sizeEstimate));
   }
 }

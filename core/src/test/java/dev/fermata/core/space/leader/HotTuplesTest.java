@@ -2,7 +2,7 @@ package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.route.Groups;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Part;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,16 +20,16 @@ class HotTuplesTest {
   /** Keys that lie on three different shards of four. */
   private static final List<String> KEYS = keysApart();
 
-  private final Rig rig = new Rig(1, 4);
-  private final Crowd crowd = new Crowd(rig);
+  private final SpaceHarness rig = new SpaceHarness(1, 4);
+  private final ContendingWorkflows contendingWorkflows = new ContendingWorkflows(rig);
   private final Random random = new Random(1);
 
   @Test
   void eachIncrementOfACounterRewindsAboutOnce() {
     incrementAll(CROWD, List.of(counter(0)));
 
-    assertThat(crowd.rewinds).isLessThan(CROWD * 11 / 10);
-    assertThat(crowd.attempts).isLessThan(CROWD * 22 / 10);
+    assertThat(contendingWorkflows.rewinds).isLessThan(CROWD * 11 / 10);
+    assertThat(contendingWorkflows.attempts).isLessThan(CROWD * 22 / 10);
   }
 
   @Test
@@ -37,86 +37,91 @@ class HotTuplesTest {
     rig.loop.after(3_000, () -> rig.failOver(rig.router.shardOf(KEYS.getFirst())));
     incrementAll(1_000, List.of(counter(0)));
 
-    assertThat(crowd.rewinds).isLessThan(1_100);
+    assertThat(contendingWorkflows.rewinds).isLessThan(1_100);
   }
 
   @Test
   void countersOnSeveralShardsDoNotLivelock() {
     incrementAll(1_000, List.of(counter(0), counter(1), counter(2)));
 
-    assertThat(crowd.rewinds).isLessThanOrEqualTo(3 * 1_000);
+    assertThat(contendingWorkflows.rewinds).isLessThanOrEqualTo(3 * 1_000);
   }
 
   @Test
   void aSlowWorkflowOnTwoCountersIsNotStarvedByEndlessOnesOnEach() {
     var counters = List.of(counter(0), counter(1));
-    counters.forEach(it -> rig.commitNow(List.of(Terms.delta(it, "{'n':0}", 1))));
+    counters.forEach(it -> rig.commitNow(List.of(Messages.delta(it, "{'n':0}", 1))));
     for (int i = 0; i < 20; i++) {
       incrementForEver(counters.get(i % 2));
     }
     rig.loop.runFor(500);
-    Crowd.Program slow =
+    ContendingWorkflows.Program slow =
         (workflow, then) ->
             increment(counters).run(workflow, part -> rig.loop.after(50, () -> then.accept(part)));
 
-    rig.await(then -> crowd.start(null, slow, () -> then.accept(true)));
+    rig.await(then -> contendingWorkflows.start(null, slow, () -> then.accept(true)));
 
-    assertThat(crowd.mostConflicts).isLessThan(10);
+    assertThat(contendingWorkflows.maxConflicts).isLessThan(10);
   }
 
   @Test
   void enoughStockMeansNoConflict() {
-    rig.commitNow(List.of(Terms.delta(stock(0), "{}", CROWD)));
+    rig.commitNow(List.of(Messages.delta(stock(0), "{}", CROWD)));
     IntStream.range(0, CROWD).forEach(_ -> buy(Map.of(stock(0), 1)));
-    crowd.finish();
+    contendingWorkflows.finish();
 
-    assertThat(crowd.committed).isEqualTo(CROWD).isEqualTo(crowd.attempts);
+    assertThat(contendingWorkflows.committed)
+        .isEqualTo(CROWD)
+        .isEqualTo(contendingWorkflows.attempts);
   }
 
   @Test
   void scarceStockIsSoldToTheLastUnitThoughPennilessBuyersHoldSomeOnTheWay() {
-    rig.commitNow(List.of(Terms.delta(stock(0), "{}", 3_000)));
+    rig.commitNow(List.of(Messages.delta(stock(0), "{}", 3_000)));
     for (int i = 0; i < CROWD; i++) {
       int quantity = 1 + random.nextInt(3);
       buy(i % 3 == 0 ? Map.of(stock(0), quantity, stock(1), 1) : Map.of(stock(0), quantity));
     }
 
-    assertThat(crowd.finish()).isLessThan(500);
+    assertThat(contendingWorkflows.finish()).isLessThan(500);
     assertThat(count(stock(0), "{}")).isZero();
-    assertThat(crowd.attempts).isLessThan(2L * CROWD);
+    assertThat(contendingWorkflows.attempts).isLessThan(2L * CROWD);
   }
 
   @Test
   void scarceItemsInAnyCombinationSettle() {
-    IntStream.range(0, 3).forEach(i -> rig.commitNow(List.of(Terms.delta(stock(i), "{}", 2_000))));
+    IntStream.range(0, 3)
+        .forEach(i -> rig.commitNow(List.of(Messages.delta(stock(i), "{}", 2_000))));
     for (int i = 0; i < CROWD; i++) {
       int first = random.nextInt(3);
       buy(Map.of(stock(first), 1, stock((first + 1) % 3), 1));
     }
 
-    assertThat(crowd.finish()).isLessThan(500);
+    assertThat(contendingWorkflows.finish()).isLessThan(500);
     assertThat(IntStream.range(0, 3).filter(i -> count(stock(i), "{}") > 0).count()).isLessThan(2);
-    assertThat(crowd.attempts).isLessThan(2L * CROWD);
+    assertThat(contendingWorkflows.attempts).isLessThan(2L * CROWD);
   }
 
   @Test
   void takersOfAQueueSeldomCollide() {
     int jobs = 10_000;
     rig.commitNow(
-        IntStream.range(0, jobs).mapToObj(i -> Terms.delta("jobs", "{'n':" + i + "}", 1)).toList());
+        IntStream.range(0, jobs)
+            .mapToObj(i -> Messages.delta("jobs", "{'n':" + i + "}", 1))
+            .toList());
     IntStream.range(0, 200).forEach(_ -> work());
-    crowd.finish();
+    contendingWorkflows.finish();
 
-    assertThat(crowd.committed).isEqualTo(jobs);
-    assertThat(crowd.rewinds).isLessThan(jobs / 20);
+    assertThat(contendingWorkflows.committed).isEqualTo(jobs);
+    assertThat(contendingWorkflows.rewinds).isLessThan(jobs / 20);
   }
 
   private void work() {
     boolean[] found = {false};
-    Crowd.Program program =
+    ContendingWorkflows.Program program =
         (workflow, then) ->
-            crowd.find(
-                Terms.pattern("jobs", "*"),
+            contendingWorkflows.find(
+                Messages.pattern("jobs", "*"),
                 workflow,
                 rows -> {
                   found[0] = !rows.isEmpty();
@@ -126,7 +131,7 @@ class HotTuplesTest {
                           : null;
                   rig.loop.after(random.nextInt(50), () -> then.accept(part));
                 });
-    crowd.start(
+    contendingWorkflows.start(
         null,
         program,
         () -> {
@@ -142,37 +147,37 @@ class HotTuplesTest {
     new TreeMap<>(lines)
         .forEach((item, quantity) -> part.mergeFrom(take(item, "{}", quantity).build()));
     rig.loop.runFor(random.nextInt(100) == 0 ? 1 : 0);
-    crowd.start(part.build(), (_, then) -> then.accept(null), () -> {});
+    contendingWorkflows.start(part.build(), (_, then) -> then.accept(null), () -> {});
   }
 
   private void incrementAll(int workflows, List<String> counters) {
-    counters.forEach(it -> rig.commitNow(List.of(Terms.delta(it, "{'n':0}", 1))));
+    counters.forEach(it -> rig.commitNow(List.of(Messages.delta(it, "{'n':0}", 1))));
     for (int i = 0; i < workflows; i++) {
       var order = new ArrayList<>(counters);
       Collections.shuffle(order, random);
-      crowd.start(null, increment(order), () -> {});
+      contendingWorkflows.start(null, increment(order), () -> {});
     }
-    crowd.finish();
+    contendingWorkflows.finish();
     counters.forEach(it -> assertThat(count(it, "{'n':" + workflows + "}")).isOne());
   }
 
   private void incrementForEver(String counter) {
-    crowd.start(null, increment(List.of(counter)), () -> incrementForEver(counter));
+    contendingWorkflows.start(null, increment(List.of(counter)), () -> incrementForEver(counter));
   }
 
-  private Crowd.Program increment(List<String> counters) {
+  private ContendingWorkflows.Program increment(List<String> counters) {
     return (workflow, then) -> {
       var part = Part.newBuilder();
       for (var counter : counters) {
-        crowd.find(
-            Terms.pattern(counter, "*"),
+        contendingWorkflows.find(
+            Messages.pattern(counter, "*"),
             workflow,
             rows -> {
               var tuple = rows.getFirst().getTuple().toStringUtf8();
               long next = Long.parseLong(tuple.replaceAll("\\D", "")) + 1;
               part.mergeFrom(
                   take(counter, tuple, 1)
-                      .addDeltas(Terms.delta(counter, "{'n':" + next + "}", 1))
+                      .addDeltas(Messages.delta(counter, "{'n':" + next + "}", 1))
                       .build());
               if (part.getClaimsCount() == counters.size()) {
                 then.accept(part.build());
@@ -184,12 +189,12 @@ class HotTuplesTest {
 
   private static Part.Builder take(String channel, String tuple, long copies) {
     return Part.newBuilder()
-        .addClaims(Terms.atLeast(copies, Terms.pattern(channel, tuple)))
-        .addDeltas(Terms.delta(channel, tuple, -copies));
+        .addClaims(Messages.atLeast(copies, Messages.pattern(channel, tuple)))
+        .addDeltas(Messages.delta(channel, tuple, -copies));
   }
 
   private long count(String channel, String tuple) {
-    var pattern = Terms.pattern(channel, tuple);
+    var pattern = Messages.pattern(channel, tuple);
     return rig.space(rig.router.shardOf(pattern.getChannel().getKey())).channels.count(pattern);
   }
 

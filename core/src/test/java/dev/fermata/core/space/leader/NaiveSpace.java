@@ -143,7 +143,8 @@ final class NaiveSpace {
     net(part.getDeltasList())
         .forEach(
             (item, change) ->
-                claims.add(Terms.atLeast(-change, Patterns.exactly(item.channel(), item.tuple()))));
+                claims.add(
+                    Messages.atLeast(-change, Patterns.exactly(item.channel(), item.tuple()))));
     return claims;
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** An attempt that waits for a dead shard must not make a healthy shard's commits dearer. */
 class OpenAttemptTest {
-  private final Rig rig = new Rig(1, 3);
+  private final SpaceHarness rig = new SpaceHarness(1, 3);
   private final Attempts attempts = new Attempts(new CountingStore());
   private final Coordinator coordinator =
       new Coordinator(0, 1, attempts, rig.router, rig::nextPosition, this::log);
@@ -59,7 +59,8 @@ class OpenAttemptTest {
   private AttemptId begin(int... shards) {
     var append = Append.newBuilder();
     IntStream.of(shards)
-        .mapToObj(it -> Part.newBuilder().setShard(it).addDeltas(Terms.delta("n/k" + it, "{}", 1)))
+        .mapToObj(
+            it -> Part.newBuilder().setShard(it).addDeltas(Messages.delta("n/k" + it, "{}", 1)))
         .forEach(append::addParts);
     var named = coordinator.begin(append.build());
     attempts.intend(Coordinator.attemptOf(named));

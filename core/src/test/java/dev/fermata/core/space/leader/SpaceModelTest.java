@@ -58,7 +58,7 @@ class SpaceModelTest {
   }
 
   private static final class Run {
-    private static final int MOST_HOLDS = 6;
+    private static final int MAX_HOLDS = 6;
 
     private record Logged(SpaceCommand command, long time, Verdict verdict) {}
 
@@ -69,7 +69,7 @@ class SpaceModelTest {
 
     final Set<Verdict> verdicts = new HashSet<>();
     private final Random random;
-    private final RandomTerms terms;
+    private final RandomTuples terms;
     private final Budgets budgets;
     private final NaiveSpace model = new NaiveSpace();
     private final Space leader = new Space(new CountingStore());
@@ -87,9 +87,9 @@ class SpaceModelTest {
 
     Run(long seed) {
       random = new Random(seed);
-      budgets = Terms.slicesOf(List.of(1, 7, 512).get((int) (seed % 3)));
-      terms = new RandomTerms(random, List.of(2, 12, 300, 5_000).get((int) (seed % 4)));
-      snapshots.add(new Snapshot(Terms.position(++lastPosition), 0));
+      budgets = Messages.slicesOf(List.of(1, 7, 512).get((int) (seed % 3)));
+      terms = new RandomTuples(random, List.of(2, 12, 300, 5_000).get((int) (seed % 4)));
+      snapshots.add(new Snapshot(Messages.position(++lastPosition), 0));
     }
 
     void step() {
@@ -101,7 +101,7 @@ class SpaceModelTest {
         case 9 -> repeatSomething();
         case 10 -> saveOrRebuild();
         case 11 -> find();
-        case 12 -> snapshots.add(new Snapshot(Terms.position(++lastPosition), time));
+        case 12 -> snapshots.add(new Snapshot(Messages.position(++lastPosition), time));
         case 13 -> check();
         case 14, 15, 16 -> extendAnIndex();
         default -> readAPage();
@@ -110,12 +110,12 @@ class SpaceModelTest {
     }
 
     private void prepare() {
-      if (model.holds.size() == MOST_HOLDS) {
+      if (model.holds.size() == MAX_HOLDS) {
         return;
       }
       var part = Part.newBuilder();
       for (int i = random.nextInt(5) == 0 ? 20 : random.nextInt(3); i > 0; i--) {
-        part.addDeltas(Terms.delta(terms.channel(), terms.tuple(), 1 + random.nextInt(2)));
+        part.addDeltas(Messages.delta(terms.channel(), terms.tuple(), 1 + random.nextInt(2)));
       }
       var present = List.copyOf(model.counts.entrySet());
       for (int i = present.isEmpty() ? 0 : random.nextInt(5); i > 0; i--) {
@@ -130,20 +130,20 @@ class SpaceModelTest {
         part.addClaims(claimNear(model.counts));
       }
       var command =
-          Terms.prepare(Terms.attempt(random.nextInt(2), prepares.size() + 1), part.build());
+          Messages.prepare(Messages.attempt(random.nextInt(2), prepares.size() + 1), part.build());
       prepares.add(command.getPrepare());
       send(command.getPrepare());
     }
 
     private void send(Prepare prepare) {
       var right = model.prepare(prepare.getAttempt(), prepare.getPart());
-      assertThat(apply(Terms.prepare(prepare.getAttempt(), prepare.getPart()))).isIn(right);
+      assertThat(apply(Messages.prepare(prepare.getAttempt(), prepare.getPart()))).isIn(right);
     }
 
     private Claim claimNear(Map<NaiveSpace.Item, Long> counts) {
       var pattern = terms.pattern();
       long count = NaiveSpace.count(counts, pattern);
-      var claim = Terms.atLeast(count + 1 - random.nextInt(8), pattern).toBuilder();
+      var claim = Messages.atLeast(count + 1 - random.nextInt(8), pattern).toBuilder();
       return (random.nextBoolean() ? claim.setMax(count - 1 + random.nextInt(8)) : claim).build();
     }
 
@@ -151,7 +151,7 @@ class SpaceModelTest {
     private void givePosition() {
       for (var attempt : model.holds.keySet()) {
         if (random.nextBoolean()) {
-          positions.putIfAbsent(attempt, Terms.position(++lastPosition));
+          positions.putIfAbsent(attempt, Messages.position(++lastPosition));
         }
       }
     }
@@ -160,7 +160,7 @@ class SpaceModelTest {
       if (!model.holds.isEmpty()) {
         var attempt = terms.pick(List.copyOf(model.holds.keySet()));
         if (random.nextInt(4) > 0) {
-          positions.putIfAbsent(attempt, Terms.position(++lastPosition));
+          positions.putIfAbsent(attempt, Messages.position(++lastPosition));
         }
         settle(attempt);
       }
@@ -168,7 +168,7 @@ class SpaceModelTest {
 
     private void settle(AttemptId attempt) {
       model.settle(attempt, positions.get(attempt));
-      apply(Terms.settle(attempt, positions.get(attempt)));
+      apply(Messages.settle(attempt, positions.get(attempt)));
     }
 
     private void repeatSomething() {
@@ -180,7 +180,7 @@ class SpaceModelTest {
         case 0 -> settle(old.getAttempt());
         case 1 -> {
           model.raise(old.getAttempt());
-          apply(Terms.lowWater(old.getAttempt()));
+          apply(Messages.lowWater(old.getAttempt()));
         }
         default -> send(old);
       }
@@ -238,7 +238,7 @@ class SpaceModelTest {
       var find = Find.newBuilder().setPattern(terms.pattern()).setCopies(random.nextInt(20));
       var rows = new ArrayList<Row>();
       do {
-        var found = new Finder(eitherReplica(), agenda(), budgets).find(find.build());
+        var found = new MatchFinder(eitherReplica(), deadlines(), budgets).find(find.build());
         rows.addAll(found.getRowsList());
         find.setAfter(found.getNext());
       } while (!find.getAfter().isEmpty());
@@ -253,7 +253,7 @@ class SpaceModelTest {
       var check = Check.newBuilder().setPosition(snapshot.position()).addClaims(claim).build();
       var answers = new ArrayList<Checked>();
       var scheduler = new LaneScheduler(0, new VirtualLoop(0), budgets, Monitor.NONE);
-      new Readers(eitherReplica(), agenda(), scheduler, new Footprints(_ -> {}))
+      new SnapshotReader(eitherReplica(), deadlines(), scheduler, new TimestampCache(_ -> {}))
           .check(check, answers::add);
       if (!answers.isEmpty() && !hasExpired(snapshot, answers.getFirst().getExpired())) {
         settleBelow(snapshot);
@@ -280,9 +280,9 @@ class SpaceModelTest {
       }
       int limit = 1 + random.nextInt(2 + model.counts.size() / 4);
       var read = Read.newBuilder().setPosition(position).setQuery(open.query()).setLimit(limit);
-      var pager = new Pager(space, read.setAfter(open.after()).build(), budgets);
-      var page = pager.advance();
-      for (; page == null; page = pager.advance()) {
+      var pageBuilder = new PageBuilder(space, read.setAfter(open.after()).build(), budgets);
+      var page = pageBuilder.advance();
+      for (; page == null; page = pageBuilder.advance()) {
         // Commits come between the slices too.
         if (random.nextInt(8) == 0) {
           prepare();
@@ -322,8 +322,8 @@ class SpaceModelTest {
       }
     }
 
-    private static Agenda agenda() {
-      return new Agenda(new VirtualLoop(0));
+    private static DeadlineQueue deadlines() {
+      return new DeadlineQueue(new VirtualLoop(0));
     }
   }
 }

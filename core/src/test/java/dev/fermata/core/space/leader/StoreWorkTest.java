@@ -23,12 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoreWorkTest {
   private final CountingStore store = new CountingStore();
   private final Space space = new Space(store);
-  private final Finder finder = new Finder(space, new Agenda(new VirtualLoop(0)), Budgets.DEFAULT);
+  private final MatchFinder finder =
+      new MatchFinder(space, new DeadlineQueue(new VirtualLoop(0)), Budgets.DEFAULT);
   private long commits;
 
   @Test
   void aPurchaseCostsOneReadAndTwoWritesForEachNewTuple() {
-    commit(0, List.of(Terms.delta("stock/i", "{}", 10_000), Terms.delta("escrow/b", "{}", 10_000)));
+    commit(
+        0,
+        List.of(Messages.delta("stock/i", "{}", 10_000), Messages.delta("escrow/b", "{}", 10_000)));
     IntStream.range(0, 100).forEach(this::purchase);
     space.save();
     long gets = store.gets;
@@ -48,9 +51,9 @@ class StoreWorkTest {
     commit(
         0,
         IntStream.range(0, 20_000)
-            .mapToObj(i -> Terms.delta("jobs", "{'odd':%d,'n':%d}".formatted(i % 2, i), 1))
+            .mapToObj(i -> Messages.delta("jobs", "{'odd':%d,'n':%d}".formatted(i % 2, i), 1))
             .toList());
-    index(Terms.pattern("jobs", pattern));
+    index(Messages.pattern("jobs", pattern));
     take(pattern, 9_000);
     long before = store.work();
 
@@ -64,14 +67,15 @@ class StoreWorkTest {
     commit(
         0,
         IntStream.range(0, 5_000)
-            .mapToObj(i -> Terms.delta("orders", "{'kind':1,'n':" + i + "}", 1))
+            .mapToObj(i -> Messages.delta("orders", "{'kind':1,'n':" + i + "}", 1))
             .toList());
-    index(Terms.pattern("orders", "~{'kind':1,'n':7}"));
+    index(Messages.pattern("orders", "~{'kind':1,'n':7}"));
     space.save();
     var restarted = new Space(store);
     long before = store.work();
 
-    assertThat(restarted.channels.count(Terms.pattern("orders", "~{'kind':1,'n':4321}"))).isOne();
+    assertThat(restarted.channels.count(Messages.pattern("orders", "~{'kind':1,'n':4321}")))
+        .isOne();
 
     assertThat(store.work() - before).isLessThan(50);
   }
@@ -81,11 +85,11 @@ class StoreWorkTest {
     commit(
         0,
         IntStream.range(0, 512)
-            .mapToObj(i -> Terms.delta("big", "{'n':" + i + "}", Limits.MOST_COPIES))
+            .mapToObj(i -> Messages.delta("big", "{'n':" + i + "}", Limits.MAX_COPIES))
             .toList());
-    var oneMore = Part.newBuilder().addDeltas(Terms.delta("big", "{}", 1)).build();
+    var oneMore = Part.newBuilder().addDeltas(Messages.delta("big", "{}", 1)).build();
 
-    assertThat(space.apply(Terms.prepare(Terms.attempt(1, 1), oneMore), 0))
+    assertThat(space.apply(Messages.prepare(Messages.attempt(1, 1), oneMore), 0))
         .isEqualTo(Verdict.OVERFLOW);
   }
 
@@ -94,10 +98,10 @@ class StoreWorkTest {
     commit(
         0,
         IntStream.range(0, 500)
-            .mapToObj(i -> Terms.delta("jobs", "{'odd':1,'n':" + i + "}", 1))
+            .mapToObj(i -> Messages.delta("jobs", "{'odd':1,'n':" + i + "}", 1))
             .toList());
     space.save();
-    index(Terms.pattern("jobs", "~{'odd':1}"));
+    index(Messages.pattern("jobs", "~{'odd':1}"));
     take("~{'odd':1}", 500);
     space.save();
     commit(RecentDeltas.KEEP_MILLIS + 1, List.of());
@@ -108,19 +112,20 @@ class StoreWorkTest {
 
   @Test
   void anIndexMissesNothingThatChangesWhileItIsBuilt() {
-    var odd = Terms.pattern("jobs", "~{'odd':1}");
+    var odd = Messages.pattern("jobs", "~{'odd':1}");
     IntFunction<String> job = i -> "{'odd':%d,'n':%d}".formatted(i % 2, i);
     commit(
-        0, IntStream.range(0, 2_000).mapToObj(i -> Terms.delta("jobs", job.apply(i), 1)).toList());
+        0,
+        IntStream.range(0, 2_000).mapToObj(i -> Messages.delta("jobs", job.apply(i), 1)).toList());
 
     for (int i = 1; extendIndex(odd); i += 2) {
       commit(
           0,
           List.of(
-              Terms.delta("jobs", job.apply(i), -1),
-              Terms.delta("jobs", job.apply(2_000 - i), -1),
-              Terms.delta("jobs", job.apply(2_000 + i), 1),
-              Terms.delta("jobs", job.apply(3_000 + i), 1)));
+              Messages.delta("jobs", job.apply(i), -1),
+              Messages.delta("jobs", job.apply(2_000 - i), -1),
+              Messages.delta("jobs", job.apply(2_000 + i), 1),
+              Messages.delta("jobs", job.apply(3_000 + i), 1)));
       space.save();
       assertThat(new Space(store).channels.count(odd)).isEqualTo(1_000);
     }
@@ -145,26 +150,26 @@ class StoreWorkTest {
     commit(
         0,
         List.of(
-            Terms.delta("stock/i", "{}", -1),
-            Terms.delta("escrow/b", "{}", -5),
-            Terms.delta("reservations/i", "{'order':" + order + "}", 1),
-            Terms.delta(
+            Messages.delta("stock/i", "{}", -1),
+            Messages.delta("escrow/b", "{}", -5),
+            Messages.delta("reservations/i", "{'order':" + order + "}", 1),
+            Messages.delta(
                 "orders/b", "{'order':%d,'terms':'%s'}".formatted(order, "x".repeat(500)), 1)));
   }
 
   private void take(String pattern, int jobs) {
     for (int i = 0; i < jobs; i++) {
-      var find = Find.newBuilder().setPattern(Terms.pattern("jobs", pattern)).setCopies(1);
+      var find = Find.newBuilder().setPattern(Messages.pattern("jobs", pattern)).setCopies(1);
       var job = finder.find(find.build()).getRows(0).getTuple();
-      commit(0, List.of(Terms.delta("jobs", job.toStringUtf8(), -1)));
+      commit(0, List.of(Messages.delta("jobs", job.toStringUtf8(), -1)));
     }
   }
 
   private void commit(long time, List<Delta> deltas) {
-    var attempt = Terms.attempt(0, ++commits);
+    var attempt = Messages.attempt(0, ++commits);
     var part = Part.newBuilder().addAllDeltas(deltas).build();
-    assertThat(space.apply(Terms.prepare(attempt, part), time)).isEqualTo(Verdict.GRANTED);
-    space.apply(Terms.settle(attempt, Terms.position(commits)), time);
-    space.apply(Terms.lowWater(attempt), time);
+    assertThat(space.apply(Messages.prepare(attempt, part), time)).isEqualTo(Verdict.GRANTED);
+    space.apply(Messages.settle(attempt, Messages.position(commits)), time);
+    space.apply(Messages.lowWater(attempt), time);
   }
 }

@@ -23,13 +23,13 @@ class StoriesTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("stories")
   void tell(Path story) throws IOException {
-    var teller = new Teller();
+    var storyRunner = new StoryRunner();
     var told = new StringBuilder();
     for (var line : Files.readAllLines(story)) {
       if (!line.startsWith(ANSWER)) {
         told.append(line).append('\n');
         if (!line.isBlank() && !line.startsWith("#")) {
-          teller.tell(line).forEach(answer -> told.append(ANSWER).append(answer).append('\n'));
+          storyRunner.tell(line).forEach(answer -> told.append(ANSWER).append(answer).append('\n'));
         }
       }
     }

@@ -13,14 +13,14 @@ class StuckHoldTest {
   private static final int WAITERS = 3_000;
   private static final long WAIT_MILLIS = 10_000;
 
-  private final Rig rig = new Rig(1, 1);
+  private final SpaceHarness rig = new SpaceHarness(1, 1);
   private int requests;
   private int granted;
 
   @Test
   void thoseWhoWaitForItDoNotFloodTheShardAndGoOnWhenItEnds() {
-    rig.commitNow(List.of(Terms.delta("coins/till", "{}", WAITERS)));
-    var abort = rig.hold(Terms.delta("coins/till", "{}", -WAITERS));
+    rig.commitNow(List.of(Messages.delta("coins/till", "{}", WAITERS)));
+    var abort = rig.hold(Messages.delta("coins/till", "{}", -WAITERS));
     for (int waiter = 0; waiter < WAITERS; waiter++) {
       queue(Contender.newBuilder().setWorkflow("w" + waiter).setSince(waiter + 1).build());
     }
@@ -38,7 +38,7 @@ class StuckHoldTest {
 
   private void queue(Contender contender) {
     requests++;
-    var part = Part.newBuilder().addDeltas(Terms.delta("coins/till", "{}", -1));
+    var part = Part.newBuilder().addDeltas(Messages.delta("coins/till", "{}", -1));
     var turn = Turn.newBuilder().setContender(contender).setPart(part).setWaitMillis(WAIT_MILLIS);
     rig.ask(
         0,

@@ -86,6 +86,6 @@ class BindingTest {
   }
 
   private static String misfit(Decoder decoder, String json) {
-    return catchThrowableOfType(Misfit.class, () -> decode(decoder, json)).describe("it");
+    return catchThrowableOfType(TypeMismatch.class, () -> decode(decoder, json)).describe("it");
   }
 }

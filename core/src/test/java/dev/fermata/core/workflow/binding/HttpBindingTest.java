@@ -92,7 +92,7 @@ class HttpBindingTest {
   void aWorkflowOfTheFirstEncodingStillCannotReadAnEmpty200() {
     assertThatThrownBy(
             () -> HttpAnswers.decode(Answer.getDefaultInstance(), Nothing.class, Encoding.V0))
-        .isInstanceOf(Misfit.class);
+        .isInstanceOf(TypeMismatch.class);
   }
 
   private static String sent(String method, String name, Record record) {

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  */
 public final class AnyNode implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 5;
-  private static final long LONGEST_PAUSE_MILLIS = 1000;
+  private static final long MAX_PAUSE_MILLIS = 1000;
   private static final int SENDERS_AT_A_TIME = 32;
 
   private static final long MILLIS_BETWEEN_LAYOUTS = 5000;
@@ -44,22 +44,23 @@ public final class AnyNode implements AutoCloseable {
 
   private final Vertx vertx;
   private final List<URI> nodes;
-  private final Pass pass;
+  private final NodeAccess access;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
   private final Set<String> interrupted = ConcurrentHashMap.newKeySet();
   private final String deployment;
   private volatile Homes homes = Homes.UNKNOWN;
   private volatile boolean closed;
 
-  public AnyNode(Vertx vertx, int loops, List<URI> nodes, Dialect dialect, Pass pass) {
-    this.pass = pass;
+  public AnyNode(Vertx vertx, int loops, List<URI> nodes, ApiPaths apiPaths, NodeAccess access) {
+    this.access = access;
     this.vertx = vertx;
     this.nodes = nodes;
     this.deployment =
         vertx
             .deployVerticle(
                 () ->
-                    context -> Future.succeededFuture(lanes.add(new Lane(context, nodes, dialect))),
+                    context ->
+                        Future.succeededFuture(lanes.add(new Lane(context, nodes, apiPaths))),
                 new DeploymentOptions().setInstances(loops))
             .await();
   }
@@ -145,13 +146,13 @@ public final class AnyNode implements AutoCloseable {
     private int turn;
     private int probed;
 
-    Lane(Context context, List<URI> nodes, Dialect dialect) {
+    Lane(Context context, List<URI> nodes, ApiPaths apiPaths) {
       this.context = context;
       var client = newClient();
       this.links =
-          nodes.stream().map(node -> new Link(client, node, dialect, pass.token())).toList();
+          nodes.stream().map(node -> new Link(client, node, apiPaths, access.token())).toList();
       vertx.setPeriodic(Link.TICK_MILLIS, _ -> links.forEach(Link::tick));
-      if (dialect == Dialect.FERMATA && links.size() > 1) {
+      if (apiPaths == ApiPaths.FERMATA && links.size() > 1) {
         vertx.setPeriodic(PROBE_MILLIS, _ -> probeSome());
       }
     }
@@ -215,8 +216,8 @@ public final class AnyNode implements AutoCloseable {
                   answer.complete(response);
                 } else if (!closed) {
                   // Growing slowly keeps a failover brief, and still calms a storm of retries.
-                  long now = response.isOverloaded() ? LONGEST_PAUSE_MILLIS : pause;
-                  long next = Math.min(now + now / 4, LONGEST_PAUSE_MILLIS);
+                  long now = response.isOverloaded() ? MAX_PAUSE_MILLIS : pause;
+                  long next = Math.min(now + now / 4, MAX_PAUSE_MILLIS);
                   vertx.setTimer(now, _ -> attempt(request, true, next, answer));
                 }
               });
@@ -261,8 +262,8 @@ public final class AnyNode implements AutoCloseable {
     }
 
     private HttpClientOptions trusting(HttpClientOptions options) {
-      if (pass.authority() != null) {
-        options.setTrustOptions(new PemTrustOptions().addCertPath(pass.authority().toString()));
+      if (access.authority() != null) {
+        options.setTrustOptions(new PemTrustOptions().addCertPath(access.authority().toString()));
       }
       return options;
     }

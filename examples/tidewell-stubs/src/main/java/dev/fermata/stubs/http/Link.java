@@ -37,7 +37,7 @@ final class Link {
 
   private final HttpClientAgent client;
   private final HttpConnectOptions address;
-  private final Dialect dialect;
+  private final ApiPaths apiPaths;
   private final @Nullable String authorization;
   private final Set<Consumer<Response>> waiting = new LinkedHashSet<>();
   private @Nullable Future<HttpClientConnection> connection;
@@ -53,10 +53,10 @@ final class Link {
   /** A node that is given up again and again is only slow: its time doubles, and then fades. */
   private double graceTicks;
 
-  Link(HttpClientAgent client, URI node, Dialect dialect, @Nullable String token) {
+  Link(HttpClientAgent client, URI node, ApiPaths apiPaths, @Nullable String token) {
     boolean tls = node.getScheme().equals("https");
     this.authorization = tls && token != null ? "Bearer " + token : null;
-    this.dialect = dialect;
+    this.apiPaths = apiPaths;
     this.client = client;
     this.address =
         new HttpConnectOptions().setHost(node.getHost()).setPort(node.getPort()).setSsl(tls);
@@ -96,7 +96,7 @@ final class Link {
   /** Calls back exactly once, with a 5xx if the connection is lost. */
   void send(Request request, Consumer<Response> callback) {
     waiting.add(callback);
-    var said = dialect.say(request);
+    var said = apiPaths.say(request);
     var options = new RequestOptions().setMethod(said.method()).setURI(said.path());
     if (authorization != null) {
       options.putHeader(HttpHeaders.AUTHORIZATION, authorization);
@@ -109,7 +109,8 @@ final class Link {
                 heard();
               }
               if (waiting.remove(callback)) {
-                callback.accept(result.succeeded() ? dialect.hear(request, result.result()) : LOST);
+                callback.accept(
+                    result.succeeded() ? apiPaths.hear(request, result.result()) : LOST);
               }
             });
   }

@@ -1,0 +1,53 @@
+package dev.fermata.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Tells of a command's failure in a sentence or two, and chooses its exit code. */
+final class ErrorReporter {
+  private ErrorReporter() {}
+
+  /** The whole usage would push the mistake off the screen. */
+  static int ofCommandLine(ParameterException mistake, String[] arguments) {
+    var command = mistake.getCommandLine();
+    var name = command.getCommandSpec().qualifiedName();
+    command.getErr().println(name + ": " + mistake.getMessage());
+    UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+    command.getErr().println("See '" + name + " --help'.");
+    return ExitCode.USAGE;
+  }
+
+  /** A failure that we did not foresee is a bug, and keeps its trace. */
+  static int ofExecution(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    var explanation = explanationOf(failure);
+    if (explanation == null) {
+      throw failure;
+    }
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + explanation);
+    return ExitCode.SOFTWARE;
+  }
+
+  private static @Nullable String explanationOf(Exception failure) {
+    return switch (failure) {
+      case NoSuchFileException e -> "There is no file or folder " + e.getFile() + ".";
+      case AccessDeniedException e -> "This user has no right to " + e.getFile() + ".";
+      case IllegalStateException _,
+          IllegalArgumentException _,
+          TypeConversionException _,
+          IOException _,
+          UncheckedIOException _ ->
+          failure.getMessage();
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,46 @@
+package dev.fermata.cli.cluster;
+
+import dev.fermata.cli.options.ClusterUrls;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "found",
+    description = {
+      "Founds a cluster of running nodes whose disks are blank. It is done once.",
+      "No node ever founds one by itself, since an empty disk may be one that was lost."
+    },
+    footer = {
+      "%nExample:",
+      "  fermata found --cluster http://10.0.0.1:7100 --shards 64 \\",
+      "      --peers 10.0.0.1:7101,10.0.0.2:7101,10.0.0.3:7101"
+    })
+public final class InitCommand implements Runnable {
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+
+  @Option(
+      names = "--peers",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      showDefaultValue = Visibility.NEVER,
+      description = "The peer addresses of the first nodes. Others can join later.")
+  private List<String> peers = new ArrayList<>();
+
+  @Option(names = "--shards", description = "Fixed for the life of the cluster.")
+  private int shards = 8;
+
+  @Option(names = "--replicas", description = "Of each shard: 1, 3 or 5.")
+  private int replicas = 3;
+
+  @Override
+  public void run() {
+    try (var client = cluster.connect()) {
+      System.out.println("Founded cluster " + client.admin().found(peers, shards, replicas) + ".");
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.fermata.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.ClusterText;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "vouch",
+    description = {
+      "Gives your word that a node's disk has all that the node ever acknowledged.",
+      "It ends the wait of a shard that cannot prove that by itself. If the disk is an older copy, acknowledged commits can be lost."
+    },
+    footer = {"%nExample:", "  fermata vouch n2 --yes"})
+public final class TrustDiskCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "NODE",
+      showDefaultValue = Visibility.NEVER,
+      description = "The node's id.")
+  private String node = "";
+
+  @Option(
+      names = "--yes",
+      description = "Without this, it only shows what the node is waiting for.")
+  private boolean yes;
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() {
+    var overview = overview();
+    var url =
+        overview
+            .path("nodes")
+            .valueStream()
+            .filter(member -> member.path("id").asText().equals(node))
+            .map(member -> member.path("http").asText())
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException("The cluster has no node '" + node + "'."));
+    if (!yes) {
+      System.err.print(ClusterText.obstacles(overview, node::equals));
+      throw new IllegalStateException(
+          "Nothing was done. Add --yes only if the disk of "
+              + node
+              + " was never restored, copied or replaced.");
+    }
+    // A node takes this word for its own disk, so no other may be asked in its place.
+    try (var client = cluster.connectTo(List.of(url))) {
+      output.print(
+          client.admin().vouch(),
+          done ->
+              "Vouched for the %d replicas on %s.%n".formatted(done.path("groups").size(), node));
+    }
+    return 0;
+  }
+
+  private JsonNode overview() {
+    try (var client = cluster.connect()) {
+      return client.cluster();
+    }
+  }
+}

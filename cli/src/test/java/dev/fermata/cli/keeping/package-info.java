@@ -1,2 +1,0 @@
-/** Backups and rolling restarts, on real processes under load, judged by the shared checker. */
-package dev.fermata.cli.keeping;

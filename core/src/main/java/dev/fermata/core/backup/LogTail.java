@@ -1,0 +1,76 @@
+package dev.fermata.core.backup;
+
+import static dev.fermata.core.tuple.SerialOrder.isBefore;
+
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Settle;
+import dev.fermata.core.schema.SpaceCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The commands that a shard has applied since its image, and those of them that belong in a backup.
+ *
+ * <p>A commit is prepared, and its attempt proposed, before it takes its position. So all of that
+ * precedes the first command that mentions a position above the backup's, and up to there the log
+ * is kept as it is. From the rest, only what carries out a lower position is kept.
+ */
+final class LogTail {
+  private final List<Command> commands = new ArrayList<>();
+  private long bytes;
+
+  void note(Command command, Object result) {
+    var home = command.getHome();
+    // Replayed without the decision that beat it, a cancel would win.
+    boolean vain =
+        home.hasCancel() && ((HomeResponse) result).getStatus().getEnding().hasPosition();
+    // The child's shard may have been sealed before the child came. Starting it again is harmless.
+    if (!vain && !command.hasWriteMode() && !home.hasChildrenStarted()) {
+      commands.add(command);
+      bytes += command.getSerializedSize();
+    }
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  List<Command> below(Position cut) {
+    var kept = new ArrayList<Command>();
+    boolean passed = false;
+    for (var command : commands) {
+      var positions = positionsIn(command).toList();
+      passed |= positions.stream().anyMatch(position -> isBefore(cut, position));
+      // A cancel that won stays, or the decision that it beat would commit after all.
+      if (!passed || command.getHome().hasCancel()) {
+        kept.add(command);
+      } else if (positions.stream().anyMatch(position -> isBefore(position, cut))) {
+        kept.add(command.hasSpace() ? settlingBelow(cut, command) : command);
+      }
+    }
+    return kept;
+  }
+
+  private static Stream<Position> positionsIn(Command command) {
+    var home = command.getHome();
+    return Stream.concat(
+            command.getSpace().getSettle().getDecisionsList().stream().map(Decision::getPosition),
+            Stream.of(
+                home.getDecide().getDecision().getPosition(),
+                home.getAppend().getEnding().getPosition(),
+                home.getStart().getPromisedAt()))
+        .filter(position -> !position.equals(Position.getDefaultInstance()));
+  }
+
+  private static Command settlingBelow(Position cut, Command command) {
+    var settle = Settle.newBuilder();
+    command.getSpace().getSettle().getDecisionsList().stream()
+        .filter(decision -> decision.hasPosition() && isBefore(decision.getPosition(), cut))
+        .forEach(settle::addDecisions);
+    return command.toBuilder().setSpace(SpaceCommand.newBuilder().setSettle(settle)).build();
+  }
+}

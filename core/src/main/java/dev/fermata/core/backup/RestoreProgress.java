@@ -1,0 +1,60 @@
+package dev.fermata.core.backup;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.StoreEntry;
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * How much of a backup a shard has loaded. Each piece counts once, so a restore can be repeated.
+ */
+public final class RestoreProgress {
+  private static final byte[] LOADED = {0x02};
+
+  private final Store store;
+
+  public RestoreProgress(Store store) {
+    this.store = store;
+  }
+
+  /**
+   * If it is this piece's turn, writes its entries and leaves the rest to the shard. Each value is
+   * shown to {@code written} once it is whole.
+   */
+  public void load(Piece piece, BiConsumer<byte[], byte[]> written, Consumer<Piece> shard) {
+    if (piece.getNumber() == loaded()) {
+      for (var entry : piece.getEntriesList()) {
+        put(entry, written);
+      }
+      shard.accept(piece);
+      long loaded = piece.getLast() ? Long.MAX_VALUE : piece.getNumber() + 1;
+      store.put(LOADED, ByteBuffer.allocate(Long.BYTES).putLong(loaded).array());
+    }
+  }
+
+  private void put(StoreEntry entry, BiConsumer<byte[], byte[]> written) {
+    var key = entry.getKey().toByteArray();
+    var value = entry.getValue();
+    if (entry.getOffset() > 0) {
+      var earlier = store.get(key);
+      if (earlier == null || earlier.length != entry.getOffset()) {
+        return; // Not from a backup. A command must never stop the replicas that apply it.
+      }
+      value = unsafeWrap(earlier).concat(value);
+    }
+    var bytes = value.toByteArray();
+    store.put(key, bytes);
+    if (!entry.getPartial()) {
+      written.accept(key, bytes);
+    }
+  }
+
+  long loaded() {
+    var stored = store.get(LOADED);
+    return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+  }
+}

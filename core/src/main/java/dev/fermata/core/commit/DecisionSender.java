@@ -1,0 +1,94 @@
+package dev.fermata.core.commit;
+
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.Settle;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.AttemptIds;
+import java.util.ArrayDeque;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tells one shard of one home's decisions, a batch at a time. */
+final class DecisionSender {
+  private static final int LARGEST_BATCH = 1_000;
+
+  private final int shard;
+  private final Router router;
+  private final Consumer<AttemptId> settled;
+
+  /** The attempts whose decision has not been sent yet. The first is the next low-water mark. */
+  private final NavigableSet<AttemptId> unsettled = new TreeSet<>(AttemptIds.ORDER);
+
+  private final Queue<Decision> untold = new ArrayDeque<>();
+  private @Nullable PendingRequest telling;
+
+  DecisionSender(int shard, Router router, Consumer<AttemptId> settled) {
+    this.shard = shard;
+    this.router = router;
+    this.settled = settled;
+  }
+
+  /** Must be called in the attempts' order, and before the shard is asked to prepare. */
+  void expect(AttemptId attempt) {
+    unsettled.add(attempt);
+  }
+
+  void tell(Decision decision) {
+    untold.add(decision);
+    tellNext();
+  }
+
+  void stop() {
+    if (telling != null) {
+      telling.cancel();
+    }
+  }
+
+  private void tellNext() {
+    if (telling != null || untold.isEmpty()) {
+      return;
+    }
+    var batch = Settle.newBuilder().setLowWater(unsettled.getFirst());
+    while (!untold.isEmpty() && batch.getDecisionsCount() < LARGEST_BATCH) {
+      var decision = untold.remove();
+      batch.addDecisions(decision);
+      unsettled.remove(decision.getAttempt());
+    }
+    addRanges(batch);
+    var settle = batch.build();
+    var request = SpaceRequest.newBuilder().setSettle(settle);
+    telling = router.askSpace(shard, request, 0, _ -> onTold(settle));
+  }
+
+  /**
+   * Tells the shard that nothing is open between each decision and the open attempt before it. An
+   * attempt that stays open pins the low-water mark, and the shard would otherwise have to remember
+   * every later attempt separately.
+   */
+  private void addRanges(Settle.Builder batch) {
+    var lastAfterOpen = new TreeMap<AttemptId, AttemptId>(AttemptIds.ORDER);
+    for (var decision : batch.getDecisionsList()) {
+      var open = unsettled.lower(decision.getAttempt());
+      if (open != null) {
+        lastAfterOpen.merge(open, decision.getAttempt(), AttemptIds::later);
+      }
+    }
+    lastAfterOpen.forEach(
+        (open, last) -> batch.addRangesBuilder().setFirst(AttemptIds.next(open)).setLast(last));
+  }
+
+  private void onTold(Settle settle) {
+    telling = null;
+    for (var decision : settle.getDecisionsList()) {
+      settled.accept(decision.getAttempt());
+    }
+    tellNext();
+  }
+}

@@ -1,0 +1,38 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.schema.View;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Times how long each replica of one group has been down by the view. Followers count too, so a
+ * change of leader does not start the time again.
+ */
+final class DowntimeTracker {
+  private final long limitMillis;
+  private final Map<String, Long> downMillis = new TreeMap<>();
+
+  DowntimeTracker(long limitMillis) {
+    this.limitMillis = limitMillis;
+  }
+
+  void tick(View view, List<String> replicas) {
+    downMillis.keySet().retainAll(replicas);
+    for (var node : replicas) {
+      if (Views.isUp(view, node)) {
+        downMillis.remove(node);
+      } else {
+        downMillis.merge(node, GroupReconciler.TICK_MILLIS, Long::sum);
+      }
+    }
+  }
+
+  /** One of these voters that has been down for the limit. */
+  Optional<String> overdue(List<String> voters) {
+    return voters.stream()
+        .filter(node -> downMillis.getOrDefault(node, 0L) >= limitMillis)
+        .findFirst();
+  }
+}

@@ -1,0 +1,200 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.StateMachine;
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.Moved;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a group what the view says, for as long as the replica beside it leads.
+ *
+ * <p>A replica is deleted once the view drops it, so two rules keep a leader with an old view from
+ * bringing one back. It changes members only by a view fetched after its election, and it reports a
+ * move as done only after confirming that it still leads.
+ */
+public final class GroupReconciler {
+  public static final long TICK_MILLIS = 100;
+
+  private static final int TICKS_BETWEEN_OFFERS = 5;
+
+  /** Nobody is disturbed if the first elections of a new cluster are corrected at once. */
+  private static final int EAGER_TICKS = 50;
+
+  /** What holds for one term as leader. */
+  private final class Term {
+    final SlowStart slowStart = new SlowStart(group, router.self().getNode());
+    @Nullable PendingRequest pending;
+    boolean eager;
+    boolean viewIsFresh;
+    long reportedSince;
+    long ticks;
+    long nextOfferAt;
+    int offers;
+  }
+
+  private final int group;
+  private final Router router;
+  private final DowntimeTracker downtime;
+  private int eagerTicks;
+  private @Nullable Term term;
+
+  public GroupReconciler(
+      int group, Router router, boolean newlyFounded, long dropAbsentAfterMillis) {
+    this.downtime = new DowntimeTracker(dropAbsentAfterMillis);
+    this.group = group;
+    this.router = router;
+    this.eagerTicks = newlyFounded ? EAGER_TICKS : 0;
+  }
+
+  /** The same machine, through which this steward learns when it leads. */
+  public <C, R> StateMachine<C, R> watching(StateMachine<C, R> machine) {
+    return new StateMachine<>() {
+      @Override
+      public R apply(C command) {
+        return machine.apply(command);
+      }
+
+      @Override
+      public void save() {
+        machine.save();
+      }
+
+      @Override
+      public boolean savesAlike() {
+        return machine.savesAlike();
+      }
+
+      @Override
+      public void lead(long number) {
+        term = new Term();
+        term.eager = eagerTicks > 0;
+        machine.lead(number);
+      }
+
+      @Override
+      public void follow() {
+        end();
+        machine.follow();
+      }
+    };
+  }
+
+  public boolean isLeading() {
+    return term != null;
+  }
+
+  private void end() {
+    if (term != null && term.pending != null) {
+      term.pending.cancel();
+    }
+    term = null;
+  }
+
+  public void tick(Log<?, ?> log, boolean stopping) {
+    eagerTicks = Math.max(0, eagerTicks - 1);
+    var info = router.view().getGroups(group);
+    downtime.tick(router.view(), info.getReplicasList());
+    var now = term;
+    if (now == null) {
+      return;
+    }
+    now.ticks++;
+    if (stopping || isSlowOrDraining()) {
+      giveUpLead(log, now, info, stopping);
+    }
+    if (stopping) {
+      return;
+    }
+    steerMembers(log, now, info);
+    if (!info.getMoving()) {
+      offerToPreferred(log, now, info.getPreferredLeader());
+    }
+  }
+
+  /** Carries out a move, drops a voter that stays away, or takes such a voter back. */
+  private void steerMembers(Log<?, ?> log, Term now, GroupInfo info) {
+    var absent = downtime.overdue(log.report().voters());
+    if (!info.getMoving() && absent.isEmpty() && hasArrived(log, info)) {
+      return;
+    }
+    if (!now.viewIsFresh) {
+      if (now.pending == null) {
+        now.pending = ControlRequests.refresh(router, () -> now.viewIsFresh = true);
+      }
+      return;
+    }
+    log.moveTo(info.getWantedList());
+    absent.ifPresent(log::dropAbsent);
+    if (info.getMoving() && now.reportedSince != info.getSince() && hasArrived(log, info)) {
+      now.reportedSince = info.getSince();
+      log.confirm(() -> report(log, now, info));
+    }
+  }
+
+  private void report(Log<?, ?> log, Term now, GroupInfo info) {
+    if (!hasArrived(log, info)) {
+      now.reportedSince = 0;
+      return;
+    }
+    var moved = Moved.newBuilder().setGroup(group).setSince(info.getSince());
+    now.pending =
+        ControlRequests.control(router, ControlRequest.newBuilder().setMoved(moved), _ -> {});
+  }
+
+  private static boolean hasArrived(Log<?, ?> log, GroupInfo info) {
+    var report = log.report();
+    return report.learners().isEmpty()
+        && Set.copyOf(report.voters()).equals(Set.copyOf(info.getWantedList()));
+  }
+
+  private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
+    long millis = now.ticks * TICK_MILLIS;
+    now.slowStart.see(router.view(), millis);
+    if (!isWell(preferred)) {
+      now.slowStart.restart(millis);
+    } else if (now.ticks >= now.nextOfferAt && (now.eager || now.slowStart.isLeadDue(millis))) {
+      now.nextOfferAt = now.ticks + TICKS_BETWEEN_OFFERS;
+      log.handOver(preferred);
+    }
+  }
+
+  /**
+   * Offers the lead to the voters in turn, since only the log knows which of them have caught up.
+   * Each of this node's groups begins with another, which spreads its load.
+   */
+  private void giveUpLead(Log<?, ?> log, Term now, GroupInfo info, boolean stopping) {
+    var voters = log.report().voters();
+    // A voter that is being moved away would have to hand the lead back to be removed.
+    var heirs =
+        voters.stream().filter(info.getWantedList()::contains).filter(this::isWell).toList();
+    if (heirs.isEmpty() && stopping) {
+      heirs = voters.stream().filter(this::answers).toList();
+    }
+    if (!heirs.isEmpty()) {
+      int first = Views.leadsFrom(router.view(), router.self().getNode(), group + 1);
+      log.handOver(heirs.get((first + now.offers++) % heirs.size()));
+    }
+  }
+
+  private boolean isSlowOrDraining() {
+    return Views.node(router.view(), router.self().getNode())
+        .filter(node -> node.hasSlow() || node.getDraining())
+        .isPresent();
+  }
+
+  private boolean isWell(String other) {
+    return answers(other)
+        && Views.node(router.view(), other).filter(Views::isInService).isPresent();
+  }
+
+  private boolean answers(String other) {
+    return !other.equals(router.self().getNode())
+        && Views.isUp(router.view(), other)
+        && !router.pinger().isSuspect(other);
+  }
+}

@@ -1,0 +1,178 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.Measurement;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has been heard from, and which view they have. It lives in the leader's memory, so heartbeats
+ * cost no log entries. Silence is counted in the leader's own ticks, from its election: a leader
+ * that is new or was frozen does not find everyone dead.
+ */
+final class HeartbeatTable implements RebalancePlanner.Reach {
+  static final long TICK_MILLIS = 100;
+
+  /** A heartbeat is answered when the view changes, or else after this long. */
+  static final long HOLD_MILLIS = 500;
+
+  private static final int TICKS_OF_HOLD = (int) (HOLD_MILLIS / TICK_MILLIS);
+  private static final int TICKS_UNTIL_DOWN = 25;
+  private static final int TICKS_BETWEEN_ARRIVALS = 30;
+
+  private static final class Entry {
+    /** What it says of itself; null until it has been heard in this term. */
+    @Nullable NodeInfo node;
+
+    @Nullable Runnable answer;
+    List<Measurement> measurements = List.of();
+    long start;
+    long version;
+    long silentTicks;
+
+    boolean isUp() {
+      return silentTicks < TICKS_UNTIL_DOWN;
+    }
+
+    void answerNow() {
+      if (answer != null) {
+        answer.run();
+        answer = null;
+      }
+    }
+  }
+
+  private record Spreading(long version, Runnable then) {}
+
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final List<Spreading> spreading = new ArrayList<>();
+  private final long ticksUntilLost;
+  private boolean hasNews;
+  private int ticksToAwaitArrivals;
+
+  HeartbeatTable(View view, long rebuildAfterMillis) {
+    this.ticksUntilLost = Math.max(TICKS_UNTIL_DOWN, rebuildAfterMillis / TICK_MILLIS);
+    for (var node : view.getNodesList()) {
+      var entry = new Entry();
+      entry.silentTicks = node.getUp() ? 0 : node.getLost() ? ticksUntilLost : TICKS_UNTIL_DOWN;
+      entries.put(node.getId(), entry);
+    }
+  }
+
+  /** Another node that is up under this one's id. */
+  @Nullable NodeInfo twinOf(NodeInfo node) {
+    var entry = entries.get(node.getId());
+    var known = entry != null && entry.isUp() ? entry.node : null;
+    return known != null && !known.getPeer().equals(node.getPeer()) ? known : null;
+  }
+
+  /** The process of each node that has been heard from within two heartbeats. */
+  Map<String, Long> starts() {
+    var starts = new HashMap<String, Long>();
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.node != null && entry.silentTicks <= 2L * TICKS_OF_HOLD) {
+            starts.put(id, entry.start);
+          }
+        });
+    return starts;
+  }
+
+  /** Notes a heartbeat, and holds its answer. Answering twice does no harm. */
+  void hear(Heartbeat heartbeat, Runnable answer) {
+    var known = entries.get(heartbeat.getNode().getId());
+    if (known == null || known.silentTicks >= ticksUntilLost) {
+      ticksToAwaitArrivals = TICKS_BETWEEN_ARRIVALS;
+    }
+    var entry = entries.computeIfAbsent(heartbeat.getNode().getId(), _ -> new Entry());
+    hasNews |=
+        !entry.isUp()
+            || entry.version != heartbeat.getVersion()
+            || !heartbeat.getNode().equals(entry.node);
+    entry.answerNow();
+    entry.node = heartbeat.getNode();
+    entry.start = heartbeat.getStart();
+    entry.version = heartbeat.getVersion();
+    entry.measurements = heartbeat.getMeasurementsList();
+    entry.silentTicks = 0;
+    entry.answer = answer;
+  }
+
+  /**
+   * A node that is new or was lost has just come. If a whole zone is on its way, planning now would
+   * give that one node the zone's share of every group.
+   */
+  boolean expectsMoreNodes() {
+    return ticksToAwaitArrivals > 0;
+  }
+
+  /** The last report of each node that is up and warm, and has been heard in this term. */
+  Map<String, List<Measurement>> measurements() {
+    var reports = new LinkedHashMap<String, List<Measurement>>();
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.isUp() && entry.node != null && !entry.node.getWarming()) {
+            reports.put(id, entry.measurements);
+          }
+        });
+    return reports;
+  }
+
+  void answerAll() {
+    entries.values().forEach(Entry::answerNow);
+  }
+
+  /** Calls back once every node that is up has saved this version of the view. */
+  void onceAllHave(long version, Runnable then) {
+    spreading.add(new Spreading(version, then));
+  }
+
+  /** Says whether anything has changed that the planner looks at. */
+  boolean tick() {
+    boolean changed = hasNews || ticksToAwaitArrivals == 1;
+    ticksToAwaitArrivals = Math.max(0, ticksToAwaitArrivals - 1);
+    hasNews = false;
+    long oldestVersion = Long.MAX_VALUE;
+    for (var entry : entries.values()) {
+      long silence = ++entry.silentTicks;
+      changed |= silence == TICKS_UNTIL_DOWN || silence == ticksUntilLost;
+      if (silence >= TICKS_OF_HOLD) {
+        entry.answerNow();
+      }
+      if (entry.isUp()) {
+        oldestVersion = Math.min(oldestVersion, entry.version);
+      }
+    }
+    releaseUpTo(oldestVersion);
+    return changed;
+  }
+
+  private void releaseUpTo(long version) {
+    while (!spreading.isEmpty() && spreading.getFirst().version() <= version) {
+      spreading.removeFirst().then().run();
+    }
+  }
+
+  void enterInto(ViewBuilder draft) {
+    entries.forEach((id, entry) -> draft.enter(id, entry.node, entry.isUp()));
+    var lost =
+        entries.entrySet().stream()
+            .filter(entry -> entry.getValue().silentTicks >= ticksUntilLost)
+            .map(Map.Entry::getKey)
+            .toList();
+    lost.forEach(draft::giveUpOn);
+    lost.stream().filter(draft::forgetIfDrained).forEach(entries::remove);
+  }
+
+  @Override
+  public boolean hasSaved(String node, long version) {
+    var entry = entries.get(node);
+    return entry != null && entry.version >= version;
+  }
+}

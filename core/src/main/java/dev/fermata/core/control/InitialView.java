@@ -1,0 +1,44 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Writes a cluster's first view. */
+public final class InitialView {
+  private InitialView() {}
+
+  /** Needs at least {@code replicas} nodes with storage. */
+  public static View of(String cluster, List<NodeInfo> nodes, int shards, int replicas) {
+    var blank = View.newBuilder().setCluster(cluster).setReplicasPerShard(replicas);
+    blank.setFormat(Formats.readByAll(nodes)).setRequiredFormat(blank.getFormat());
+    nodes.forEach(node -> blank.addNodes(node.toBuilder().setUp(true)));
+    IntStream.rangeClosed(0, shards).forEach(_ -> blank.addGroups(GroupInfo.getDefaultInstance()));
+
+    var draft = new ViewBuilder(blank.build());
+    var layout = new ReplicaLayout(draft);
+    // Shards come first, so that they fall on the same sets of nodes again and again. A node then
+    // replicates with two others, and its shards share their writes.
+    IntStream.range(0, shards).forEach(shard -> place(layout, Groups.ofShard(shard)));
+    place(layout, Groups.CONTROL);
+    LeaderBalancer.spread(draft);
+
+    var charter = draft.build().toBuilder();
+    for (var group : charter.getGroupsBuilderList()) {
+      group.addAllFounders(List.copyOf(group.getWantedList())).setMoving(false);
+    }
+    return charter.build();
+  }
+
+  private static void place(ReplicaLayout layout, int group) {
+    var voters = new ArrayList<String>();
+    while (voters.size() < layout.size(group)) {
+      voters.add(layout.bestBeside(voters, _ -> true).orElseThrow());
+    }
+    layout.want(group, voters);
+  }
+}

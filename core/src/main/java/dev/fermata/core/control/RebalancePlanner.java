@@ -1,0 +1,184 @@
+package dev.fermata.core.control;
+
+import static java.util.Comparator.comparingInt;
+
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.GroupInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Orders moves of replicas: first off nodes that are lost or draining, then towards distinct zones
+ * and an even load. Each move copies a shard, so only a few run at a time.
+ */
+final class RebalancePlanner {
+  /** Which views have reached which nodes. */
+  interface Reach {
+    boolean hasSaved(String node, long version);
+  }
+
+  static final int MOVES_AT_ONCE = 4;
+  private static final int NODES_FOR_EACH_FURTHER_MOVE = 10;
+
+  private final ViewBuilder draft;
+  private final Reach reach;
+  private final ReplicaLayout layout;
+  private final List<GroupInfo> beforePlanning;
+  private final int maxMoves;
+
+  RebalancePlanner(ViewBuilder draft, Reach reach) {
+    this.draft = draft;
+    this.reach = reach;
+    this.layout = new ReplicaLayout(draft);
+    this.beforePlanning = List.copyOf(draft.groups());
+    this.maxMoves = MOVES_AT_ONCE + draft.nodesThatTakeReplicas() / NODES_FOR_EACH_FURTHER_MOVE;
+  }
+
+  void plan() {
+    rebuildAll();
+    for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
+      // A founder that saw a move before the founding would not found.
+      if (!draft.group(group).getMoving()
+          && !draft.isPending(group)
+          && hasMajority(draft.group(group))) {
+        improve(group);
+      }
+    }
+    LeaderBalancer.spread(draft);
+  }
+
+  /** Only what cannot wait. */
+  void repair() {
+    rebuildAll();
+    LeaderBalancer.spread(draft);
+  }
+
+  private void rebuildAll() {
+    for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
+      rebuild(group);
+    }
+  }
+
+  /** A move that waits for a dead node copies nothing, and must not keep others waiting. */
+  private boolean mayMove() {
+    return draft.groups().stream().filter(this::isCopying).count() < maxMoves;
+  }
+
+  private boolean isCopying(GroupInfo group) {
+    return group.getMoving() && hasMajority(group) && areUp(group.getWantedList());
+  }
+
+  private boolean areUp(List<String> nodes) {
+    return nodes.stream().allMatch(node -> draft.node(node).getUp());
+  }
+
+  /** Without one the group cannot change, and its lost replicas may hold the only copies. */
+  private boolean hasMajority(GroupInfo group) {
+    long up = group.getReplicasList().stream().filter(node -> draft.node(node).getUp()).count();
+    return 2 * up > group.getWantedCount();
+  }
+
+  /** Replaces a lost voter, even in the middle of a move: it may be the one that was to come. */
+  private void rebuild(int group) {
+    var info = draft.group(group);
+    if (!hasMajority(info)) {
+      return;
+    }
+    for (var voter : info.getWantedList()) {
+      if (draft.node(voter).getLost()) {
+        spareFor(group, voter).ifPresent(spare -> replace(group, voter, spare));
+      }
+    }
+    if (draft.group(group).getWantedList().stream()
+        .anyMatch(voter -> draft.node(voter).getLost())) {
+      shrink(group);
+    }
+  }
+
+  private void shrink(int group) {
+    var voters = byNeedToLeave(group);
+    var staying = voters.subList(Math.max(0, voters.size() - layout.size(group)), voters.size());
+    if (staying.size() < voters.size() && areUp(staying)) {
+      layout.want(group, staying);
+    }
+  }
+
+  private List<String> byNeedToLeave(int group) {
+    return draft.group(group).getWantedList().stream()
+        .sorted(comparingInt(voter -> -needToLeave(voter)))
+        .toList();
+  }
+
+  private void improve(int group) {
+    var voters = draft.group(group).getWantedList();
+    if (voters.size() > layout.size(group)) {
+      shrink(group);
+    } else if (voters.size() < layout.size(group)) {
+      grow(group);
+    } else {
+      for (var voter : byNeedToLeave(group)) {
+        var spare = spareFor(group, voter).filter(node -> isBetter(group, node, voter));
+        if (spare.isPresent()) {
+          replace(group, voter, spare.get());
+          return;
+        }
+      }
+    }
+  }
+
+  private int needToLeave(String voter) {
+    var node = draft.node(voter);
+    return ViewBuilder.takesReplicas(node) && node.getUp() ? layout.load(voter) : Integer.MAX_VALUE;
+  }
+
+  /** All at once or not at all, since an even number of voters is no safer than one fewer. */
+  private void grow(int group) {
+    var voters = new ArrayList<>(draft.group(group).getWantedList());
+    while (voters.size() < layout.size(group)) {
+      var spare = layout.bestBeside(voters, node -> mayJoin(group, node));
+      if (spare.isEmpty() || !areUp(voters)) {
+        return;
+      }
+      voters.add(spare.get());
+    }
+    layout.want(group, voters);
+  }
+
+  private boolean isBetter(int group, String spare, String voter) {
+    var others = without(group, voter);
+    if (!areUp(others)) {
+      return false;
+    }
+    if (!ViewBuilder.takesReplicas(draft.node(voter))) {
+      return true;
+    }
+    int lessCrowded = layout.crowding(voter, others) - layout.crowding(spare, others);
+    boolean evens = group != Groups.CONTROL && layout.load(voter) > layout.load(spare) + 1;
+    return draft.node(voter).getUp() && (lessCrowded > 0 || (lessCrowded == 0 && evens));
+  }
+
+  private Optional<String> spareFor(int group, String voter) {
+    return layout.bestBeside(
+        without(group, voter), node -> !node.equals(voter) && mayJoin(group, node));
+  }
+
+  /**
+   * A node that left the group must first have seen that it did. Otherwise its old replica could be
+   * made a voter again, and then be deleted by the late news.
+   */
+  private boolean mayJoin(int group, String node) {
+    var info = beforePlanning.get(group);
+    return info.getReplicasList().contains(node) || reach.hasSaved(node, info.getSince());
+  }
+
+  private void replace(int group, String voter, String spare) {
+    var voters = new ArrayList<>(without(group, voter));
+    voters.add(spare);
+    layout.want(group, voters);
+  }
+
+  private List<String> without(int group, String voter) {
+    return draft.group(group).getWantedList().stream().filter(v -> !v.equals(voter)).toList();
+  }
+}

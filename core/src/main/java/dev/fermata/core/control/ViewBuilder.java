@@ -1,0 +1,257 @@
+package dev.fermata.core.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.Deploy;
+import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.Moved;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Restored;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.schema.WriteMode;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The next view, while it is being written. */
+final class ViewBuilder {
+  private final View before;
+  private final long version;
+  private final View.Builder next;
+  private final Map<String, NodeInfo> nodes = new LinkedHashMap<>();
+
+  ViewBuilder(View before) {
+    this.before = before;
+    this.version = before.getVersion() + 1;
+    this.next = before.toBuilder();
+    before.getNodesList().forEach(node -> nodes.put(node.getId(), node));
+  }
+
+  boolean isChanged() {
+    return !build().toBuilder().setVersion(before.getVersion()).build().equals(before);
+  }
+
+  View build() {
+    return next.clearNodes().addAllNodes(nodes.values()).setVersion(version).build();
+  }
+
+  int replicasPerShard() {
+    return next.getReplicasPerShard();
+  }
+
+  Collection<NodeInfo> nodes() {
+    return nodes.values();
+  }
+
+  NodeInfo node(String id) {
+    return requireNonNull(nodes.get(id), id);
+  }
+
+  List<GroupInfo> groups() {
+    return next.getGroupsList();
+  }
+
+  GroupInfo group(int group) {
+    return next.getGroups(group);
+  }
+
+  /** Whether replicas belong on this node. */
+  static boolean takesReplicas(NodeInfo node) {
+    return node.getStorage() && !node.getDraining();
+  }
+
+  int nodesThatTakeReplicas() {
+    return (int) nodes.values().stream().filter(ViewBuilder::takesReplicas).count();
+  }
+
+  /** Enters what a node says of itself, if it has spoken, and keeps what was decided about it. */
+  void enter(String id, @Nullable NodeInfo itsWord, boolean up) {
+    var known = nodes.getOrDefault(id, NodeInfo.getDefaultInstance());
+    var node = known.toBuilder().setId(id).setUp(up).setLost(known.getLost() && !up);
+    if (itsWord != null) {
+      node.setHttp(itsWord.getHttp())
+          .setPeer(itsWord.getPeer())
+          .setVersion(itsWord.getVersion())
+          .setMaxFormat(itsWord.getMaxFormat())
+          .setZone(itsWord.getZone())
+          .setWarming(itsWord.getWarming())
+          .setStorage(itsWord.getStorage())
+          .setWorker(itsWord.getWorker() && !known.getDraining());
+    }
+    nodes.put(id, node.build());
+  }
+
+  void editNodes(UnaryOperator<NodeInfo> edit) {
+    nodes.replaceAll((_, node) -> edit.apply(node));
+  }
+
+  /** Takes the next step of an upgrade, if it can be taken: see {@link Formats}. */
+  void upgrade(RebalancePlanner.Reach reach) {
+    if (next.getFormat() < next.getRequiredFormat()) {
+      if (nodes.keySet().stream().allMatch(id -> reach.hasSaved(id, next.getRequiredSince()))) {
+        next.setFormat(next.getRequiredFormat());
+      }
+    } else if (Formats.readByAll(nodes()) > next.getFormat()
+        && nodes().stream().allMatch(NodeInfo::getUp)) {
+      next.setRequiredFormat(Formats.readByAll(nodes())).setRequiredSince(version);
+    }
+  }
+
+  void giveUpOn(String id) {
+    nodes.put(id, node(id).toBuilder().setUp(false).setLost(true).build());
+  }
+
+  boolean forgetIfDrained(String id) {
+    boolean drained =
+        node(id).getDraining()
+            && groups().stream().noneMatch(group -> group.getReplicasList().contains(id));
+    if (drained) {
+      nodes.remove(id);
+    }
+    return drained;
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String drain(Drain drain) {
+    var node = nodes.get(drain.getNode());
+    if (node == null) {
+      return "The cluster has no node '" + drain.getNode() + "'.";
+    }
+    if (drain.getDraining()
+        && takesReplicas(node)
+        && nodesThatTakeReplicas() <= replicasPerShard()) {
+      return "Each shard needs %d nodes, and without %s there would be fewer. Add a node first."
+          .formatted(replicasPerShard(), node.getId());
+    }
+    nodes.put(node.getId(), node.toBuilder().setDraining(drain.getDraining()).build());
+    return null;
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String deploy(Deploy deploy) {
+    boolean inForce =
+        deploy.getTypesList().stream()
+                .allMatch(type -> deploy.getProgram().equals(next.getTypesMap().get(type)))
+            && next.getServicesMap().entrySet().containsAll(deploy.getServicesMap().entrySet())
+            && next.getServiceUsersMap()
+                .entrySet()
+                .containsAll(deploy.getServiceUsersMap().entrySet())
+            && deploy.getServiceLimitsMap().entrySet().stream()
+                .allMatch(it -> next.getServiceLimitsOrDefault(it.getKey(), 0) == it.getValue());
+    if (inForce) {
+      return null;
+    }
+    if (next.getWriteMode().getReadOnly()) {
+      return "the cluster is read-only.";
+    }
+    if (next.getDeployedIn() > deploy.getAfter()) {
+      return "another deploy overtook this one. Deploy again if this one should stand.";
+    }
+    deploy.getTypesList().forEach(type -> next.putTypes(type, deploy.getProgram()));
+    next.putAllServiceLimits(deploy.getServiceLimitsMap());
+    next.putAllServiceUsers(deploy.getServiceUsersMap());
+    next.putAllServices(deploy.getServicesMap()).setDeployedIn(version);
+    return null;
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String endRestore(Restored restored) {
+    if (next.getRestoring()) {
+      next.setRestoring(false).setDeployedIn(version);
+      next.putAllTypes(restored.getTypesMap()).putAllServices(restored.getServicesMap());
+      next.putAllServiceLimits(restored.getServiceLimitsMap());
+      next.putAllServiceUsers(restored.getServiceUsersMap());
+    }
+    return next.hasOrigin() ? null : "this cluster was not founded from a backup";
+  }
+
+  /** Returns why not, or null. */
+  @Nullable String setWriteMode(WriteMode asked) {
+    if (asked.getReadOnly() == next.getWriteMode().getReadOnly()) {
+      return null;
+    }
+    if (!Formats.isOn(Formats.READ_ONLY_MODE, before)) {
+      return "The read-only mode needs format %d, and the cluster is at format %d. Upgrade every node first."
+          .formatted(Formats.READ_ONLY_MODE, before.getFormat());
+    }
+    if (next.getPendingShards() > 0) {
+      return "The cluster is being resharded. Make it read-only afterwards.";
+    }
+    if (next.getWriteMode().getSince() > asked.getSince()) {
+      return "Another change of the mode overtook this one. Ask again if this one should stand.";
+    }
+    next.setWriteMode(asked.toBuilder().setSince(version));
+    return null;
+  }
+
+  /** Adds a shard without keys, which these processes are to found. */
+  void addShard(Map<String, Long> founders) {
+    next.setInitialShards(ShardMap.of(before).initial());
+    next.setPendingShards(next.getPendingShards() + 1);
+    next.addGroupsBuilder()
+        .addAllFounders(founders.keySet())
+        .addAllReplicas(founders.keySet())
+        .addAllWanted(founders.keySet())
+        .putAllFoundingStarts(founders)
+        .setSince(version);
+  }
+
+  /** Whether it is a shard without keys. */
+  boolean isPending(int group) {
+    return group >= groups().size() - next.getPendingShards();
+  }
+
+  void noteServingShards(int shards) {
+    next.setPendingShards(Math.clamp(groups().size() - 1L - shards, 0, next.getPendingShards()));
+  }
+
+  /** Why shards cannot be added now, or null. */
+  @Nullable String whyNoResharding() {
+    if (!Formats.isOn(Formats.RESHARDING, before)) {
+      return "Resharding needs format %d. Upgrade every node first.".formatted(Formats.RESHARDING);
+    }
+    if (next.getWriteMode().getReadOnly()) {
+      return "The cluster is read-only.";
+    }
+    return next.getRestoring() ? "The cluster is still being restored." : null;
+  }
+
+  /** Orders a move. Those who are to leave keep their replicas until it is settled. */
+  void want(int group, List<String> voters) {
+    var replicas = new LinkedHashSet<>(group(group).getReplicasList());
+    replicas.addAll(voters);
+    next.setGroups(
+        group,
+        group(group).toBuilder()
+            .clearWanted()
+            .addAllWanted(voters)
+            .clearReplicas()
+            .addAllReplicas(replicas)
+            .setMoving(true)
+            .clearFoundingStarts()
+            .setSince(version));
+  }
+
+  void settle(Moved moved) {
+    var group = group(moved.getGroup());
+    if (group.getMoving() && group.getSince() == moved.getSince()) {
+      next.setGroups(
+          moved.getGroup(),
+          group.toBuilder()
+              .clearReplicas()
+              .addAllReplicas(group.getWantedList())
+              .setMoving(false)
+              .setSince(version));
+    }
+  }
+
+  void prefer(int group, String leader) {
+    next.setGroups(group, group(group).toBuilder().setPreferredLeader(leader));
+  }
+}

@@ -1,0 +1,352 @@
+package dev.fermata.core.frontend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
+import dev.fermata.core.backup.Backups;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.sandbox.Supervisor;
+import dev.fermata.core.schema.Await;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.worker.calls.Caller;
+import dev.fermata.core.worker.calls.ReplyToken;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what a client asks, takes it to the right shards, and gives up at a deadline. */
+public final class ClientService {
+  private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long TRANSACTION_TIMEOUT_MILLIS = 20_000;
+
+  /** A wait starts again when its leader changes, so the desk ends it if the home has not. */
+  private static final long WAIT_SLACK_MILLIS = 250;
+
+  private static final int MAX_ID_BYTES = 256;
+  private static final int SECRET_BYTES = 16;
+  private static final String NOT_JOINED =
+      "This node has not joined a cluster yet. Ask another node, or found the cluster.";
+
+  private final Router router;
+  private final Loop loop;
+  private final LaneScheduler scheduler;
+  private final PendingBytes pending;
+  private final BiConsumer<ByteString, Consumer<Program>> library;
+  private final Supervisor supervisor;
+  private final Snapshots snapshots;
+  private final Consumer<Runnable> refreshView;
+
+  public ClientService(
+      Router router,
+      Loop loop,
+      LaneScheduler scheduler,
+      BiConsumer<ByteString, Consumer<Program>> library,
+      Supervisor supervisor,
+      Snapshots snapshots,
+      Consumer<Runnable> refreshView) {
+    this.router = router;
+    this.loop = loop;
+    this.scheduler = scheduler;
+    this.pending = new PendingBytes(scheduler);
+    this.library = library;
+    this.supervisor = supervisor;
+    this.snapshots = snapshots;
+    this.refreshView = refreshView;
+  }
+
+  /** Starts a workflow, and answers once it is durable. */
+  public void start(
+      String id, String type, ByteString input, String trace, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        TIMEOUT_MILLIS,
+        then,
+        clientRequest -> {
+          if (!pending.hold(Priority.START, router.shardOf(id), input.size(), clientRequest)) {
+            return;
+          }
+          var start = startOf(id, type, input).setTrace(trace);
+          if (router.view().containsTypes(type)) {
+            startDeployed(clientRequest, start);
+          } else {
+            refreshView.accept(() -> startDeployed(clientRequest, start));
+          }
+        });
+  }
+
+  /** Runs a transaction, and answers once it has ended. */
+  public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        TRANSACTION_TIMEOUT_MILLIS,
+        then,
+        clientRequest -> {
+          if (pending.hold(Priority.START, router.shardOf(id), body.size(), clientRequest)) {
+            submit(
+                clientRequest,
+                Program.TRANSACTIONS,
+                startOf(id, Program.TRANSACTION, body),
+                status -> awaitEnding(clientRequest, status));
+          }
+        });
+  }
+
+  /** Answers when the workflow has ended, or the wait is over. */
+  public void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        waitMillis + TIMEOUT_MILLIS,
+        then,
+        clientRequest -> {
+          Consumer<HomeResponse> tell =
+              response -> onStatus(clientRequest, id, response, clientRequest::done);
+          if (waitMillis == 0) {
+            clientRequest.ask(await(id, 0), tell);
+            return;
+          }
+          var over =
+              loop.after(
+                  waitMillis + WAIT_SLACK_MILLIS, () -> clientRequest.ask(await(id, 0), tell));
+          clientRequest.ask(await(id, waitMillis), tell.andThen(_ -> over.cancel()));
+        });
+  }
+
+  public void cancel(String id, Consumer<Outcome<Status>> then) {
+    change(id, HomeRequest.newBuilder().setCancel(id), then);
+  }
+
+  /** Sets a workflow aside for an operator. One that is committing is not, as its status shows. */
+  public void pause(String id, Consumer<Outcome<Status>> then) {
+    var paused = Paused.newBuilder().setReason("operator").setDetail("It was paused by hand.");
+    var pause = PauseWorkflow.newBuilder().setWorkflow(id).setPaused(paused);
+    change(id, HomeRequest.newBuilder().setPause(pause), then);
+  }
+
+  /** Lets a paused workflow run again, from its journal. */
+  public void resume(String id, Consumer<Outcome<Status>> then) {
+    change(id, HomeRequest.newBuilder().setResume(id), then);
+  }
+
+  private void change(String id, HomeRequest.Builder request, Consumer<Outcome<Status>> then) {
+    begin(
+        id,
+        TIMEOUT_MILLIS,
+        then,
+        clientRequest ->
+            clientRequest.ask(
+                request, response -> onStatus(clientRequest, id, response, clientRequest::done)));
+  }
+
+  /** Resends or discards undelivered calls, and answers with their workflow's status. */
+  public void resolveCalls(ResolveCalls resolve, Consumer<Outcome<Status>> then) {
+    var id = resolve.getWorkflow();
+    begin(
+        id,
+        TIMEOUT_MILLIS,
+        then,
+        clientRequest ->
+            clientRequest.ask(
+                HomeRequest.newBuilder().setResolveCalls(resolve),
+                response -> onStatus(clientRequest, id, response, clientRequest::done)));
+  }
+
+  /** Records a service's answer to a call. A status of 2xx makes it a value. */
+  public void reply(String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
+    var parsed = ReplyToken.parse(token);
+    if (parsed.isEmpty()) {
+      then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));
+      return;
+    }
+    var id = parsed.get().workflow();
+    var input =
+        Input.newBuilder()
+            .setWorkflow(id)
+            .setArrivedWallMillis(loop.arrivalWallMillis())
+            .addAnswers(Caller.answer(parsed.get().call(), status, body));
+    begin(
+        id,
+        TIMEOUT_MILLIS,
+        then,
+        clientRequest -> {
+          if (pending.hold(Priority.ANSWER, router.shardOf(id), body.size(), clientRequest)) {
+            clientRequest.ask(
+                HomeRequest.newBuilder().setInput(input),
+                response -> onReceipt(clientRequest, response));
+          }
+        });
+  }
+
+  public void read(
+      List<Query> queries,
+      int limit,
+      @Nullable String after,
+      Consumer<Outcome<Snapshots.Reading>> then) {
+    if (isOpen()) {
+      snapshots.read(queries, limit, after, then);
+    } else {
+      then.accept(closed());
+    }
+  }
+
+  public Outcome<Integer> shardOf(String keyOrId) {
+    return isOpen() ? new Outcome.Done<>(router.shardOf(keyOrId)) : closed();
+  }
+
+  private <T> void begin(
+      String id, long timeoutMillis, Consumer<Outcome<T>> then, Consumer<ClientRequest<T>> steps) {
+    if (id.isEmpty()
+        || id.getBytes(UTF_8).length > MAX_ID_BYTES
+        || id.chars().anyMatch(Character::isISOControl)) {
+      var rule = "An id has 1 to " + MAX_ID_BYTES + " bytes, and no control characters.";
+      then.accept(new Outcome.Refused<>(Why.INVALID, rule));
+    } else if (isOpen()) {
+      steps.accept(new ClientRequest<>(id, timeoutMillis, router, loop, then));
+    } else {
+      then.accept(closed());
+    }
+  }
+
+  private void startDeployed(ClientRequest<Status> clientRequest, Start.Builder start) {
+    var hash = router.view().getTypesMap().get(start.getType());
+    if (hash == null) {
+      var types = router.view().getTypesMap().keySet().stream().sorted().toList();
+      clientRequest.refuse(
+          Why.INVALID,
+          "No deployed program has the workflow type '%s'. The types are %s."
+              .formatted(start.getType(), types));
+      return;
+    }
+    library.accept(
+        hash,
+        program -> submit(clientRequest, program, start.setProgram(hash), clientRequest::done));
+  }
+
+  private void submit(
+      ClientRequest<Status> clientRequest,
+      Program program,
+      Start.Builder start,
+      Consumer<Status> started) {
+    // The work here is over once the start is passed on. Its home has a queue of its own.
+    scheduler.submit(
+        Priority.START,
+        start.getWorkflow().hashCode(),
+        clientRequest.timeoutMillis(),
+        start.getInput().size(),
+        permit -> {
+          permit.release();
+          checkAndSend(clientRequest, program, start, started);
+        },
+        _ -> clientRequest.refuseForOverload());
+  }
+
+  private void checkAndSend(
+      ClientRequest<Status> clientRequest,
+      Program program,
+      Start.Builder start,
+      Consumer<Status> started) {
+    var problem = supervisor.problemWith(program, start);
+    if (problem.isPresent()) {
+      clientRequest.refuse(Why.INVALID, problem.get());
+      return;
+    }
+    clientRequest.ask(
+        HomeRequest.newBuilder().setStart(start),
+        response -> onStatus(clientRequest, start.getWorkflow(), response, started));
+  }
+
+  private void awaitEnding(ClientRequest<Status> clientRequest, Status status) {
+    if (status.hasEnding()) {
+      clientRequest.done(status);
+      return;
+    }
+    var id = status.getWorkflow();
+    clientRequest.ask(
+        await(id, TRANSACTION_TIMEOUT_MILLIS),
+        response ->
+            onStatus(clientRequest, id, response, newer -> awaitEnding(clientRequest, newer)));
+  }
+
+  private static void onStatus(
+      ClientRequest<Status> clientRequest,
+      String id,
+      HomeResponse response,
+      Consumer<Status> found) {
+    switch (response.getRefusal()) {
+      case NO_SUCH_WORKFLOW ->
+          clientRequest.refuse(Why.NOT_FOUND, "There is no workflow '" + id + "'.");
+      case ID_TAKEN ->
+          clientRequest.refuse(
+              Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
+      case OVERLOADED -> clientRequest.refuseForOverload();
+      case READ_ONLY -> clientRequest.deferForReadOnly();
+      case NO_UNDELIVERED_CALL ->
+          clientRequest.refuse(
+              Why.NOT_FOUND, "'" + id + "' has no such call that is pending or failed.");
+      case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> found.accept(response.getStatus());
+    }
+  }
+
+  private static void onReceipt(ClientRequest<Receipt> clientRequest, HomeResponse response) {
+    if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
+      clientRequest.refuseForOverload();
+      return;
+    }
+    if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
+      clientRequest.deferForReadOnly();
+      return;
+    }
+    var receipt = response.getReceipt();
+    switch (receipt) {
+      case RECORDED, REPEATED -> clientRequest.done(receipt);
+      case TOO_LATE ->
+          clientRequest.refuse(
+              Why.GONE,
+              "The call has timed out, was lost or cancelled, or its workflow has ended.");
+      case NO_SUCH_CALL, RECEIPT_UNSPECIFIED, UNRECOGNIZED ->
+          clientRequest.refuse(Why.NOT_FOUND, "No call has that reply token.");
+    }
+  }
+
+  private Start.Builder startOf(String id, String type, ByteString input) {
+    var secret = new byte[SECRET_BYTES];
+    loop.random().nextBytes(secret);
+    return Start.newBuilder()
+        .setWorkflow(id)
+        .setType(type)
+        .setInput(input)
+        .setEncoding(Encoding.LATEST.number())
+        .setSecret(ByteString.copyFrom(secret))
+        .setWallMillis(loop.wallMillis());
+  }
+
+  private static HomeRequest.Builder await(String id, long waitMillis) {
+    return HomeRequest.newBuilder()
+        .setAwait(Await.newBuilder().setWorkflow(id).setWaitMillis(waitMillis));
+  }
+
+  private boolean isOpen() {
+    return router.view().getGroupsCount() > 0 && !router.view().getRestoring();
+  }
+
+  private <T> Outcome<T> closed() {
+    return new Outcome.Unknown<>(router.view().getRestoring() ? Backups.RESTORING : NOT_JOINED);
+  }
+}

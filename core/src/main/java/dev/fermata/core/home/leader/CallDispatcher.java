@@ -1,0 +1,441 @@
+package dev.fermata.core.home.leader;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.home.state.CallQueue;
+import dev.fermata.core.home.state.CallQueue.Section;
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.ServiceCensus;
+import dev.fermata.core.schema.Wake;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a home's calls are sent. A new call goes at once if its service has room. All others
+ * wait in the {@link CallQueue}: retries, calls over the limit, calls to a service that is down,
+ * and detached calls. The dispatcher offers the due ones to a worker, which claims them through the
+ * log.
+ *
+ * <p>It keeps a bounded amount for each service, and nothing for a call that waits. None of that
+ * bears on safety: an offer names the call's generation, so only one claim of it can succeed.
+ */
+final class CallDispatcher implements LeaderTask, CallQueue.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
+
+  /** For one service at one home, if the deploy gave the service no limit. */
+  private static final int MAX_IN_FLIGHT = 10_000;
+
+  /** So that a backlog neither floods a service that has just come back, nor fills its limit. */
+  private static final int MAX_DETACHED_IN_FLIGHT = 256;
+
+  /** Offers that the log has yet to apply. A slow log thus slows the draining of a backlog. */
+  private static final int MAX_OFFERS = 32;
+
+  private static final long OFFER_TIMEOUT_MILLIS = 1_000;
+  private static final long FORGET_SERVICE_MILLIS = 60_000;
+  private static final int MAX_LOG_LINES_A_SECOND = 10;
+
+  /** These take turns at what the held calls leave, so that no backlog starves another section. */
+  private static final List<Section> BUDGETED =
+      List.of(Section.RETRY, Section.DETACHED_NEW, Section.DETACHED_RETRY);
+
+  private record Offer(Section section, long madeAt) {}
+
+  private final class Service {
+    final String name;
+    final ServiceHealth health = new ServiceHealth(loop.millis());
+    final Map<ByteString, Offer> offers = new HashMap<>();
+
+    /** For each section, no call is due before this. Scans begin there, past deleted keys. */
+    final long[] earliestDue = new long[Section.values().length];
+
+    /** New calls that were let through, and that the log has yet to apply. */
+    int admitted;
+
+    /** Which of {@link #BUDGETED} is served first. */
+    int turn;
+
+    long usedAt = loop.millis();
+    boolean warnedOfAddress;
+    long loggingSecond;
+    int logLines;
+
+    Service(String name) {
+      this.name = name;
+    }
+
+    long count(Section section) {
+      return queue.count(name, section);
+    }
+
+    long offered(Section section) {
+      return offers.isEmpty()
+          ? 0
+          : offers.values().stream().filter(offer -> offer.section == section).count();
+    }
+
+    long inFlight() {
+      return count(Section.SENDING) + count(Section.DETACHED_SENDING);
+    }
+
+    long room() {
+      return limitOf(name) - inFlight() - admitted - offers.size();
+    }
+
+    boolean hasQueued() {
+      return count(Section.HELD) > 0
+          || count(Section.RETRY) > 0
+          || count(Section.DETACHED_NEW) > 0
+          || count(Section.DETACHED_RETRY) > 0;
+    }
+  }
+
+  private final CallQueue queue;
+  private final WorkerPool workerPool;
+  private final HomeLog homeLog;
+  private final Router router;
+  private final Loop loop;
+  private final Monitor monitor;
+  private final int shard;
+  private final Map<String, Service> services = new LinkedHashMap<>();
+  private boolean dispatchIsDue;
+  private boolean closed;
+
+  CallDispatcher(
+      int shard,
+      CallQueue queue,
+      WorkerPool workerPool,
+      HomeLog homeLog,
+      Router router,
+      Loop loop,
+      Monitor monitor) {
+    this.shard = shard;
+    this.queue = queue;
+    this.workerPool = workerPool;
+    this.homeLog = homeLog;
+    this.router = router;
+    this.loop = loop;
+    this.monitor = monitor;
+    queue.services().forEach(this::service);
+    queue.listen(this);
+  }
+
+  /** Marks the new calls that must wait. {@link #applied} must follow for what it returns. */
+  Append admit(Append append) {
+    var held = new ArrayList<ByteString>();
+    for (var intent : append.getProgress().getIntentsList()) {
+      if (isCall(intent)) {
+        var service = service(intent.getService());
+        boolean full = !hasRoomForNewCall(service, append);
+        // Without an address the call fails at once, which tells its author more than a wait.
+        if (full && router.view().containsServices(service.name)) {
+          held.add(intent.getCall());
+        } else {
+          service.admitted++;
+        }
+      }
+    }
+    return held.isEmpty() ? append : append.toBuilder().addAllHeldCalls(held).build();
+  }
+
+  void applied(Append append) {
+    var held = Set.copyOf(append.getHeldCallsList());
+    for (var intent : append.getProgress().getIntentsList()) {
+      if (isCall(intent) && !held.contains(intent.getCall())) {
+        service(intent.getService()).admitted--;
+      }
+    }
+  }
+
+  /**
+   * While a service is down, a new append now and then is a probe, and passes the calls that wait.
+   */
+  private boolean hasRoomForNewCall(Service service, Append append) {
+    if (service.health.isDown()) {
+      return service.room() > 0 && service.health.admitsProbe(append.getNonce(), loop.millis());
+    }
+    return service.room() > service.count(Section.HELD) - service.offered(Section.HELD);
+  }
+
+  /** Whether a call waits for shard time to pass. */
+  boolean hasQueued() {
+    return services.values().stream().anyMatch(Service::hasQueued);
+  }
+
+  List<ServiceCensus> census() {
+    return services.values().stream().map(CallDispatcher::census).toList();
+  }
+
+  /** A report for people: with the next try in wall time, and why a due call is not being sent. */
+  CallReport explain(CallReport call) {
+    if (call.getStage() != Stage.WAITING) {
+      return call;
+    }
+    var shown = call.toBuilder();
+    shown.setNextTry(loop.wallMillis() + Math.max(0, call.getNextTry() - homeLog.now()));
+    var service = services.get(call.getService());
+    if (!router.view().containsServices(call.getService())) {
+      shown.setLastError("the service has no address").clearNextTry();
+    } else if (call.getLastError().isEmpty() && service != null && service.health.isDown()) {
+      shown.setLastError("held back, since the service keeps failing");
+    }
+    return shown.build();
+  }
+
+  @Override
+  public void attend(WorkflowState workflow) {}
+
+  @Override
+  public void tick() {
+    long now = loop.millis();
+    for (var service : services.values()) {
+      service.offers.values().removeIf(offer -> now - offer.madeAt >= OFFER_TIMEOUT_MILLIS);
+      if (service.hasQueued() || service.inFlight() + service.count(Section.DETACHED_FAILED) > 0) {
+        service.usedAt = now;
+      }
+    }
+    services.values().removeIf(it -> it.admitted == 0 && now - it.usedAt > FORGET_SERVICE_MILLIS);
+    dispatch();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    queue.listen(CallQueue.Listener.NONE);
+  }
+
+  @Override
+  public void added(String name, Section section, long due) {
+    var service = service(name);
+    service.earliestDue[section.ordinal()] = Math.min(service.earliestDue[section.ordinal()], due);
+    dispatchSoon(service);
+  }
+
+  @Override
+  public void removed(String name, ByteString call) {
+    var service = service(name);
+    if (!service.offers.isEmpty()) {
+      service.offers.remove(call);
+    }
+    dispatchSoon(service);
+  }
+
+  @Override
+  public void succeeded(String name) {
+    var service = service(name);
+    noteRecovery(service);
+    service.health.succeeded();
+    service.usedAt = loop.millis();
+    monitor.attempted(name, Monitor.Attempted.SUCCEEDED);
+  }
+
+  @Override
+  public void failed(CallReport call, boolean unavailable) {
+    var service = service(call.getService());
+    service.usedAt = loop.millis();
+    boolean wasDown = service.health.isDown();
+    if (unavailable) {
+      service.health.failed(loop.millis());
+    } else {
+      noteRecovery(service);
+      service.health.refused();
+    }
+    monitor.attempted(
+        service.name, unavailable ? Monitor.Attempted.UNAVAILABLE : Monitor.Attempted.REFUSED);
+    logFailure(service, call);
+    if (!wasDown && service.health.isDown()) {
+      LOG.warn(
+          "shard {}: '{}' keeps failing, so its calls wait while a few probe it. Last error: {}",
+          shard,
+          service.name,
+          call.getLastError());
+    }
+  }
+
+  @Override
+  public void discarded(CallReport call) {
+    LOG.warn(
+        "{}: an operator has discarded the call of {}/{} with the key {}",
+        call.getWorkflow(),
+        call.getService(),
+        call.getOperation(),
+        call.getIdempotencyKey());
+  }
+
+  private void noteRecovery(Service service) {
+    if (service.health.isDown()) {
+      LOG.info("shard {}: '{}' responds again, so its calls are sent", shard, service.name);
+    }
+  }
+
+  private void logFailure(Service service, CallReport call) {
+    if (service.loggingSecond != loop.millis() / 1_000) {
+      service.loggingSecond = loop.millis() / 1_000;
+      service.logLines = 0;
+    }
+    if (++service.logLines > MAX_LOG_LINES_A_SECOND) {
+      return;
+    }
+    var sequel =
+        switch (call.getStage()) {
+          case WAITING -> "next in " + (call.getNextTry() - homeLog.now()) + " ms";
+          case FAILED -> "it is kept until an operator resends or discards it";
+          case CLOSED, SENDING, ACCEPTED, UNRECOGNIZED -> "the program is told";
+        };
+    var line =
+        "%s: %s/%s failed at attempt %d (%s); %s%s"
+            .formatted(
+                call.getWorkflow(),
+                call.getService(),
+                call.getOperation(),
+                call.getFailedAttempts(),
+                call.getLastError(),
+                sequel,
+                service.logLines == MAX_LOG_LINES_A_SECOND
+                    ? ". No more are logged this second"
+                    : "");
+    if (call.getStage() == Stage.FAILED) {
+      LOG.warn("{}", line);
+    } else {
+      LOG.info("{}", line);
+    }
+  }
+
+  private void dispatchSoon(Service service) {
+    if (!dispatchIsDue && service.hasQueued()) {
+      dispatchIsDue = true;
+      loop.soon(
+          () -> {
+            dispatchIsDue = false;
+            dispatch();
+          });
+    }
+  }
+
+  private void dispatch() {
+    if (closed) {
+      return;
+    }
+    var wakes = new LinkedHashMap<String, Wake.Builder>();
+    for (var service : services.values()) {
+      if (service.hasQueued() && hasAddress(service)) {
+        offer(service, wakes);
+      }
+    }
+    wakes.forEach((id, wake) -> workerPool.send(workerPool.workerFor(id), wake.setWorkflow(id)));
+  }
+
+  private boolean hasAddress(Service service) {
+    boolean known = router.view().containsServices(service.name);
+    if (!known && !service.warnedOfAddress) {
+      LOG.warn(
+          "shard {}: calls of '{}' wait, since it has no address. Deploy with --service {}=URL.",
+          shard,
+          service.name,
+          service.name);
+    }
+    service.warnedOfAddress = !known;
+    return known;
+  }
+
+  private void offer(Service service, Map<String, Wake.Builder> wakes) {
+    offer(service, Section.HELD, wakes);
+    int first = service.turn;
+    for (int i = first; i < first + BUDGETED.size(); i++) {
+      int before = service.offers.size();
+      offer(service, BUDGETED.get(i % BUDGETED.size()), wakes);
+      if (service.offers.size() > before) {
+        service.turn = (i + 1) % BUDGETED.size();
+      }
+    }
+  }
+
+  private void offer(Service service, Section section, Map<String, Wake.Builder> wakes) {
+    long now = homeLog.now();
+    int index = section.ordinal();
+    if (service.earliestDue[index] > now || service.count(section) <= service.offered(section)) {
+      return;
+    }
+    boolean urgent = section == Section.HELD;
+    long wanted =
+        Math.min(roomIn(service, section), service.health.allowance(urgent, loop.millis()));
+    if (wanted <= 0) {
+      return;
+    }
+    int before = service.offers.size();
+    long from = service.earliestDue[index];
+    service.earliestDue[index] = Long.MAX_VALUE;
+    queue.scan(
+        section,
+        service.name,
+        from,
+        item -> {
+          service.earliestDue[index] = Math.min(service.earliestDue[index], item.due());
+          var offer = new Offer(section, loop.millis());
+          if (item.due() <= now
+              && service.offers.putIfAbsent(item.call().getCall(), offer) == null) {
+            wakes.computeIfAbsent(item.workflow(), _ -> Wake.newBuilder()).addDue(item.call());
+          }
+          return item.due() <= now && service.offers.size() - before < wanted;
+        });
+    service.health.spend(urgent, service.offers.size() - before);
+  }
+
+  private static long roomIn(Service service, Section section) {
+    long room = Math.min(service.room(), MAX_OFFERS - service.offers.size());
+    if (section == Section.RETRY || section == Section.HELD) {
+      return room;
+    }
+    long sending = service.count(Section.DETACHED_SENDING) + service.offers.size();
+    return Math.min(room, MAX_DETACHED_IN_FLIGHT - sending);
+  }
+
+  /** This home's share of the service's limit. The shares add up to it, but none is below 1. */
+  private int limitOf(String service) {
+    int limit = router.view().getServiceLimitsOrDefault(service, 0);
+    int shards = Groups.shardCount(router.view());
+    return limit <= 0
+        ? MAX_IN_FLIGHT
+        : Math.max(1, limit / shards + (shard < limit % shards ? 1 : 0));
+  }
+
+  private Service service(String name) {
+    var service = services.get(name);
+    if (service == null) {
+      service = new Service(name);
+      services.put(name, service);
+    }
+    return service;
+  }
+
+  private static ServiceCensus census(Service service) {
+    return ServiceCensus.newBuilder()
+        .setService(service.name)
+        .setInFlight(service.inFlight())
+        .setWaiting(service.count(Section.RETRY) + service.count(Section.HELD))
+        .setPending(
+            service.count(Section.DETACHED_NEW)
+                + service.count(Section.DETACHED_RETRY)
+                + service.count(Section.DETACHED_SENDING))
+        .setFailed(service.count(Section.DETACHED_FAILED))
+        .setBackingOff(service.health.isDown())
+        .build();
+  }
+
+  private static boolean isCall(Intent intent) {
+    return intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Pinger;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Wake;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Watches the processes that are sending calls, and has a worker reclaim those of a lost one. */
+final class CallSenderMonitor implements LeaderTask {
+  private static final long REPEAT_AFTER_MILLIS = 1_000;
+
+  private static final class Sender {
+    final long knownAt;
+    final Set<String> workflows = new LinkedHashSet<>();
+    long nextReclaimAt = Long.MIN_VALUE;
+
+    Sender(long knownAt) {
+      this.knownAt = knownAt;
+    }
+  }
+
+  private final WorkflowTable workflows;
+  private final WorkerPool workerPool;
+  private final Pinger pinger;
+  private final Loop loop;
+  private final Map<Owner, Sender> charges = new LinkedHashMap<>();
+  private final Map<String, List<Owner>> byWorkflow = new HashMap<>();
+
+  CallSenderMonitor(WorkflowTable workflows, WorkerPool workerPool, Pinger pinger, Loop loop) {
+    this.workflows = workflows;
+    this.workerPool = workerPool;
+    this.pinger = pinger;
+    this.loop = loop;
+  }
+
+  @Override
+  public void attend(WorkflowState workflow) {
+    var id = workflow.id();
+    var owners = workflow.calls().owners();
+    var before = byWorkflow.getOrDefault(id, List.of());
+    if (owners.equals(before)) {
+      return;
+    }
+    before.forEach(owner -> chargeOf(owner).workflows.remove(id));
+    owners.forEach(owner -> chargeOf(owner).workflows.add(id));
+    byWorkflow.compute(id, (_, _) -> owners.isEmpty() ? null : owners);
+  }
+
+  @Override
+  public void tick() {
+    charges.values().removeIf(charge -> charge.workflows.isEmpty());
+    charges.forEach(
+        (owner, charge) -> {
+          // An older backup may have after-commit calls whose owner is nobody.
+          boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, charge.knownAt);
+          if (gone && loop.millis() >= charge.nextReclaimAt) {
+            charge.nextReclaimAt = loop.millis() + REPEAT_AFTER_MILLIS;
+            charge.workflows.forEach(workflow -> reclaim(workflow, owner));
+          }
+        });
+  }
+
+  private Sender chargeOf(Owner owner) {
+    return charges.computeIfAbsent(owner, _ -> new Sender(loop.millis()));
+  }
+
+  private void reclaim(String id, Owner lost) {
+    int handovers = Objects.requireNonNull(workflows.find(id)).handovers();
+    var wake = Wake.newBuilder().setWorkflow(id).setLost(lost).setHandovers(handovers);
+    workerPool.send(workerPool.workerFor(id), wake);
+  }
+}

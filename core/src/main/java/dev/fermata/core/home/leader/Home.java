@@ -1,0 +1,329 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.commit.Attempts;
+import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.home.state.Retention;
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Appended;
+import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Conflict;
+import dev.fermata.core.schema.Decide;
+import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.HomeResponse.Refusal;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Migrate;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Sends;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Verdict;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of a shard's workflows and their attempts, and the commands on it. */
+public final class Home {
+  /** Whoever leads this replica. It hears of each change while the command is being applied. */
+  interface Listener {
+    Listener NONE = new Listener() {};
+
+    default void started(WorkflowState workflow) {}
+
+    default void changed(WorkflowState workflow) {}
+
+    /** It has a new revision, and either waited for the space or does now. */
+    default void waitChanged(WorkflowState workflow, @Nullable Blocked before) {}
+
+    default void paused(WorkflowState workflow) {}
+
+    default void migrated(WorkflowState workflow) {}
+
+    default void resumed(WorkflowState workflow) {}
+
+    default void ended(WorkflowState workflow) {}
+
+    default void decided(Attempt attempt) {}
+  }
+
+  private static final HomeResponse NOTHING = HomeResponse.getDefaultInstance();
+  private static final Ending CANCELLED = Ending.newBuilder().setReason("cancelled").build();
+
+  final WorkflowTable workflows;
+  final Attempts attempts;
+  final Retention retention;
+  Listener listener = Listener.NONE;
+  private long time;
+
+  public Home(Store store) {
+    this(store, _ -> true);
+  }
+
+  /** After a split, the store also has workflows of the other half, which {@code isOwn} hides. */
+  public Home(Store store, Predicate<String> isOwn) {
+    workflows = new WorkflowTable(store, isOwn);
+    attempts = new Attempts(store);
+    retention = new Retention(store, workflows);
+  }
+
+  public HomeResponse apply(HomeCommand command, long shardTime) {
+    time = shardTime;
+    workflows.writeResting(time);
+    return switch (command.getKindCase()) {
+      case START -> start(command.getStart());
+      case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
+      case INPUT -> change(command.getInput().getWorkflow(), w -> record(w, command.getInput()));
+      case RECLAIM ->
+          change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
+      case CANCEL -> change(command.getCancel(), this::cancel);
+      case PAUSE -> edit(command.getPause().getWorkflow(), w -> w.pause(command.getPause()));
+      case RESUME -> edit(command.getResume(), WorkflowState::resume);
+      case MIGRATE ->
+          change(command.getMigrate().getWorkflow(), w -> migrate(w, command.getMigrate()));
+      case EXPIRE -> change(command.getExpire(), this::expire);
+      case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
+      case RESOLVE_CALLS ->
+          change(
+              command.getResolveCalls().getWorkflow(), w -> resolve(w, command.getResolveCalls()));
+      case DECIDE -> decide(command.getDecide());
+      case FORGET -> {
+        command.getForget().getAttemptsList().forEach(attempts::forget);
+        yield NOTHING;
+      }
+      case PURGE -> {
+        retention.purge(command.getPurge());
+        yield NOTHING;
+      }
+      case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version");
+    };
+  }
+
+  public Retention retention() {
+    return retention;
+  }
+
+  public void save() {
+    workflows.save();
+    attempts.save();
+    retention.save();
+  }
+
+  /** Is shown each entry of a backup straight after it was put in the store. */
+  public void restored(byte[] key, byte[] value) {
+    workflows.restored(key, value);
+    retention.restored(key, value);
+  }
+
+  public void discard(String workflow) {
+    workflows.discard(workflow);
+  }
+
+  public boolean hasAttempts() {
+    return !attempts.isEmpty();
+  }
+
+  public List<AttemptId> undecided() {
+    return attempts.undecided();
+  }
+
+  /** For a home that comes from a backup: whoever was attempting a commit must try again. */
+  public void dropAttempts() {
+    var conflict = Conflict.newBuilder().setVerdict(Verdict.UNREACHABLE);
+    for (var attempt : attempts.undecided()) {
+      var abort = Decision.newBuilder().setAttempt(attempt);
+      decide(Decide.newBuilder().setDecision(abort).setConflict(conflict).build());
+    }
+    attempts.forgetAll();
+  }
+
+  static HomeResponse statusOf(WorkflowState workflow) {
+    return HomeResponse.newBuilder().setStatus(workflow.status()).build();
+  }
+
+  static HomeResponse refusal(Refusal refusal) {
+    return HomeResponse.newBuilder().setRefusal(refusal).build();
+  }
+
+  /** What the log would say to an answer that names no call. */
+  static HomeResponse refusalOfStranger(@Nullable WorkflowState workflow) {
+    if (workflow == null) {
+      return refusal(Refusal.NO_SUCH_WORKFLOW);
+    }
+    var receipt = workflow.isPurged() ? Receipt.TOO_LATE : Receipt.NO_SUCH_CALL;
+    return HomeResponse.newBuilder().setReceipt(receipt).build();
+  }
+
+  static HomeResponse restart(WorkflowState workflow, Start start) {
+    return workflow.isSameAs(start) ? statusOf(workflow) : refusal(Refusal.ID_TAKEN);
+  }
+
+  private HomeResponse start(Start start) {
+    var existing = workflows.find(start.getWorkflow());
+    if (existing != null) {
+      return restart(existing, start);
+    }
+    var workflow = workflows.create(start, time);
+    workflows.suspendedIndex().countRunning(1);
+    listener.started(workflow);
+    listener.changed(workflow);
+    return statusOf(workflow);
+  }
+
+  /** A change that is answered with the status after it. */
+  private HomeResponse edit(String id, Consumer<WorkflowState> edit) {
+    return change(
+        id,
+        workflow -> {
+          edit.accept(workflow);
+          return statusOf(workflow);
+        });
+  }
+
+  private HomeResponse change(String id, Function<WorkflowState, HomeResponse> change) {
+    var workflow = workflows.find(id);
+    if (workflow == null) {
+      return refusal(Refusal.NO_SUCH_WORKFLOW);
+    }
+    boolean wasFinished = workflow.isFinished();
+    boolean wasDormant = workflow.isDormant();
+    boolean hadEnded = workflow.hasEnded();
+    boolean wasPaused = workflow.isPaused();
+    var waitedFor = workflow.blocked();
+    long revision = workflow.revision();
+    var response = change.apply(workflow);
+    noteWait(workflow, waitedFor, revision);
+    if (!wasPaused && workflow.isPaused()) {
+      listener.paused(workflow);
+    } else if (wasPaused && !workflow.isPaused() && !workflow.hasEnded()) {
+      listener.resumed(workflow);
+    }
+    if (!hadEnded && workflow.hasEnded()) {
+      workflows.suspendedIndex().countRunning(-1);
+      listener.ended(workflow);
+    }
+    workflows.changed(workflow, time);
+    if (!wasFinished && workflow.isFinished()) {
+      retention.finished(workflow, time);
+    }
+    if (!wasDormant || !workflow.isDormant()) {
+      if (workflow.isDormant()) {
+        workflows.finished(workflow);
+      }
+      listener.changed(workflow);
+    }
+    return response;
+  }
+
+  private void noteWait(WorkflowState workflow, @Nullable Blocked before, long revisionBefore) {
+    var blocked = workflow.blocked();
+    boolean changed =
+        before == null ? blocked != null : blocked == null || workflow.revision() != revisionBefore;
+    if (changed) {
+      workflows.suspendedIndex().setWait(workflow.id(), workflow.revision(), blocked);
+      listener.waitChanged(workflow, before);
+    }
+  }
+
+  private HomeResponse append(WorkflowState workflow, Append append) {
+    var appended = Appended.newBuilder().setAccepted(workflow.isRepeat(append));
+    if (workflow.accepts(append)) {
+      appended.setAccepted(true);
+      workflow.append(append, time);
+      if (append.hasAttempt()) {
+        attempts.intend(Coordinator.attemptOf(append));
+      }
+    } else {
+      workflow.refuse(append);
+    }
+    for (var intent : workflow.calls().givenBy(append.getNonce())) {
+      appended.addCalls(intent.getCall());
+    }
+    return HomeResponse.newBuilder().setAppended(appended).build();
+  }
+
+  private HomeResponse record(WorkflowState workflow, Input input) {
+    var response = HomeResponse.newBuilder();
+    for (var answer : input.getAnswersList()) {
+      response.setReceipt(workflow.record(answer, time));
+      if (response.getReceipt() == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
+        workflow.answeredAt(input.getArrivedWallMillis());
+      }
+    }
+    return response.build();
+  }
+
+  private HomeResponse reclaim(WorkflowState workflow, Reclaim reclaim) {
+    var sends =
+        Sends.newBuilder()
+            .setTrace(workflow.start().getTrace())
+            .addAllIntents(workflow.reclaim(reclaim, time));
+    return HomeResponse.newBuilder().setSends(sends).build();
+  }
+
+  private HomeResponse resolve(WorkflowState workflow, ResolveCalls resolve) {
+    return workflow.resolve(resolve, time)
+        ? statusOf(workflow)
+        : refusal(Refusal.NO_UNDELIVERED_CALL);
+  }
+
+  private HomeResponse migrate(WorkflowState workflow, Migrate migrate) {
+    boolean migrated = workflow.migrate(migrate);
+    if (migrated) {
+      listener.migrated(workflow);
+    }
+    return HomeResponse.newBuilder().setMigrated(migrated).build();
+  }
+
+  private HomeResponse expire(WorkflowState workflow) {
+    workflow.expire(time);
+    return NOTHING;
+  }
+
+  private static HomeResponse childrenStarted(WorkflowState workflow) {
+    workflow.childrenStarted();
+    return NOTHING;
+  }
+
+  /** A cancel decides the open attempt in the same entry, so no commit can follow it. */
+  private HomeResponse cancel(WorkflowState workflow) {
+    var open = workflow.attempt();
+    var aborted =
+        open == null ? null : attempts.decide(Decision.newBuilder().setAttempt(open).build());
+    if (aborted != null) {
+      listener.decided(aborted);
+    }
+    if (!workflow.hasEnded()) {
+      workflow.end(CANCELLED, time);
+    }
+    return statusOf(workflow);
+  }
+
+  private HomeResponse decide(Decide decide) {
+    var attempt = attempts.decide(decide.getDecision());
+    if (attempt == null) {
+      return NOTHING;
+    }
+    listener.decided(attempt);
+    return change(
+        attempt.getContender().getWorkflow(),
+        workflow -> {
+          if (attempt.hasPosition()) {
+            workflow.commit(attempt.getPosition(), time);
+          } else {
+            workflow.meet(decide.getConflict());
+          }
+          return NOTHING;
+        });
+  }
+}

@@ -1,0 +1,301 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.home.state.HistoryPages;
+import dev.fermata.core.home.state.UndeliveredCalls;
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Decisions;
+import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.Extracted;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Inquiry;
+import dev.fermata.core.schema.InspectRequest;
+import dev.fermata.core.schema.InspectResponse;
+import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.ListedCalls;
+import dev.fermata.core.schema.ServiceCensus;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a home's leader does, for one term. */
+public final class HomeLeader implements Home.Listener {
+  private final Home home;
+  private final HomeLog homeLog;
+  private final HomePolicy policy;
+  private final Router router;
+  private final Loop loop;
+  private final Coordinator coordinator;
+  private final WorkflowScheduler scheduler;
+  private final Slices slices;
+  private final TimerQueue timers;
+  private final Watches watches;
+  private final LongPolls longPolls;
+  private final HomeMetrics homeMetrics;
+
+  private final AnswerIntake answerIntake;
+  private final CallDispatcher dispatcher;
+  private final List<LeaderTask> duties;
+
+  private boolean purging;
+
+  public HomeLeader(
+      int shard,
+      long term,
+      Home home,
+      HomeLog homeLog,
+      HomePolicy policy,
+      Router router,
+      Loop loop,
+      LaneScheduler lane,
+      Monitor monitor,
+      Sequencer positions) {
+    this.home = home;
+    this.homeLog = homeLog;
+    this.policy = policy;
+    this.router = router;
+    this.loop = loop;
+    var workerPool = new WorkerPool(shard, router, loop, policy.runElsewhere());
+    coordinator = new Coordinator(shard, term, home.attempts, router, positions, homeLog::propose);
+    scheduler = new WorkflowScheduler(home.workflows, workerPool, router.pinger(), loop);
+    slices = new Slices(loop, lane, shard);
+    timers = new TimerQueue(home.workflows, homeLog, loop, slices, this::changed);
+    watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::lookAgain);
+    longPolls = new LongPolls(home.workflows, homeLog, loop);
+    homeMetrics = new HomeMetrics(loop, monitor);
+
+    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler);
+    var callQueue = home.workflows.callQueue();
+    dispatcher = new CallDispatcher(shard, callQueue, workerPool, homeLog, router, loop, monitor);
+    duties =
+        List.of(
+            longPolls,
+            scheduler,
+            timers,
+            homeMetrics,
+            dispatcher,
+            new CallSenderMonitor(home.workflows, workerPool, router.pinger(), loop),
+            watches,
+            new ChildStarter(router, homeLog));
+  }
+
+  /** Takes over from earlier leaders. It reads nothing of the workflows that sleep until later. */
+  public void open() {
+    home.listener = this;
+    coordinator.inherit();
+    home.workflows.unwritten().stream().filter(it -> !it.isDormant()).forEach(this::changed);
+    timers.tick();
+    watches.inherit();
+  }
+
+  public void close() {
+    home.listener = Home.Listener.NONE;
+    slices.close();
+    coordinator.close();
+    duties.forEach(LeaderTask::close);
+  }
+
+  public void tick() {
+    coordinator.tick(loop.millis());
+    duties.forEach(LeaderTask::tick);
+    purgeIfDue();
+  }
+
+  /** In place of {@link #tick}: no call is retried, no worker is woken and nothing is purged. */
+  public void tickReadOnly() {
+    coordinator.tick(loop.millis());
+    longPolls.tick();
+  }
+
+  public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
+    var command = HomeCommand.newBuilder();
+    switch (request.getKindCase()) {
+      case START -> homeLog.propose(command.setStart(request.getStart()).build(), reply);
+      case CHILD -> homeLog.propose(command.setStart(request.getChild()).build(), reply);
+      case APPEND -> append(inCurrentFormat(request.getAppend()), reply);
+      case INPUT -> answerIntake.serve(request.getInput(), reply);
+      case RECLAIM -> homeLog.propose(command.setReclaim(request.getReclaim()).build(), reply);
+      case CANCEL -> homeLog.propose(command.setCancel(request.getCancel()).build(), reply);
+      case RESOLVE_CALLS ->
+          homeLog.propose(command.setResolveCalls(request.getResolveCalls()).build(), reply);
+      case PAUSE -> homeLog.propose(command.setPause(request.getPause()).build(), reply);
+      case RESUME -> homeLog.propose(command.setResume(request.getResume()).build(), reply);
+      case MIGRATE -> homeLog.propose(command.setMigrate(request.getMigrate()).build(), reply);
+      case AWAIT -> longPolls.await(request.getAwait(), reply);
+      case LOAD ->
+          reply.accept(
+              HomeResponse.newBuilder().setLoaded(scheduler.load(request.getLoad())).build());
+      case KIND_NOT_SET -> reply.accept(HomeResponse.getDefaultInstance());
+    }
+  }
+
+  public void inspect(InspectRequest request, Consumer<InspectResponse> reply) {
+    var response = InspectResponse.newBuilder();
+    switch (request.getKindCase()) {
+      case BROWSE ->
+          homeLog.confirm(
+              () ->
+                  reply.accept(
+                      response.setBrowsed(home.workflows.browse(request.getBrowse())).build()));
+      case EXTRACT ->
+          homeLog.confirm(
+              () -> reply.accept(response.setExtracted(extract(request.getExtract())).build()));
+      case CALLS ->
+          homeLog.confirm(() -> reply.accept(response.setCalls(list(request.getCalls())).build()));
+      case PULSE -> reply.accept(response.setPulse(homeMetrics.pulse(running())).build());
+      case KIND_NOT_SET -> reply.accept(response.build());
+    }
+  }
+
+  /** The flow in which a workflow's answers are queued. */
+  public int flowOf(String id) {
+    var workflow = home.workflows.find(id);
+    return Flows.of(id, workflow == null ? Flows.NONE : workflow.flow());
+  }
+
+  public long paused() {
+    return home.workflows.startIndex().paused();
+  }
+
+  public long running() {
+    return home.workflows.suspendedIndex().running();
+  }
+
+  public Decisions answer(Inquiry inquiry) {
+    return coordinator.answer(inquiry);
+  }
+
+  /** Whether it drives no attempt. It also has the log forget at once those that are settled. */
+  public boolean hasSettledItsAttempts() {
+    coordinator.tick(loop.millis());
+    return coordinator.isIdle();
+  }
+
+  public int committing() {
+    return coordinator.committing();
+  }
+
+  /** The workflows that are with a worker. */
+  public int active() {
+    return scheduler.size();
+  }
+
+  public List<ServiceCensus> services() {
+    return dispatcher.census();
+  }
+
+  /** Whether it matters that shard time goes on. */
+  public boolean hasDeadlines() {
+    return running() > 0 || dispatcher.hasQueued();
+  }
+
+  @Override
+  public void changed(WorkflowState workflow) {
+    for (var leaderTask : duties) {
+      leaderTask.attend(workflow);
+    }
+  }
+
+  @Override
+  public void waitChanged(WorkflowState workflow, @Nullable Blocked before) {
+    watches.waitChanged(workflow, before);
+  }
+
+  @Override
+  public void started(WorkflowState workflow) {
+    homeMetrics.started(workflow);
+  }
+
+  @Override
+  public void paused(WorkflowState workflow) {
+    scheduler.dismiss(workflow);
+    homeMetrics.paused(workflow);
+  }
+
+  @Override
+  public void migrated(WorkflowState workflow) {
+    homeMetrics.migrated(workflow);
+  }
+
+  @Override
+  public void resumed(WorkflowState workflow) {
+    homeMetrics.resumed(workflow);
+  }
+
+  @Override
+  public void ended(WorkflowState workflow) {
+    homeMetrics.ended(workflow);
+  }
+
+  @Override
+  public void decided(Attempt attempt) {
+    coordinator.decided(attempt);
+    if (!attempt.hasPosition()) {
+      homeMetrics.conflicted();
+    }
+  }
+
+  /** An older replica would not keep the lines, and its record would differ from the others. */
+  private Append inCurrentFormat(Append append) {
+    if (append.getProgress().getLogCount() == 0
+        || Formats.isOn(Formats.PROGRAM_LOG, router.view())) {
+      return append;
+    }
+    return append.toBuilder().setProgress(append.getProgress().toBuilder().clearLog()).build();
+  }
+
+  private void append(Append asked, Consumer<HomeResponse> reply) {
+    var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
+    var applied = answerIntake.beware(append);
+    homeLog.propose(
+        HomeCommand.newBuilder().setAppend(append).build(),
+        response -> {
+          applied.run();
+          if (append.getProgress().hasMalformed() && response.getAppended().getAccepted()) {
+            homeMetrics.passedOver(append.getWorkflow(), append.getProgress().getMalformed());
+          }
+          dispatcher.applied(append);
+          if (append.hasAttempt()) {
+            coordinator.appended(append.getAttempt());
+            homeMetrics.attempted(append);
+          }
+          reply.accept(response);
+        });
+  }
+
+  private Extracted extract(Extract extract) {
+    var workflow = home.workflows.find(extract.getWorkflow());
+    var extracted = HistoryPages.extract(workflow, extract);
+    if (workflow == null || extract.hasCursor()) {
+      return extracted;
+    }
+    var calls =
+        workflow.calls().reports(UndeliveredCalls.MAX_ROWS).stream().map(dispatcher::explain);
+    var deadlines = workflow.calls().deadlines(loop.wallMillis() - homeLog.now());
+    return extracted.toBuilder().addAllCalls(calls.toList()).addAllDeadlines(deadlines).build();
+  }
+
+  private ListedCalls list(ListCalls asked) {
+    return UndeliveredCalls.page(home.workflows, asked, dispatcher::explain);
+  }
+
+  private void purgeIfDue() {
+    var purge = policy.purgeAt(homeLog.now());
+    if (!purging && home.retention.isDue(purge)) {
+      purging = true;
+      homeLog.propose(HomeCommand.newBuilder().setPurge(purge).build(), _ -> purging = false);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Malformed;
+import dev.fermata.core.schema.Pulse;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a leader measures. It stays in memory, and the next leader starts afresh. */
+final class HomeMetrics implements LeaderTask {
+  private static final Logger LOG = LoggerFactory.getLogger(HomeMetrics.class);
+  private static final long WINDOW_MILLIS = 5_000;
+
+  /** Those that come later in a window are not counted. A hot channel comes early. */
+  private static final int MAX_CHANNELS = 256;
+
+  private static final int HOTTEST = 32;
+
+  private static final class Window {
+    final long since;
+    final Map<Long, Long> answerToAck = new HashMap<>();
+    final Map<ChannelId, Long> channels = new LinkedHashMap<>();
+    long commits;
+    long aborts;
+    long conflicts;
+    boolean loggedMalformed;
+
+    Window(long since) {
+      this.since = since;
+    }
+  }
+
+  private final Loop loop;
+  private final Monitor monitor;
+
+  private Window earlier;
+  private Window current;
+
+  HomeMetrics(Loop loop, Monitor monitor) {
+    this.loop = loop;
+    this.monitor = monitor;
+    earlier = new Window(loop.millis());
+    current = new Window(loop.millis());
+  }
+
+  void started(WorkflowState workflow) {
+    var start = workflow.start();
+    monitor.started(start.getType());
+    if (!start.getOutdated().isEmpty()) {
+      LOG.warn(
+          "{}: starts on its parent's program, since the latest deploy refuses it: {}",
+          workflow.id(),
+          start.getOutdated());
+      monitor.startedOutdated(start.getType());
+    }
+  }
+
+  void attempted(Append append) {
+    for (var part : append.getPartsList()) {
+      part.getDeltasList().stream().map(Delta::getChannel).distinct().forEach(this::warm);
+    }
+  }
+
+  void conflicted() {
+    current.conflicts++;
+    monitor.conflicted();
+  }
+
+  void paused(WorkflowState workflow) {
+    var paused = workflow.status().getPaused();
+    var firstLine = paused.getDetail().lines().findFirst().orElse("");
+    LOG.warn("{}: paused as '{}': {}", workflow.id(), paused.getReason(), firstLine);
+    monitor.paused(workflow.start().getType(), paused.getReason());
+  }
+
+  void migrated(WorkflowState workflow) {
+    LOG.debug("{}: migrated", workflow.id());
+    monitor.migration(true);
+  }
+
+  /** Logs once in a window, since every consumer of a channel meets the same tuples. */
+  void passedOver(String workflow, Malformed malformed) {
+    monitor.malformed(malformed.getChannel(), malformed.getCount());
+    if (!current.loggedMalformed) {
+      current.loggedMalformed = true;
+      LOG.warn(
+          "{}: passed over {} on {}/{}: {}",
+          workflow,
+          malformed.getTuple(),
+          malformed.getChannel(),
+          malformed.getKey(),
+          malformed.getProblem());
+    }
+  }
+
+  void resumed(WorkflowState workflow) {
+    LOG.info("{}: resumed", workflow.id());
+  }
+
+  void ended(WorkflowState workflow) {
+    boolean committed = workflow.hasCommitted();
+    monitor.ended(workflow.start().getType(), committed);
+    if (!committed) {
+      current.aborts++;
+      return;
+    }
+    current.commits++;
+    if (workflow.answeredWallMillis() != 0) {
+      // Only wall clocks span nodes and terms. Their skew is this figure's error.
+      long millis = Math.max(0, loop.wallMillis() - workflow.answeredWallMillis());
+      current.answerToAck.merge(rounded(millis), 1L, Long::sum);
+      monitor.acknowledged(millis);
+    }
+  }
+
+  @Override
+  public void attend(WorkflowState workflow) {}
+
+  @Override
+  public void tick() {
+    if (loop.millis() - current.since >= WINDOW_MILLIS) {
+      earlier = current;
+      current = new Window(loop.millis());
+    }
+  }
+
+  Pulse pulse(long running) {
+    var answerToAck = new TreeMap<>(earlier.answerToAck);
+    current.answerToAck.forEach((millis, count) -> answerToAck.merge(millis, count, Long::sum));
+    var channels = new LinkedHashMap<>(earlier.channels);
+    current.channels.forEach((channel, count) -> channels.merge(channel, count, Long::sum));
+    var pulse =
+        Pulse.newBuilder()
+            .setSpanMillis(loop.millis() - earlier.since)
+            .setRunning(running)
+            .setCommits(earlier.commits + current.commits)
+            .setAborts(earlier.aborts + current.aborts)
+            .setConflicts(earlier.conflicts + current.conflicts)
+            .putAllAnswerToAck(answerToAck);
+    channels.entrySet().stream()
+        .sorted(Map.Entry.<ChannelId, Long>comparingByValue().reversed())
+        .limit(HOTTEST)
+        .forEach(
+            hot -> pulse.addHottestBuilder().setChannel(hot.getKey()).setAttempts(hot.getValue()));
+    return pulse.build();
+  }
+
+  private void warm(ChannelId channel) {
+    if (current.channels.size() < MAX_CHANNELS || current.channels.containsKey(channel)) {
+      current.channels.merge(channel, 1L, Long::sum);
+    }
+  }
+
+  /** Up, to five significant bits, which leaves a few hundred different values at most. */
+  private static long rounded(long millis) {
+    long step = Math.max(1, Long.highestOneBit(millis) >> 4);
+    return Math.ceilDiv(millis, step) * step;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.schema.Purge;
+import java.time.Duration;
+
+/**
+ * What an operator can choose about homes.
+ *
+ * @param journalRetention how long a finished workflow's journal and answers are kept
+ * @param outcomeRetention how long its id and outcome are kept; after that the id is free again
+ * @param maxJournalBytes how much of those journals a shard keeps, before compression; 0 for all
+ * @param maxOutcomeBytes the same for outcomes
+ * @param runElsewhere whether workflows run on other nodes than their home's leader even when every
+ *     node leads a shard. It costs hops, and spares the leaders
+ */
+public record HomePolicy(
+    Duration journalRetention,
+    Duration outcomeRetention,
+    long maxJournalBytes,
+    long maxOutcomeBytes,
+    boolean runElsewhere) {
+  public static final HomePolicy DEFAULT =
+      new HomePolicy(Duration.ofDays(1), Duration.ofDays(7), false);
+
+  /** A client may wait this long before it repeats a request, and must then find its outcome. */
+  private static final Duration MIN_OUTCOME_RETENTION = Duration.ofMinutes(2);
+
+  public HomePolicy {
+    if (journalRetention.toSeconds() < 1 || outcomeRetention.compareTo(journalRetention) < 0) {
+      throw new IllegalArgumentException(
+          "Keep journals for at least a second, and outcomes for at least as long as journals.");
+    }
+    if (maxJournalBytes < 0 || maxOutcomeBytes < 0) {
+      throw new IllegalArgumentException("A retention in bytes cannot be negative.");
+    }
+  }
+
+  /** With no limit on bytes. */
+  public HomePolicy(Duration journalRetention, Duration outcomeRetention, boolean runElsewhere) {
+    this(journalRetention, outcomeRetention, 0, 0, runElsewhere);
+  }
+
+  /** What is to be purged at this shard time. */
+  Purge purgeAt(long now) {
+    return Purge.newBuilder()
+        .setJournalsBefore(now - journalRetention.toMillis())
+        .setOutcomesBefore(now - outcomeRetention.toMillis())
+        .setMaxJournalBytes(maxJournalBytes)
+        .setMaxOutcomeBytes(maxOutcomeBytes)
+        .setExcessOutcomesBefore(now - MIN_OUTCOME_RETENTION.toMillis())
+        .build();
+  }
+}

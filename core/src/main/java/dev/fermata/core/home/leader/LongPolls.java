@@ -1,0 +1,96 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Await;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.HomeResponse.Refusal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The clients that wait for workflows to end. This is where the commit ack goes out. An ending
+ * never changes, so it is told at once; anything else might be out of date, and needs a confirmed
+ * leader.
+ */
+final class LongPolls implements LeaderTask {
+  private final class Listener {
+    final Consumer<HomeResponse> reply;
+    final Loop.Timer timer;
+
+    Listener(Await await, Consumer<HomeResponse> reply) {
+      this.reply = reply;
+      this.timer = loop.after(await.getWaitMillis(), () -> giveUp(await.getWorkflow(), this));
+    }
+  }
+
+  private final WorkflowTable workflows;
+  private final HomeLog homeLog;
+  private final Loop loop;
+  private final Map<String, List<Listener>> listeners = new LinkedHashMap<>();
+
+  LongPolls(WorkflowTable workflows, HomeLog homeLog, Loop loop) {
+    this.workflows = workflows;
+    this.homeLog = homeLog;
+    this.loop = loop;
+  }
+
+  void await(Await await, Consumer<HomeResponse> reply) {
+    var workflow = workflows.find(await.getWorkflow());
+    if (workflow != null && workflow.hasEnded()) {
+      reply.accept(Home.statusOf(workflow));
+    } else if (await.getWaitMillis() <= 0) {
+      confirmAndTell(await.getWorkflow(), reply);
+    } else if (workflow == null) {
+      homeLog.confirm(() -> awaitIfKnown(await, reply));
+    } else {
+      listeners
+          .computeIfAbsent(await.getWorkflow(), _ -> new ArrayList<>(1))
+          .add(new Listener(await, reply));
+    }
+  }
+
+  @Override
+  public void attend(WorkflowState workflow) {
+    var waiting = workflow.hasEnded() ? listeners.remove(workflow.id()) : null;
+    if (waiting != null) {
+      var status = Home.statusOf(workflow);
+      for (var listener : waiting) {
+        listener.timer.cancel();
+        listener.reply.accept(status);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    listeners.values().forEach(waiting -> waiting.forEach(listener -> listener.timer.cancel()));
+  }
+
+  private void awaitIfKnown(Await await, Consumer<HomeResponse> reply) {
+    if (workflows.find(await.getWorkflow()) == null) {
+      reply.accept(Home.refusal(Refusal.NO_SUCH_WORKFLOW));
+    } else {
+      await(await, reply);
+    }
+  }
+
+  private void giveUp(String id, Listener listener) {
+    listeners.computeIfPresent(
+        id, (_, waiting) -> waiting.remove(listener) && waiting.isEmpty() ? null : waiting);
+    confirmAndTell(id, listener.reply);
+  }
+
+  private void confirmAndTell(String id, Consumer<HomeResponse> reply) {
+    homeLog.confirm(
+        () -> {
+          var workflow = workflows.find(id);
+          reply.accept(
+              workflow == null ? Home.refusal(Refusal.NO_SUCH_WORKFLOW) : Home.statusOf(workflow));
+        });
+  }
+}

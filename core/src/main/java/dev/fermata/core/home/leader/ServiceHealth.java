@@ -1,0 +1,92 @@
+package dev.fermata.core.home.leader;
+
+/**
+ * What one home's leader concludes from the attempts at one service. It combines a retry budget, as
+ * in Finagle and gRPC, with a circuit breaker.
+ *
+ * <p>Each retry and each detached call spends a token. Successes earn tokens, and time earns a few.
+ * So however many calls wait, failing attempts stay within a fixed multiple of the successful ones,
+ * plus a trickle. The first attempt of a call that a branch waits for is urgent, and is free until
+ * the service has failed every call for some seconds. Then it needs a token too, and so becomes a
+ * probe, until one succeeds.
+ */
+final class ServiceHealth {
+  private static final int MAX_TOKENS = 200;
+
+  /** Retries are not held back while at least one attempt in six succeeds. */
+  private static final int TOKENS_PER_SUCCESS = 5;
+
+  /** A home finds out this soon that a service is back. */
+  private static final long MILLIS_PER_TOKEN = 500;
+
+  /** Both must be reached, so that neither a short blip nor a few bad requests stop new calls. */
+  private static final int FAILURES_UNTIL_DOWN = 20;
+
+  private static final long MILLIS_UNTIL_DOWN = 5_000;
+
+  private long tokens = MAX_TOKENS;
+  private long refilledAt;
+  private int failuresInARow;
+  private long failingSince;
+  private boolean down;
+  private long nextProbeAt = Long.MIN_VALUE;
+  private long probe;
+
+  ServiceHealth(long now) {
+    refilledAt = now;
+  }
+
+  boolean isDown() {
+    return down;
+  }
+
+  void succeeded() {
+    tokens = Math.min(MAX_TOKENS, tokens + TOKENS_PER_SUCCESS);
+    failuresInARow = 0;
+    down = false;
+  }
+
+  /** The service has refused one request, which shows that it is up but earns no retries. */
+  void refused() {
+    failuresInARow = 0;
+    down = false;
+  }
+
+  void failed(long now) {
+    if (failuresInARow == 0) {
+      failingSince = now;
+    }
+    failuresInARow = Math.min(failuresInARow + 1, FAILURES_UNTIL_DOWN);
+    if (!down && failuresInARow == FAILURES_UNTIL_DOWN && now - failingSince >= MILLIS_UNTIL_DOWN) {
+      down = true;
+      tokens = 0;
+      refilledAt = now;
+    }
+  }
+
+  /**
+   * Whether the new calls of the append with this nonce may try a service that is down. The calls
+   * that wait may be the very ones that always fail, so they alone could never show that it is up.
+   */
+  boolean admitsProbe(long nonce, long now) {
+    if (now >= nextProbeAt) {
+      nextProbeAt = now + MILLIS_PER_TOKEN;
+      probe = nonce;
+    }
+    return probe == nonce;
+  }
+
+  /** How many queued calls of this kind may be sent now. */
+  long allowance(boolean urgent, long now) {
+    long earned = (now - refilledAt) / MILLIS_PER_TOKEN;
+    refilledAt += earned * MILLIS_PER_TOKEN;
+    tokens = Math.min(MAX_TOKENS, tokens + earned);
+    return !urgent || down ? tokens : Long.MAX_VALUE;
+  }
+
+  void spend(boolean urgent, int calls) {
+    if (!urgent || down) {
+      tokens -= calls;
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.home.state.SuspendedIndex;
+import dev.fermata.core.home.state.SuspendedIndex.Due;
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.HomeCommand;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times out calls and timers, and hands a new leader the workflows that were active. Only the next
+ * few seconds of the stored index of due times are in memory, as in Temporal's timer queue.
+ *
+ * <p>Invariant: a workflow with a deadline has an alarm no later than that, or an entry in the
+ * index beyond the cursor, or has yet to be written and has a deadline beyond the horizon.
+ */
+final class TimerQueue implements LeaderTask {
+  /** How many entries one task reads, and how many timeouts may be in the log at once. */
+  private static final int SLICE = 256;
+
+  /** With this many alarms set, the index is read only as far as the earliest of them. */
+  private static final int MAX_ALARMS = 16 * SLICE;
+
+  private static final long LOOKAHEAD_MILLIS = 2_000;
+
+  private final WorkflowTable workflows;
+  private final HomeLog homeLog;
+  private final Loop loop;
+  private final Slices slices;
+  private final Consumer<WorkflowState> activate;
+  private final Map<String, Due> byWorkflow = new HashMap<>();
+  private final NavigableSet<Due> byDeadline =
+      new TreeSet<>(Comparator.comparingLong(Due::time).thenComparing(Due::workflow));
+
+  /** Deadlines before this time are kept in memory. */
+  private long horizon;
+
+  /** The last entry of the index that has been read. */
+  private Due cursor = new Due(SuspendedIndex.NOW, "");
+
+  private boolean reading;
+  private int expiring;
+  private Loop.@Nullable Timer timer;
+  private long timerAt = Long.MAX_VALUE;
+
+  TimerQueue(
+      WorkflowTable workflows,
+      HomeLog homeLog,
+      Loop loop,
+      Slices slices,
+      Consumer<WorkflowState> activate) {
+    this.workflows = workflows;
+    this.homeLog = homeLog;
+    this.loop = loop;
+    this.slices = slices;
+    this.activate = activate;
+  }
+
+  @Override
+  public void attend(WorkflowState workflow) {
+    long deadline = workflow.hasEnded() ? 0 : workflow.calls().deadline();
+    // The index lists an active workflow as due now, and not under its deadline.
+    if (deadline != 0 && (deadline < horizon || workflow.isActive())) {
+      set(workflow.id(), deadline);
+    } else {
+      clear(workflow.id());
+    }
+  }
+
+  /** Moves the horizon on. The first call also finds the workflows that are active. */
+  @Override
+  public void tick() {
+    if (!reading && homeLog.now() + LOOKAHEAD_MILLIS / 2 >= horizon) {
+      horizon = homeLog.now() + LOOKAHEAD_MILLIS;
+      workflows.unwritten().forEach(this::attend);
+      reading = true;
+      readSlice();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void readSlice() {
+    if (byWorkflow.size() >= MAX_ALARMS && isDue(cursor.time())) {
+      slices.next(this::readSlice);
+      return;
+    }
+    var page = workflows.suspendedIndex().due(cursor, horizon, SLICE);
+    page.forEach(this::take);
+    reading = page.size() == SLICE;
+    cursor = reading ? page.getLast() : new Due(horizon, "");
+    if (reading) {
+      slices.next(this::readSlice);
+    }
+  }
+
+  private void take(Due entry) {
+    if (entry.time() != SuspendedIndex.NOW) {
+      set(entry.workflow(), entry.time());
+      return;
+    }
+    var workflow = workflows.find(entry.workflow());
+    if (workflow != null && !workflow.isDormant()) {
+      activate.accept(workflow);
+    }
+  }
+
+  /** An alarm is never moved later. One that rings early is set again. */
+  private void set(String workflow, long deadline) {
+    var current = byWorkflow.get(workflow);
+    if (current != null && current.time() <= deadline) {
+      return;
+    }
+    clear(workflow);
+    var alarm = new Due(deadline, workflow);
+    byWorkflow.put(workflow, alarm);
+    byDeadline.add(alarm);
+    ringBy(deadline);
+  }
+
+  private void clear(String workflow) {
+    var alarm = byWorkflow.remove(workflow);
+    if (alarm != null) {
+      byDeadline.remove(alarm);
+    }
+  }
+
+  private void ringBy(long deadline) {
+    if (deadline < timerAt) {
+      close();
+      long sleep = Math.clamp(deadline - homeLog.now(), 1, LOOKAHEAD_MILLIS);
+      timerAt = Math.min(deadline, homeLog.now() + sleep);
+      timer = loop.after(sleep, this::ring);
+    }
+  }
+
+  private void ring() {
+    long now = homeLog.now();
+    for (int rung = 0; rung < SLICE && expiring < SLICE && isDue(now); rung++) {
+      var id = byDeadline.first().workflow();
+      clear(id);
+      var workflow = workflows.find(id);
+      long deadline = workflow == null ? 0 : workflow.calls().deadline();
+      if (workflow != null && deadline > now) {
+        attend(workflow);
+      } else if (deadline != 0) {
+        expiring++;
+        homeLog.propose(HomeCommand.newBuilder().setExpire(id).build(), _ -> onExpired());
+      }
+    }
+    timerAt = Long.MAX_VALUE;
+    ringForNext();
+  }
+
+  private void onExpired() {
+    expiring--;
+    ringForNext();
+  }
+
+  private void ringForNext() {
+    if (!byDeadline.isEmpty() && expiring < SLICE) {
+      ringBy(byDeadline.first().time());
+    }
+  }
+
+  private boolean isDue(long time) {
+    return !byDeadline.isEmpty() && byDeadline.first().time() <= time;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.AwaitFired;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Subscribe;
+import dev.fermata.core.schema.SubscriptionState;
+import dev.fermata.core.schema.Watch;
+import dev.fermata.core.space.leader.Subscribers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The home's end of one subscription to one shard's {@link Subscribers}. However many workflows
+ * wait, it has at most one batch of changes and one long poll in flight.
+ */
+final class WatchStream {
+  static final int BATCH = 256;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** What happens to a stream. After {@code lost} or {@code idle} it is closed. */
+  interface Listener {
+    /** These watches have fired. No more are fetched until {@code next} is run. */
+    void fired(List<Watch> watches, Runnable next);
+
+    /** The shard's leader no longer has the watches that were sent. */
+    void lost(int shard);
+
+    /** The shard has no watch of this home, and none is on its way. */
+    void idle(int shard);
+  }
+
+  private final int shard;
+  private final Subscribe identity;
+  private final Router router;
+  private final Listener listener;
+
+  /** By workflow, the latest change that has not been sent. */
+  private final SequencedMap<String, Watch> unsent = new LinkedHashMap<>();
+
+  private @Nullable PendingRequest sending;
+  private @Nullable PendingRequest polling;
+  private long token;
+  private long batches;
+  private long received;
+  private boolean closed;
+
+  WatchStream(int shard, Subscribe identity, Router router, Listener listener) {
+    this.shard = shard;
+    this.identity = identity;
+    this.router = router;
+    this.listener = listener;
+  }
+
+  void send(Watch watch) {
+    unsent.put(watch.getWorkflow(), watch);
+    sendNextBatch();
+  }
+
+  int backlog() {
+    return unsent.size();
+  }
+
+  void close() {
+    closed = true;
+    if (sending != null) {
+      sending.cancel();
+    }
+    if (polling != null) {
+      polling.cancel();
+    }
+  }
+
+  private void sendNextBatch() {
+    if (sending != null || unsent.isEmpty() || closed) {
+      return;
+    }
+    var batch = identity.toBuilder().setToken(token).setSequence(batches++);
+    for (int bytes = 0;
+        !unsent.isEmpty() && batch.getWatchesCount() < BATCH && bytes < MAX_BATCH_BYTES; ) {
+      var watch = unsent.pollFirstEntry().getValue();
+      batch.addWatches(watch);
+      bytes += watch.getSerializedSize();
+    }
+    var request = SpaceRequest.newBuilder().setSubscribe(batch);
+    sending = router.askSpace(shard, request, 0, it -> onSent(it.getSubscription()));
+  }
+
+  private void onSent(SubscriptionState state) {
+    sending = null;
+    if (state.getToken() == 0) {
+      lose();
+      return;
+    }
+    if (token == 0) {
+      token = state.getToken();
+      poll();
+    }
+    sendNextBatch();
+  }
+
+  private void poll() {
+    if (closed) {
+      return;
+    }
+    var poll = AwaitFired.newBuilder().setHome(identity.getHome()).setToken(token);
+    var request = SpaceRequest.newBuilder().setAwaitFired(poll.setReceived(received));
+    polling =
+        router.askSpace(
+            shard, request, Subscribers.POLL_MILLIS, it -> onPolled(it.getSubscription()));
+  }
+
+  private void onPolled(SubscriptionState state) {
+    polling = null;
+    if (state.getToken() == 0) {
+      lose();
+    } else if (state.getEmptyAfter() == batches && unsent.isEmpty()) {
+      close();
+      listener.idle(shard);
+    } else {
+      received += state.getFiredCount();
+      listener.fired(state.getFiredList(), this::poll);
+    }
+  }
+
+  private void lose() {
+    close();
+    listener.lost(shard);
+  }
+}

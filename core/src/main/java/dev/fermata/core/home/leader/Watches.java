@@ -1,0 +1,252 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Subscribe;
+import dev.fermata.core.schema.Wait;
+import dev.fermata.core.schema.Watch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a watch on the space's shards for each workflow that is blocked there, so that no worker
+ * has to. The waits themselves are in the store, and not in this leader's memory. When either side
+ * has a new leader, a background scan sends them again while everything else goes on.
+ *
+ * <p>Invariant: for each stored wait and each shard that it concerns, the watch has been given to
+ * that shard's open stream, or the current or the next scan will do so.
+ */
+final class Watches implements LeaderTask, WatchStream.Listener {
+  /**
+   * For this long only the awaited tuples are watched. After it, so is all that the workflow has
+   * observed; doing that at once would rewind it at every change of a busy channel.
+   */
+  private static final long FIRST_WAIT_MILLIS = 3_000;
+
+  /** A stream that is this far behind is dropped, and left to a scan. */
+  private static final int MAX_BACKLOG = 64 * WatchStream.BATCH;
+
+  private record RecentWait(Wait it, long since) {}
+
+  private final Subscribe.Builder identity;
+  private final WorkflowTable workflows;
+  private final Router router;
+  private final Loop loop;
+  private final Slices slices;
+  private final Consumer<WorkflowState> lookAgain;
+  private final Map<Integer, WatchStream> streams = new TreeMap<>();
+
+  /** By workflow and oldest first, the waits whose other observations are not watched yet. */
+  private final SequencedMap<String, RecentWait> recent = new LinkedHashMap<>();
+
+  /** The shards that the current scan serves, and those that need the next. */
+  private final Set<Integer> scanning = new TreeSet<>();
+
+  private final Set<Integer> awaitingScan = new TreeSet<>();
+
+  /** The last workflow that the current scan has read; null between scans. */
+  private @Nullable String scannedUpTo;
+
+  private int knownShards;
+
+  Watches(
+      int home,
+      long term,
+      WorkflowTable workflows,
+      Router router,
+      Loop loop,
+      Slices slices,
+      Consumer<WorkflowState> lookAgain) {
+    this.identity = Subscribe.newBuilder().setHome(home).setTerm(term);
+    this.workflows = workflows;
+    this.router = router;
+    this.loop = loop;
+    this.slices = slices;
+    this.lookAgain = lookAgain;
+  }
+
+  /** Begins to send the waits that earlier leaders have left. */
+  void inherit() {
+    noteNewShards();
+    scanIfNeeded();
+  }
+
+  /** The workflow has a new revision, and either waited for the space or does now. */
+  void waitChanged(WorkflowState workflow, @Nullable Blocked before) {
+    var blocked = workflow.blocked();
+    var wait = Wait.newBuilder().setWorkflow(workflow.id()).setRevision(workflow.revision());
+    boolean wasRecent = recent.remove(workflow.id()) != null;
+    if (blocked != null) {
+      wait.setBlocked(blocked);
+      if (blocked.getClaimsCount() > 0) {
+        recent.put(workflow.id(), new RecentWait(wait.build(), loop.millis()));
+      }
+    }
+    var watches = watchesOf(wait.build(), false);
+    if (before != null) {
+      var removal = Watch.newBuilder().setWorkflow(workflow.id());
+      claimsOf(before, !wasRecent).stream()
+          .map(this::shardOf)
+          .filter(streams::containsKey)
+          .forEach(shard -> watches.putIfAbsent(shard, removal));
+    }
+    watches.forEach(this::send);
+  }
+
+  @Override
+  public void attend(WorkflowState workflow) {}
+
+  @Override
+  public void tick() {
+    long due = loop.millis() - FIRST_WAIT_MILLIS;
+    while (!recent.isEmpty() && recent.firstEntry().getValue().since <= due) {
+      watchesOf(recent.pollFirstEntry().getValue().it, true).forEach(this::send);
+    }
+    noteNewShards();
+    scanIfNeeded();
+  }
+
+  @Override
+  public void close() {
+    streams.values().forEach(WatchStream::close);
+  }
+
+  @Override
+  public void fired(List<Watch> watches, Runnable next) {
+    for (var watch : watches) {
+      var workflow = workflows.find(watch.getWorkflow());
+      // A later revision has a watch of its own.
+      if (workflow != null
+          && workflow.blocked() != null
+          && workflow.revision() == watch.getRevision()) {
+        lookAgain.accept(workflow);
+      }
+    }
+    if (watches.size() < WatchStream.BATCH) {
+      next.run();
+    } else {
+      slices.next(next);
+    }
+  }
+
+  @Override
+  public void lost(int shard) {
+    streams.remove(shard);
+    scanning.remove(shard);
+    awaitingScan.add(shard);
+    scanIfNeeded();
+  }
+
+  @Override
+  public void idle(int shard) {
+    streams.remove(shard);
+  }
+
+  /** A shard that a split has made knows none of the watches on its keys. */
+  private void noteNewShards() {
+    for (int count = router.shardMap().count(); knownShards < count; knownShards++) {
+      awaitingScan.add(knownShards);
+    }
+  }
+
+  private void scanIfNeeded() {
+    if (scannedUpTo != null || awaitingScan.isEmpty()) {
+      return;
+    }
+    // A shard without a leader must not hold up the others, so it waits for a later scan.
+    awaitingScan.stream().filter(shard -> !isStalled(shard)).forEach(scanning::add);
+    awaitingScan.removeAll(scanning);
+    if (!scanning.isEmpty()) {
+      scannedUpTo = "";
+      slices.next(this::scanSlice);
+    }
+  }
+
+  private void scanSlice() {
+    scanning.stream().filter(this::isStalled).forEach(awaitingScan::add);
+    scanning.removeIf(this::isStalled);
+    if (scanning.stream().anyMatch(this::isBehind)) {
+      slices.next(this::scanSlice);
+      return;
+    }
+    var page =
+        scannedUpTo == null || scanning.isEmpty()
+            ? List.<Wait>of()
+            : workflows.suspendedIndex().waits(scannedUpTo, WatchStream.BATCH);
+    if (page.isEmpty()) {
+      scannedUpTo = null;
+      scanning.clear();
+      return;
+    }
+    for (var wait : page) {
+      if (!workflows.isOwn(wait.getWorkflow())) {
+        continue;
+      }
+      var watches = watchesOf(wait, !recent.containsKey(wait.getWorkflow()));
+      watches.keySet().retainAll(scanning);
+      watches.forEach(this::send);
+    }
+    scannedUpTo = page.getLast().getWorkflow();
+    slices.next(this::scanSlice);
+  }
+
+  private boolean isBehind(int shard) {
+    var stream = streams.get(shard);
+    return stream != null && stream.backlog() >= WatchStream.BATCH;
+  }
+
+  private boolean isStalled(int shard) {
+    return isBehind(shard) && router.isLeaderless(Groups.ofShard(shard));
+  }
+
+  private void send(int shard, Watch.Builder watch) {
+    var stream = streams.get(shard);
+    if (stream != null && stream.backlog() >= MAX_BACKLOG) {
+      stream.close();
+      lost(shard);
+    }
+    streams.computeIfAbsent(shard, this::openStream).send(watch.build());
+  }
+
+  private WatchStream openStream(int shard) {
+    identity.setNumber(identity.getNumber() + 1);
+    return new WatchStream(shard, identity.build(), router, this);
+  }
+
+  private Map<Integer, Watch.Builder> watchesOf(Wait wait, boolean withObservations) {
+    var watches = new TreeMap<Integer, Watch.Builder>();
+    for (var claim : claimsOf(wait.getBlocked(), withObservations)) {
+      watches
+          .computeIfAbsent(
+              shardOf(claim),
+              _ ->
+                  Watch.newBuilder()
+                      .setWorkflow(wait.getWorkflow())
+                      .setRevision(wait.getRevision()))
+          .addClaims(claim);
+    }
+    return watches;
+  }
+
+  private static List<Claim> claimsOf(Blocked blocked, boolean withObservations) {
+    return withObservations && blocked.getClaimsCount() > 0
+        ? blocked.toBuilder().addAllUntil(blocked.getClaimsList()).getUntilList()
+        : blocked.getUntilList();
+  }
+
+  private int shardOf(Claim claim) {
+    return router.shardOf(claim.getPattern().getChannel().getKey());
+  }
+}

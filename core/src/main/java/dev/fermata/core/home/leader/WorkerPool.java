@@ -1,0 +1,82 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.control.SlowStart;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.schema.Wake;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes that run one home's workflows. The leader runs them itself, which saves every hop,
+ * except for a fair share that goes to a few of the nodes that lead nothing. The control group's
+ * leader is spared too, since every commit waits for it.
+ */
+final class WorkerPool {
+  private final int shard;
+  private final Router router;
+  private final boolean alwaysElsewhere;
+  private final Loop loop;
+  private final SlowStart slowStart;
+  private View view = View.getDefaultInstance();
+  private List<String> hands = List.of();
+  private int leaders;
+  private int others;
+
+  WorkerPool(int shard, Router router, Loop loop, boolean alwaysElsewhere) {
+    this.shard = shard;
+    this.router = router;
+    this.alwaysElsewhere = alwaysElsewhere;
+    this.loop = loop;
+    this.slowStart = new SlowStart(Groups.ofShard(shard), router.self().getNode());
+  }
+
+  /** The same for one workflow as long as nodes stay up, so that it finds its continuation warm. */
+  String workerFor(String workflow) {
+    refresh();
+    int hash = (workflow.hashCode() * 0x9e3779b9) >>> 8;
+    var hand =
+        !hands.isEmpty() && hash % (leaders + others) >= leaders
+            ? hands.get(hash / (leaders + others) % hands.size())
+            : slowStart.workerFor(hash, loop.millis());
+    return hand == null || router.pinger().isSuspect(hand) ? router.self().getNode() : hand;
+  }
+
+  void send(String worker, Wake.Builder wake) {
+    router.send(worker, Packet.newBuilder().setWorker(Groups.ofShard(shard)).setWake(wake).build());
+  }
+
+  private void refresh() {
+    if (view == router.view()) {
+      return;
+    }
+    view = router.view();
+    slowStart.see(view, loop.millis());
+    var busy =
+        view.getGroupsList().stream()
+            .map(GroupInfo::getPreferredLeader)
+            .filter(leader -> !alwaysElsewhere)
+            .collect(Collectors.toSet());
+    var free =
+        view.getNodesList().stream()
+            .filter(node -> Views.isInService(node) && node.getWorker())
+            .map(NodeInfo::getId)
+            .filter(id -> !busy.contains(id) && !id.equals(router.self().getNode()))
+            .toList();
+    leaders = busy.size();
+    others = free.size();
+    int teams = Math.max(1, Math.min(others, Groups.shardCount(view)));
+    hands =
+        IntStream.range(0, others)
+            .filter(i -> i % teams == shard % teams)
+            .mapToObj(free::get)
+            .toList();
+  }
+}

@@ -1,0 +1,230 @@
+package dev.fermata.core.home.leader;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.home.state.Answers;
+import dev.fermata.core.home.state.HistoryPages;
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Pinger;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Load;
+import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Wake;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Hands runnable workflows to workers. A workflow that is parked has no entry here. Giving one to a
+ * second worker is always safe, since only one of them can append.
+ */
+final class WorkflowScheduler implements LeaderTask {
+  /** Well over the time for which a worker may put off parking a workflow. */
+  private static final long REMIND_AFTER_MILLIS = 5_000;
+
+  /** The pause doubles up to this, since a workflow that waits for its turn is quiet too. */
+  private static final long REMIND_AT_LAST_MILLIS = 40_000;
+
+  private static final int TICKS_BETWEEN_REMINDERS = 10;
+
+  private static final class Assignment {
+    final String worker;
+
+    /** The calls whose answers the worker has been sent. */
+    final Set<ByteString> told = new HashSet<>();
+
+    /** Answers that were sent ahead of the log, and that it has not applied yet. */
+    int foretold;
+
+    boolean woken;
+    boolean lookAgain;
+    long revision;
+    long activeAt;
+    long timeoutMillis = REMIND_AFTER_MILLIS;
+
+    Assignment(String worker) {
+      this.worker = worker;
+    }
+  }
+
+  private final WorkflowTable workflows;
+  private final WorkerPool workerPool;
+  private final Pinger pinger;
+  private final Loop loop;
+  private final Map<String, Assignment> assignments = new LinkedHashMap<>();
+
+  /** For each worker in use, how many lost links have been made up for. */
+  private final Map<String, Integer> workers = new LinkedHashMap<>();
+
+  private long ticks;
+
+  WorkflowScheduler(WorkflowTable workflows, WorkerPool workerPool, Pinger pinger, Loop loop) {
+    this.workflows = workflows;
+    this.workerPool = workerPool;
+    this.pinger = pinger;
+    this.loop = loop;
+  }
+
+  @Override
+  public void attend(WorkflowState workflow) {
+    var assignment = assignments.get(workflow.id());
+    if (assignment != null && assignment.revision != workflow.revision()) {
+      assignment.revision = workflow.revision();
+      assignment.activeAt = loop.millis();
+      assignment.timeoutMillis = REMIND_AFTER_MILLIS;
+      assignment.lookAgain = false;
+      assignment.woken &= workflow.conflict() == null;
+      // A timer can be answered again after it was cancelled.
+      assignment.told.retainAll(callsOf(workflow.calls().unseen()));
+    }
+    if (workflow.hasEnded()) {
+      dismiss(workflow);
+    } else if (workflow.isRunnable()) {
+      tell(workflow, assign(workflow), workflow.calls().unseen());
+    } else if (assignment != null && assignment.foretold == 0 && !assignment.lookAgain) {
+      assignments.remove(workflow.id());
+    }
+  }
+
+  /**
+   * Lets the worker act on answers while the log is still writing them, which takes one replicated
+   * write off the way to the ack. Returns what to run once they have been applied.
+   */
+  Runnable foretell(WorkflowState workflow, List<Answer> answers) {
+    var assignment = assign(workflow);
+    assignment.foretold++;
+    tell(workflow, assignment, answers);
+    return () -> assignment.foretold--;
+  }
+
+  /** The space has changed in a way that a blocked branch cares about. */
+  void lookAgain(WorkflowState workflow) {
+    var assignment = assign(workflow);
+    assignment.lookAgain = true;
+    assignment.woken = false;
+    tell(workflow, assignment, workflow.calls().unseen());
+  }
+
+  int size() {
+    return assignments.size();
+  }
+
+  Loaded load(Load load) {
+    var workflow = workflows.find(load.getWorkflow());
+    var assignment = assignments.get(load.getWorkflow());
+    if (workflow == null
+        || !workflow.isOpen()
+        || assignment == null
+        || !assignment.worker.equals(load.getWorker())) {
+      return Loaded.getDefaultInstance();
+    }
+    var loaded = Loaded.newBuilder().setRevision(workflow.revision());
+    var next = HistoryPages.load(workflow, load, loaded.getHistoryBuilder());
+    if (next != null) {
+      assignment.activeAt = loop.millis();
+      return loaded.setNext(next).build();
+    }
+    loaded.setContender(workflow.contender());
+    var unseen = workflow.calls().unseen();
+    unseen.forEach(answer -> loaded.addUnseen(Answers.seen(answer)));
+    // Whatever was foretold may have gone with the execution that this load replaces.
+    assignment.told.retainAll(callsOf(unseen));
+    var conflict = workflow.conflict();
+    return (conflict == null ? loaded : loaded.setConflict(conflict)).build();
+  }
+
+  @Override
+  public void tick() {
+    var troubled = new HashSet<String>();
+    workers.forEach(
+        (worker, lostLinks) -> {
+          if (pinger.isSuspect(worker) || pinger.lostLinks(worker) != lostLinks) {
+            troubled.add(worker);
+          }
+        });
+    boolean remind = ++ticks % TICKS_BETWEEN_REMINDERS == 0;
+    if (remind || !troubled.isEmpty()) {
+      workers.keySet().removeAll(troubled);
+      reassign(troubled);
+    }
+    if (assignments.isEmpty()) {
+      workers.clear();
+    }
+  }
+
+  private void reassign(Set<String> troubled) {
+    long now = loop.millis();
+    var stuck = new LinkedHashMap<String, Assignment>();
+    assignments.forEach(
+        (id, assignment) -> {
+          if (troubled.contains(assignment.worker)
+              || now - assignment.activeAt > assignment.timeoutMillis) {
+            stuck.put(id, assignment);
+          }
+        });
+    stuck.forEach((id, old) -> remind(id, old, troubled.contains(old.worker)));
+  }
+
+  private void remind(String id, Assignment old, boolean troubled) {
+    assignments.remove(id);
+    var workflow = workflows.find(id);
+    if (workflow != null && old.lookAgain && workflow.isOpen()) {
+      lookAgain(workflow);
+    } else if (workflow != null) {
+      attend(workflow);
+    }
+    var renewed = assignments.get(id);
+    if (renewed != null && !troubled) {
+      renewed.timeoutMillis = Math.min(2 * old.timeoutMillis, REMIND_AT_LAST_MILLIS);
+    }
+  }
+
+  private Assignment assign(WorkflowState workflow) {
+    var assignment = assignments.get(workflow.id());
+    if (assignment == null) {
+      assignment = new Assignment(workerPool.workerFor(workflow.id()));
+      assignment.revision = workflow.revision();
+      assignment.activeAt = loop.millis();
+      assignments.put(workflow.id(), assignment);
+      workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
+    }
+    return assignment;
+  }
+
+  private void tell(WorkflowState workflow, Assignment assignment, List<Answer> answers) {
+    var wake = Wake.newBuilder();
+    for (var answer : answers) {
+      if (assignment.told.add(answer.getCall())) {
+        wake.addAnswers(answer);
+      }
+    }
+    if (assignment.woken && wake.getAnswersCount() == 0) {
+      return;
+    }
+    assignment.woken = true;
+    assignment.timeoutMillis = REMIND_AFTER_MILLIS;
+    wake.setWorkflow(workflow.id()).setRevision(workflow.revision());
+    wake.setLookAgain(assignment.lookAgain).setFlow(workflow.flow());
+    if (workflow.isNew()) {
+      wake.setStart(workflow.start());
+    }
+    var conflict = workflow.conflict();
+    workerPool.send(assignment.worker, conflict == null ? wake : wake.setConflict(conflict));
+  }
+
+  /** Has its worker forget it. */
+  void dismiss(WorkflowState workflow) {
+    var assignment = assignments.remove(workflow.id());
+    var worker = assignment == null ? workerPool.workerFor(workflow.id()) : assignment.worker;
+    workerPool.send(worker, Wake.newBuilder().setWorkflow(workflow.id()).setEnded(true));
+  }
+
+  private static Set<ByteString> callsOf(List<Answer> answers) {
+    var calls = new HashSet<ByteString>();
+    answers.forEach(answer -> calls.add(answer.getCall()));
+    return calls;
+  }
+}

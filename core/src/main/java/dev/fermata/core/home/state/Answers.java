@@ -1,0 +1,34 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Seen;
+import java.util.zip.CRC32C;
+
+/** Small facts about answers, on which homes and workers must agree. */
+public final class Answers {
+  private Answers() {}
+
+  /** An answer that the runtime gives in the service's place. */
+  static Answer of(ByteString call, Answer.Kind kind) {
+    return Answer.newBuilder().setCall(call).setKind(kind).build();
+  }
+
+  static boolean isFromService(Answer answer) {
+    return answer.getKind() == Answer.Kind.VALUE || answer.getKind() == Answer.Kind.FAILED;
+  }
+
+  public static Seen seen(Answer answer) {
+    return Seen.newBuilder().setCall(answer.getCall()).setChecksum(checksum(answer)).build();
+  }
+
+  static int checksum(Answer answer) {
+    var crc = new CRC32C();
+    crc.update(answer.getKindValue());
+    crc.update(answer.getStatus());
+    crc.update(answer.getStatus() >>> 8);
+    crc.update(answer.getBody().toByteArray());
+    answer.getHeadersList().forEach(header -> crc.update(header.toByteArray()));
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Key;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.QueuedCall;
+import dev.fermata.core.service.IdempotencyKeys;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * A home's durable index of the calls that wait to be sent, by service and due time, with a count
+ * of each kind. It is a transactional outbox: a call enters it in the command that commits its
+ * workflow, or that records its failed attempt.
+ *
+ * <p>Invariant: every undelivered call is either being sent or in this index. Only the counts are
+ * in memory, so a backlog costs a leader nothing until it reads the next few calls.
+ */
+public final class CallQueue {
+  /** The kinds of open calls. Their order is stored. */
+  public enum Section {
+    /** A branch waits for it, and it waits for its next attempt. */
+    RETRY,
+    /** A branch waits for it, and it waits for its service to have room for a first attempt. */
+    HELD,
+    /** A branch waits for it, and it is being sent. These are counted, but not indexed. */
+    SENDING,
+    DETACHED_FAILED,
+    DETACHED_RETRY,
+    DETACHED_SENDING,
+    DETACHED_NEW
+  }
+
+  /** One entry of the index. Its key gives nothing secret away. */
+  public record Item(ByteString key, long due, String workflow, QueuedCall call) {}
+
+  /** The home's leader, which hears of each change while its command is being applied. */
+  public interface Listener {
+    Listener NONE = new Listener() {};
+
+    default void added(String service, Section section, long due) {}
+
+    default void removed(String service, ByteString call) {}
+
+    /** An attempt has got a 2xx. */
+    default void succeeded(String service) {}
+
+    /**
+     * An attempt has failed, and the call is now as the report says.
+     *
+     * @param unavailable the service could not serve, rather than refused this request
+     */
+    default void failed(CallReport call, boolean unavailable) {}
+
+    default void discarded(CallReport call) {}
+  }
+
+  private static final Key INDEX = Key.of(0x70);
+  private static final Key COUNTS = Key.of(0x71);
+  private static final int SECTIONS = Section.values().length;
+
+  private final Store store;
+  private final Predicate<String> isOwnWorkflow;
+  private final Map<String, long[]> counts = new HashMap<>();
+  private final Set<String> unsaved = new LinkedHashSet<>();
+  Listener listener = Listener.NONE;
+
+  CallQueue(Store store, Predicate<String> isOwnWorkflow) {
+    this.isOwnWorkflow = isOwnWorkflow;
+    this.store = store;
+    store.scan(
+        COUNTS.bytes(),
+        COUNTS.end(),
+        (key, value) -> {
+          var stored = new long[SECTIONS];
+          ByteBuffer.wrap(value).asLongBuffer().get(stored);
+          counts.put(COUNTS.rest(key).text(), stored);
+          return true;
+        });
+  }
+
+  public void listen(Listener other) {
+    listener = other;
+  }
+
+  /** The services that have open calls, and perhaps some that had until lately. */
+  public List<String> services() {
+    return counts.keySet().stream().sorted().toList();
+  }
+
+  public long count(String service, Section section) {
+    var found = counts.get(service);
+    return found == null ? 0 : found[section.ordinal()];
+  }
+
+  /** Visits one service's calls in the order of their due times, from the given time on. */
+  public void scan(Section section, String service, long fromDue, Predicate<Item> visitor) {
+    var prefix = prefix(section).and(service);
+    scan(section, prefix.and(fromDue).bytes(), prefix.end(), visitor);
+  }
+
+  /** Visits the calls whose keys follow the given one: of one service, or of all if it is empty. */
+  public void scanAfter(
+      Section section, String service, ByteString after, Predicate<Item> visitor) {
+    var prefix = service.isEmpty() ? prefix(section) : prefix(section).and(service);
+    var next = Arrays.copyOf(after.toByteArray(), after.size() + 1);
+    var from = Arrays.compareUnsigned(next, prefix.bytes()) > 0 ? next : prefix.bytes();
+    if (Arrays.compareUnsigned(from, prefix.end()) < 0) {
+      scan(section, from, prefix.end(), visitor);
+    }
+  }
+
+  void add(Section section, String service, long due, String workflow, Delivery delivery) {
+    change(service, section, 1);
+    if (section != Section.SENDING) {
+      var call = delivery.queued();
+      store.put(key(section, service, due, workflow, call.getCall()), call.toByteArray());
+    }
+    listener.added(service, section, due);
+  }
+
+  void remove(Section section, String service, long due, String workflow, ByteString call) {
+    change(service, section, -1);
+    if (section != Section.SENDING) {
+      store.delete(key(section, service, due, workflow, call));
+    }
+    listener.removed(service, call);
+  }
+
+  void save() {
+    for (var service : unsaved) {
+      var current = counts.getOrDefault(service, new long[SECTIONS]);
+      if (Arrays.stream(current).allMatch(count -> count == 0)) {
+        counts.remove(service);
+        store.delete(COUNTS.and(service).bytes());
+      } else {
+        var bytes = ByteBuffer.allocate(SECTIONS * Long.BYTES);
+        bytes.asLongBuffer().put(current);
+        store.put(COUNTS.and(service).bytes(), bytes.array());
+      }
+    }
+    unsaved.clear();
+  }
+
+  private void change(String service, Section section, int by) {
+    counts.computeIfAbsent(service, _ -> new long[SECTIONS])[section.ordinal()] += by;
+    unsaved.add(service);
+  }
+
+  private void scan(Section section, byte[] from, byte[] to, Predicate<Item> visitor) {
+    var prefix = prefix(section);
+    store.scan(
+        from,
+        to,
+        (key, value) -> {
+          var parts = prefix.rest(key);
+          var _ = parts.text();
+          var call = Stored.parse(QueuedCall.parser(), value);
+          var item = new Item(ByteString.copyFrom(key), parts.number(), parts.text(), call);
+          return !isOwnWorkflow.test(item.workflow) || visitor.test(item);
+        });
+  }
+
+  private static Key prefix(Section section) {
+    return INDEX.andRaw(new byte[] {(byte) section.ordinal()});
+  }
+
+  private static byte[] key(
+      Section section, String service, long due, String workflow, ByteString call) {
+    return prefix(section)
+        .and(service)
+        .and(due)
+        .and(workflow)
+        .and(IdempotencyKeys.of(call))
+        .bytes();
+  }
+}

@@ -1,0 +1,569 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.AfterCommit;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Call;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.Deadline;
+import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MadeCall;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Seen;
+import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.tuple.Limits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workflow's calls, timers and memos. The table lies outside the journal, so a rewind leaves it
+ * as it is. The first answer to a call stands for ever, and that is what keeps promise 4.
+ */
+public final class CallTable {
+  private static final class Entry {
+    final int number;
+    final ByteString call;
+    final Intent.Kind kind;
+    final long deadline;
+
+    /** Null for timers and memos, and for some calls that have their answer. */
+    @Nullable Delivery delivery;
+
+    @Nullable Answer answer;
+
+    /**
+     * If not 0, the answer's body has this size, and is in the store. Only unseen ones are here
+     * too.
+     */
+    int storedBytes;
+
+    int answeredAs;
+    boolean seen;
+
+    Entry(int number, ByteString call, Intent.Kind kind, long deadline) {
+      this.number = number;
+      this.call = call;
+      this.kind = kind;
+      this.deadline = deadline;
+    }
+
+    Delivery delivery() {
+      return Objects.requireNonNull(delivery);
+    }
+
+    boolean isDetached() {
+      return delivery != null && delivery.isDetached();
+    }
+
+    Answer answer() {
+      return Objects.requireNonNull(answer);
+    }
+
+    static Entry fromStored(int number, Call call) {
+      var entry = new Entry(number, call.getCall(), call.getKind(), call.getDeadline());
+      if (call.hasAnswer()) {
+        entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
+        entry.storedBytes = call.getSeparateAnswerBytes();
+        // Before there were pages, the calls were stored in the order of their answers.
+        entry.answeredAs = call.getAnsweredAs() == 0 ? number + 1 : call.getAnsweredAs();
+        entry.seen = call.getSeen();
+      }
+      return entry;
+    }
+
+    Call.Builder toStored() {
+      var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
+      if (answer != null) {
+        var keyless = answer.toBuilder().clearCall();
+        stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
+        stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs).setSeen(seen);
+      }
+      if (delivery != null) {
+        delivery.write(stored);
+      }
+      return stored;
+    }
+  }
+
+  private static final int BYTES_OF_A_CALL = 32;
+
+  private final CallPages pages;
+  private final CallQueue queue;
+  private final String workflow;
+  private final List<Entry> numbered = new ArrayList<>();
+  private final Map<ByteString, Entry> entries = new HashMap<>();
+  private final List<Entry> open = new ArrayList<>();
+  private final List<Entry> answered = new ArrayList<>();
+  private final List<Entry> unseen = new ArrayList<>();
+  private long answerBytes;
+
+  /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
+  private final List<Entry> detached = new ArrayList<>();
+
+  CallTable(CallPages pages, CallQueue queue, WorkflowRecord record) {
+    this.pages = pages;
+    this.queue = queue;
+    this.workflow = record.getStatus().getWorkflow();
+    for (var call : pages.read(record)) {
+      var entry = Entry.fromStored(numbered.size(), call);
+      entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
+      numbered.add(entry);
+      entries.put(entry.call, entry);
+      (entry.answer != null ? answered : entry.isDetached() ? detached : open).add(entry);
+    }
+    answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
+    for (var entry : answered) {
+      answerBytes += entry.storedBytes + entry.answer().getBody().size();
+      if (!entry.seen) {
+        entry.answer = answerOf(entry);
+        unseen.add(entry);
+      }
+    }
+  }
+
+  /** Whether the workflow's limit on answers allows this one too. */
+  public boolean hasRoomFor(Answer answer) {
+    return answer.getBody().isEmpty()
+        || answerBytes + answer.getBody().size() <= Limits.MAX_ANSWER_BYTES;
+  }
+
+  /** Whether a branch may be waiting for its answer. */
+  public boolean isOpen(ByteString call) {
+    var entry = entries.get(call);
+    return entry != null && entry.answer == null && !entry.isDetached();
+  }
+
+  public boolean has(ByteString call) {
+    return entries.containsKey(call);
+  }
+
+  public boolean hasUnseen() {
+    return !unseen.isEmpty();
+  }
+
+  /** The answers that no worker has acted on yet, in order. */
+  public List<Answer> unseen() {
+    var answers = new ArrayList<Answer>(unseen.size());
+    for (var entry : unseen) {
+      answers.add(entry.answer());
+    }
+    return answers;
+  }
+
+  /** The earliest deadline of an open call, or 0. */
+  public long deadline() {
+    long earliest = 0;
+    for (var entry : open) {
+      if (entry.deadline != 0 && (earliest == 0 || entry.deadline < earliest)) {
+        earliest = entry.deadline;
+      }
+    }
+    return earliest;
+  }
+
+  /** The processes that are sending its calls. */
+  public List<Owner> owners() {
+    var owners = new ArrayList<Owner>(1);
+    for (var entry : unanswered()) {
+      var owner = entry.delivery == null ? null : entry.delivery.owner();
+      if (owner != null && !owners.contains(owner)) {
+        owners.add(owner);
+      }
+    }
+    return owners;
+  }
+
+  /** The calls that the request with this nonce gave to its sender, and that still need sending. */
+  public List<Intent> givenBy(long nonce) {
+    var intents = new ArrayList<Intent>();
+    for (var entry : unanswered()) {
+      if (entry.delivery != null && entry.delivery.wasGivenBy(nonce)) {
+        intents.add(entry.delivery.intent());
+      }
+    }
+    return intents;
+  }
+
+  public @Nullable CallReport report(ByteString call) {
+    var entry = entries.get(call);
+    return entry == null || entry.delivery == null ? null : entry.delivery.report();
+  }
+
+  /** Its undelivered and open calls, and then those that had trouble, the latest first. */
+  public List<CallReport> reports(int most) {
+    return Stream.of(detached, open, answered.reversed())
+        .flatMap(List::stream)
+        .flatMap(entry -> Stream.ofNullable(entry.delivery))
+        .filter(it -> it.stage() != Stage.CLOSED || it.hasFailedAttempts())
+        .filter(Delivery::hasIntent)
+        .limit(most)
+        .map(Delivery::report)
+        .toList();
+  }
+
+  /** The calls and timers that would be repeated by a program that asked under other keys. */
+  List<MadeCall> made() {
+    var made = new ArrayList<MadeCall>();
+    for (var entry : Stream.concat(open.stream(), answered.stream()).toList()) {
+      if (entry.kind != Intent.Kind.MEMO
+          && (entry.answer == null || entry.answer.getKind() != Answer.Kind.CANCELLED)) {
+        var call = MadeCall.newBuilder().setCall(entry.call).setOpen(entry.answer == null);
+        if (entry.delivery != null && entry.delivery.hasIntent()) {
+          var report = entry.delivery.report();
+          call.setName(report.getService() + "/" + report.getOperation());
+        }
+        made.add(call.setTimer(entry.kind == Intent.Kind.TIMER).build());
+      }
+    }
+    return made;
+  }
+
+  /** The deadlines of its open calls, given what must be added to shard time to get wall time. */
+  public List<Deadline> deadlines(long wallOffset) {
+    return open.stream()
+        .filter(entry -> entry.deadline != 0)
+        .map(
+            entry ->
+                Deadline.newBuilder()
+                    .setCall(entry.call)
+                    .setWallMillis(entry.deadline + wallOffset)
+                    .build())
+        .toList();
+  }
+
+  boolean hasDetached() {
+    return !detached.isEmpty();
+  }
+
+  boolean hasUndelivered() {
+    return hasDetached() && detached.stream().anyMatch(it -> it.delivery().isUndelivered());
+  }
+
+  /** Null if all its after-commit calls are delivered or discarded. */
+  @Nullable AfterCommit afterCommit() {
+    int pending = 0;
+    int failed = 0;
+    for (var entry : detached) {
+      var delivery = entry.delivery();
+      if (delivery.isUndelivered() && delivery.kind() == CallReport.Kind.AFTER_COMMIT) {
+        pending += delivery.stage() == Stage.FAILED ? 0 : 1;
+        failed += delivery.stage() == Stage.FAILED ? 1 : 0;
+      }
+    }
+    return pending + failed == 0
+        ? null
+        : AfterCommit.newBuilder().setPending(pending).setFailed(failed).build();
+  }
+
+  /**
+   * Enters the calls, timers and memos of an append. Its worker gets the calls that are not held.
+   */
+  void intend(Append append, long time) {
+    var held = Set.copyOf(append.getHeldCallsList());
+    for (var intent : append.getProgress().getIntentsList()) {
+      var delivery = enter(intent, time);
+      if (delivery != null && held.contains(intent.getCall())) {
+        delivery.waitUntil(time);
+      } else if (delivery != null) {
+        delivery.send(append.getWorker(), append.getNonce());
+      }
+    }
+  }
+
+  /** Enters a call that no branch waits for, and that is sent until its service takes it. */
+  void detach(@Nullable Intent intent, long time) {
+    var delivery =
+        intent == null ? null : enter(intent.toBuilder().setDetached(true).build(), time);
+    if (delivery != null) {
+      delivery.waitUntil(time);
+    }
+  }
+
+  /** Returns the delivery of a call that is new, or null for anything else. */
+  private @Nullable Delivery enter(Intent intent, long time) {
+    var entry = entries.get(intent.getCall());
+    if (entry != null) {
+      reopenIfCancelledTimer(entry);
+      return null;
+    }
+    long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
+    boolean timed = (timeout > 0 && !intent.getDetached()) || intent.getKind() == Intent.Kind.TIMER;
+    entry =
+        new Entry(
+            numbered.size(),
+            intent.getCall(),
+            intent.getKind(),
+            timed ? Math.max(1, time + timeout) : 0);
+    numbered.add(entry);
+    changed(entry);
+    entries.put(entry.call, entry);
+    if (entry.kind == Intent.Kind.MEMO) {
+      entry.seen = true;
+      file(entry, Answer.newBuilder().setCall(entry.call).setBody(intent.getRequest()).build());
+      return null;
+    }
+    if (entry.kind != Intent.Kind.TIMER) {
+      entry.delivery = new Delivery(queue, workflow, intent);
+    }
+    (entry.isDetached() ? detached : open).add(entry);
+    return entry.delivery;
+  }
+
+  Receipt record(Answer answer, long time) {
+    var entry = entries.get(answer.getCall());
+    if (entry == null || entry.kind == Intent.Kind.TIMER || entry.kind == Intent.Kind.MEMO) {
+      return Receipt.NO_SUCH_CALL;
+    }
+    boolean accepted = answer.getKind() == Answer.Kind.ACCEPTED;
+    if (entry.answer != null) {
+      boolean fromService = Answers.isFromService(entry.answer);
+      if (accepted && !fromService && entry.delivery != null) {
+        // The call was given up while its 202 was on the way.
+        detach(entry.delivery.takeNotice(), time);
+        changed(entry);
+      }
+      return fromService ? Receipt.REPEATED : Receipt.TOO_LATE;
+    }
+    var delivery = entry.delivery();
+    // A failure that was posted is final, and must outlast a 202 that it has overtaken.
+    if (delivery.stage() == Stage.CLOSED || (accepted && delivery.stage() == Stage.FAILED)) {
+      return Receipt.REPEATED;
+    }
+    changed(entry);
+    var verdict = answer.hasAttempt() ? delivery.failAttempt(answer, time) : answer;
+    if (accepted) {
+      delivery.accept();
+    } else if (verdict != null && entry.isDetached()) {
+      var _ = delivery.close(verdict, time);
+    } else if (verdict != null && hasRoomFor(verdict)) {
+      close(entry, verdict, time);
+    } else if (verdict != null) {
+      close(entry, Answers.of(entry.call, Answer.Kind.OVER_LIMIT), time);
+      return Receipt.TOO_LATE;
+    }
+    return Receipt.RECORDED;
+  }
+
+  /**
+   * Resends or discards its undelivered calls: one, or all. Says whether there were any. A resend
+   * leaves a pending call alone, so that a repeated request cannot cut a {@code Retry-After} short.
+   */
+  boolean resolve(ResolveCalls resolve, long time) {
+    boolean found = false;
+    for (var entry : detached) {
+      var delivery = entry.delivery();
+      var key = resolve.getIdempotencyKey();
+      if (delivery.isUndelivered() && (key.isEmpty() || key.equals(delivery.idempotencyKey()))) {
+        found = true;
+        changed(entry);
+        if (resolve.getDiscard()) {
+          delivery.discard();
+        } else if (delivery.stage() == Stage.FAILED) {
+          delivery.waitUntil(time);
+        }
+      }
+    }
+    return found;
+  }
+
+  boolean stands(Answer answer) {
+    var entry = entries.get(answer.getCall());
+    return entry != null
+        && (entry.isDetached() || (entry.answer != null && answer.equals(answerOf(entry))));
+  }
+
+  boolean stands(Seen seen) {
+    var entry = entries.get(seen.getCall());
+    return entry != null
+        && entry.answer != null
+        && Answers.checksum(answerOf(entry)) == seen.getChecksum();
+  }
+
+  void markSeen(List<Seen> answers) {
+    for (var seen : answers) {
+      var entry = Objects.requireNonNull(entries.get(seen.getCall()));
+      entry.seen = true;
+      changed(entry);
+    }
+    unseen.removeIf(entry -> entry.seen);
+  }
+
+  void cancel(ByteString call, long time) {
+    if (isOpen(call)) {
+      var entry = Objects.requireNonNull(entries.get(call));
+      close(entry, Answers.of(call, Answer.Kind.CANCELLED), time);
+    }
+  }
+
+  void cancelAll(long time) {
+    List.copyOf(open).forEach(entry -> cancel(entry.call, time));
+  }
+
+  void expire(long time) {
+    open.stream()
+        .filter(entry -> entry.deadline != 0 && entry.deadline <= time)
+        .sorted((a, b) -> Long.compare(a.deadline, b.deadline))
+        .toList()
+        .forEach(entry -> close(entry, Answers.of(entry.call, Answer.Kind.TIMED_OUT), time));
+  }
+
+  /** The calls of a lost owner pass to the heir, or are lost with it. */
+  void handOver(Reclaim reclaim, long time) {
+    for (var entry : List.copyOf(unanswered())) {
+      if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
+        handOver(entry, reclaim, time);
+      }
+    }
+  }
+
+  /** Replays a broken connection from the log of an older backup. */
+  void handBack(Reclaim reclaim, long time) {
+    var entry = entries.get(reclaim.getCall());
+    if (entry != null
+        && entry.delivery != null
+        && reclaim.getHeir().equals(entry.delivery.owner())) {
+      handOver(entry, reclaim, time);
+    }
+  }
+
+  private void handOver(Entry entry, Reclaim reclaim, long time) {
+    var lost = entry.delivery().handOver(reclaim.getHeir(), reclaim.getNonce());
+    changed(entry);
+    if (lost != null) {
+      close(entry, lost, time);
+    }
+  }
+
+  /** Gives the heir those of the named calls that still wait. Says whether there were any. */
+  boolean claim(Reclaim reclaim) {
+    boolean claimed = false;
+    for (var due : reclaim.getDueList()) {
+      var entry = entries.get(due.getCall());
+      if (entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
+        entry.delivery.send(reclaim.getHeir(), reclaim.getNonce());
+        changed(entry);
+        claimed = true;
+      }
+    }
+    return claimed;
+  }
+
+  private List<Entry> unanswered() {
+    return detached.isEmpty() ? open : Stream.concat(open.stream(), detached.stream()).toList();
+  }
+
+  /** Whether no command can change this stored call any more, once its workflow has ended. */
+  static boolean isClosed(Call call) {
+    return call.hasAnswer() && !call.hasDelivery();
+  }
+
+  /** About what it has in the store outside its workflow's record. */
+  long separateBytes() {
+    return pages.isInRecord() ? 0 : answerBytes + (long) BYTES_OF_A_CALL * numbered.size();
+  }
+
+  int answerCount() {
+    return answered.size();
+  }
+
+  /** Counts from 0, in the order in which they were recorded. */
+  Answer answerAt(int index) {
+    return answerOf(answered.get(index));
+  }
+
+  void addOpenCalls(History.Builder history) {
+    open.forEach(entry -> history.addOpenCalls(entry.call));
+  }
+
+  void write(WorkflowRecord.Builder record) {
+    pages.write(numbered.size(), number -> handToStore(numbered.get(number)), record);
+  }
+
+  void leaveQueue() {
+    for (var entry : entries.values()) {
+      if (entry.delivery != null) {
+        entry.delivery.leaveQueue();
+      }
+    }
+  }
+
+  void purge() {
+    pages.delete();
+    entries.clear();
+    List.of(numbered, open, answered, unseen, detached).forEach(List::clear);
+    answerBytes = 0;
+  }
+
+  /** Must follow every change of an entry, or the change may not be stored. */
+  private void changed(Entry entry) {
+    pages.changed(entry.number);
+  }
+
+  /** From here on the store has a large answer's body, so memory keeps it only until it is seen. */
+  private Call.Builder handToStore(Entry entry) {
+    var stored = entry.toStored();
+    if (entry.answer != null && CallPages.isLarge(entry.answer.getBody())) {
+      entry.storedBytes = entry.answer.getBody().size();
+      if (entry.seen) {
+        entry.answer = entry.answer.toBuilder().clearBody().build();
+      }
+    }
+    return stored;
+  }
+
+  private Answer answerOf(Entry entry) {
+    var answer = entry.answer();
+    return entry.storedBytes > 0 && answer.getBody().isEmpty()
+        ? answer.toBuilder().setBody(pages.answerBody(entry.number)).build()
+        : answer;
+  }
+
+  /** After a rewind a program may wait for a timer that it once cancelled. The deadline is kept. */
+  private void reopenIfCancelledTimer(Entry entry) {
+    if (entry.kind == Intent.Kind.TIMER
+        && entry.answer != null
+        && entry.answer.getKind() == Answer.Kind.CANCELLED) {
+      answered.remove(entry);
+      unseen.remove(entry);
+      entry.answer = null;
+      entry.seen = false;
+      changed(entry);
+      open.add(entry);
+      // As a load would have them, since calls that end together are answered in this order.
+      open.sort(Comparator.comparingInt(other -> other.number));
+    }
+  }
+
+  private void close(Entry entry, Answer answer, long time) {
+    open.remove(entry);
+    file(entry, answer);
+    if (entry.delivery != null) {
+      detach(entry.delivery.close(answer, time), time);
+    }
+  }
+
+  private void file(Entry entry, Answer answer) {
+    entry.answer = answer;
+    entry.storedBytes = 0;
+    entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;
+    answerBytes += answer.getBody().size();
+    changed(entry);
+    answered.add(entry);
+    if (!entry.seen) {
+      unseen.add(entry);
+    }
+  }
+}

@@ -1,0 +1,352 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.home.state.CallQueue.Section;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Call;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.DeliveryState;
+import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.QueuedCall;
+import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.Retries;
+import dev.fermata.core.tuple.Digests;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending of one call, as a state machine that keeps the home's {@link CallQueue} in step.
+ *
+ * <pre>
+ * WAITING ⇄ SENDING → ACCEPTED → CLOSED        a detached call may also become FAILED,
+ *                                              and an operator can make it WAITING again
+ * </pre>
+ *
+ * <p>Invariant: a call has one owner at a time, and goes back to WAITING only on that owner's
+ * report of that very attempt. A once call goes back only if the report says that nothing was sent.
+ */
+final class Delivery {
+  private static final int MAX_ERROR_BYTES = 200;
+  private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
+
+  private final CallQueue queue;
+  private final String workflow;
+  private final ByteString call;
+
+  /** It loses its request once that is never sent again, and the rest once nothing needs it. */
+  private Intent intent;
+
+  private final boolean detached;
+  private Stage stage = Stage.CLOSED;
+  private int generation;
+  private long due;
+  private int failedAttempts;
+  private int failedStatuses;
+  private String lastError = "";
+  private @Nullable Owner owner;
+  private long nonce;
+
+  /** A new call. {@link #send} or {@link #waitUntil} must follow. */
+  Delivery(CallQueue queue, String workflow, Intent intent) {
+    this.queue = queue;
+    this.workflow = workflow;
+    this.call = intent.getCall();
+    this.intent = intent;
+    this.detached = intent.getDetached();
+  }
+
+  /** Null for a call that has nothing more to tell than its answer. */
+  static @Nullable Delivery read(CallQueue queue, String workflow, Call stored, boolean ended) {
+    boolean sendable =
+        stored.getKind() == Intent.Kind.ONCE || stored.getKind() == Intent.Kind.KEYED;
+    if (!sendable || (stored.hasAnswer() && !stored.hasDelivery())) {
+      return null;
+    }
+    var state = stored.hasDelivery() ? stored.getDelivery() : beforeQueues(stored, ended);
+    var intent = stored.getIntent().toBuilder().setCall(stored.getCall()).setKind(stored.getKind());
+    var delivery = new Delivery(queue, workflow, intent.setDetached(state.getDetached()).build());
+    if (!stored.hasIntent()) {
+      delivery.intent = Intent.getDefaultInstance();
+    }
+    delivery.stage = state.getStage();
+    delivery.generation = state.getGeneration();
+    delivery.due = state.getDue();
+    delivery.failedAttempts = state.getFailedAttempts();
+    delivery.failedStatuses = state.getFailedStatuses();
+    delivery.lastError = state.getLastError();
+    delivery.owner = state.getStage() == Stage.SENDING ? stored.getOwner() : null;
+    delivery.nonce = stored.getNonce();
+    return delivery;
+  }
+
+  /** An open call from an older backup. Its generation of 0 says that no queue counts it. */
+  private static DeliveryState beforeQueues(Call stored, boolean ended) {
+    var stage = stored.hasIntent() ? Stage.SENDING : ended ? Stage.CLOSED : Stage.ACCEPTED;
+    return DeliveryState.newBuilder().setStage(stage).setDetached(ended).build();
+  }
+
+  void write(Call.Builder stored) {
+    if (hasIntent()) {
+      stored.setIntent(intent.toBuilder().clearCall());
+    }
+    if (owner != null) {
+      stored.setOwner(owner).setNonce(nonce);
+    }
+    if (stage != Stage.CLOSED || detached || stored.hasIntent()) {
+      stored
+          .getDeliveryBuilder()
+          .setStage(stage)
+          .setGeneration(generation)
+          .setDue(due)
+          .setFailedAttempts(failedAttempts)
+          .setFailedStatuses(failedStatuses)
+          .setLastError(lastError)
+          .setDetached(detached);
+    }
+  }
+
+  Intent intent() {
+    return intent;
+  }
+
+  boolean hasIntent() {
+    return !intent.getCall().isEmpty();
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  boolean isDetached() {
+    return detached;
+  }
+
+  /** Whether it is a detached call that the service has yet to take. */
+  boolean isUndelivered() {
+    return detached && stage != Stage.CLOSED && stage != Stage.ACCEPTED;
+  }
+
+  boolean hasFailedAttempts() {
+    return failedAttempts > 0;
+  }
+
+  /** The process that is sending it. */
+  @Nullable Owner owner() {
+    return owner;
+  }
+
+  boolean wasGivenBy(long request) {
+    return owner != null && nonce == request;
+  }
+
+  QueuedCall queued() {
+    return QueuedCall.newBuilder().setCall(call).setGeneration(generation).build();
+  }
+
+  boolean isWaitingAs(QueuedCall queued) {
+    return stage == Stage.WAITING && generation == queued.getGeneration();
+  }
+
+  /** Gives the call to a process, by the request with this nonce. */
+  void send(Owner sender, long request) {
+    leaveQueue();
+    enter(Stage.SENDING, due);
+    owner = sender;
+    nonce = request;
+  }
+
+  void waitUntil(long time) {
+    leaveQueue();
+    enter(Stage.WAITING, time);
+  }
+
+  /**
+   * Takes a sender's report of a failed attempt. Returns the answer that this makes final, or null
+   * if the call will be sent again or the report is out of date.
+   */
+  @Nullable Answer failAttempt(Answer report, long time) {
+    var attempt = report.getAttempt();
+    if (!wasGivenBy(attempt.getNonce())) {
+      return null;
+    }
+    boolean responded = report.getKind() == Answer.Kind.FAILED;
+    boolean isFinal =
+        intent.getKind() == Intent.Kind.ONCE
+            ? !attempt.getUnsent()
+            : responded && Retries.isUsedUp(intent, failedStatuses + 1);
+    if (isFinal) {
+      lastError = attempt.getError();
+      return report.toBuilder().clearAttempt().build();
+    }
+    leaveQueue();
+    failedAttempts++;
+    failedStatuses += responded ? 1 : 0;
+    lastError = responded ? describe(report) : attempt.getError();
+    long chance = nonce ^ call.hashCode();
+    long retryAfter = attempt.getRetryAfterMillis();
+    enter(
+        Stage.WAITING,
+        time + Retries.delayMillis(intent.getRetry(), failedAttempts, retryAfter, chance));
+    queue.listener.failed(report(), !responded || Retries.isTransient(report.getStatus()));
+    return null;
+  }
+
+  /** Its sender is gone. Returns the answer if that ends the call, or else gives it to the heir. */
+  @Nullable Answer handOver(Owner heir, long request) {
+    if (intent.getKind() == Intent.Kind.ONCE) {
+      // Nobody can tell whether the request arrived, so only a keyed call may be sent again.
+      lastError = "its sender was lost";
+      return Answers.of(call, Answer.Kind.LOST);
+    }
+    owner = heir;
+    nonce = request;
+    return null;
+  }
+
+  /** The service has said 202. A detached call keeps its request, since a failure may follow. */
+  void accept() {
+    if (stage == Stage.SENDING) {
+      queue.listener.succeeded(intent.getService());
+    }
+    leaveQueue();
+    enter(Stage.ACCEPTED, 0);
+    if (!detached) {
+      intent = intent.toBuilder().clearRequest().clearHttp().build();
+    }
+  }
+
+  /**
+   * Ends the call with this answer, or keeps a detached one as failed. Returns the notice that its
+   * service is now owed, if any.
+   */
+  @Nullable Intent close(Answer answer, long time) {
+    var before = stage;
+    boolean refused = answer.getKind() == Answer.Kind.FAILED;
+    boolean lost = answer.getKind() == Answer.Kind.LOST;
+    leaveQueue();
+    if ((refused || lost) && before != Stage.FAILED) {
+      failedAttempts++;
+      lastError = refused ? describe(answer) : lastError;
+    }
+    enter(refused && detached ? Stage.FAILED : Stage.CLOSED, refused && detached ? time : 0);
+    if (before == Stage.SENDING && answer.getKind() == Answer.Kind.VALUE) {
+      queue.listener.succeeded(intent.getService());
+    } else if ((refused || lost) && before != Stage.FAILED) {
+      boolean unavailable = lost || Retries.isTransient(answer.getStatus());
+      queue.listener.failed(report(), before == Stage.SENDING && unavailable);
+    }
+    boolean abandoned =
+        answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
+    var notice = abandoned && before == Stage.ACCEPTED ? takeNotice() : null;
+    if (stage == Stage.CLOSED) {
+      forgetIntent(abandoned && before == Stage.SENDING);
+    }
+    return notice;
+  }
+
+  void discard() {
+    queue.listener.discarded(report());
+    leaveQueue();
+    enter(Stage.CLOSED, 0);
+    forgetIntent(false);
+  }
+
+  /** The notice of this call's cancellation, if its operation asks for one. It is given once. */
+  @Nullable Intent takeNotice() {
+    if (intent.getOnCancel().isEmpty()) {
+      return null;
+    }
+    var notice =
+        Intent.newBuilder()
+            .setCall(ByteString.copyFrom(Digests.sha256(call).substring(16).toByteArray()))
+            .setKind(Intent.Kind.KEYED)
+            .setService(intent.getService())
+            .setOperation(intent.getOnCancel())
+            .setRequest(EMPTY_OBJECT)
+            .setDetached(true)
+            .setCancelledCall(call);
+    intent = intent.toBuilder().clearOnCancel().build();
+    return notice.build();
+  }
+
+  String idempotencyKey() {
+    return IdempotencyKeys.of(
+        intent.getCancelledCall().isEmpty() ? call : intent.getCancelledCall());
+  }
+
+  CallReport report() {
+    return CallReport.newBuilder()
+        .setWorkflow(workflow)
+        .setIdempotencyKey(idempotencyKey())
+        .setService(intent.getService())
+        .setOperation(intent.getOperation())
+        .setKind(kind())
+        .setStage(stage)
+        .setFailedAttempts(failedAttempts)
+        .setLastError(lastError)
+        .setNextTry(stage == Stage.WAITING ? due : 0)
+        .build();
+  }
+
+  CallReport.Kind kind() {
+    if (detached) {
+      return intent.getCancelledCall().isEmpty()
+          ? CallReport.Kind.AFTER_COMMIT
+          : CallReport.Kind.CANCELLATION;
+    }
+    return intent.getKind() == Intent.Kind.ONCE ? CallReport.Kind.ONCE : CallReport.Kind.KEYED;
+  }
+
+  /** A closed call keeps its names if it had trouble to show, or if a 202 may yet earn a notice. */
+  private void forgetIntent(boolean mayYetBeAccepted) {
+    if (mayYetBeAccepted && !intent.getOnCancel().isEmpty()) {
+      intent = intent.toBuilder().clearRequest().clearHttp().build();
+    } else if (failedAttempts > 0) {
+      intent = intent.toBuilder().clearRequest().clearHttp().clearOnCancel().build();
+    } else {
+      intent = Intent.getDefaultInstance();
+    }
+  }
+
+  void leaveQueue() {
+    var section = section();
+    if (section != null) {
+      queue.remove(section, intent.getService(), due, workflow, call);
+    }
+  }
+
+  private void enter(Stage next, long time) {
+    stage = next;
+    due = time;
+    generation++;
+    owner = null;
+    var section = section();
+    if (section != null) {
+      queue.add(section, intent.getService(), due, workflow, this);
+    }
+  }
+
+  private @Nullable Section section() {
+    if (generation == 0) {
+      return null;
+    }
+    return switch (stage) {
+      case WAITING ->
+          failedAttempts == 0
+              ? (detached ? Section.DETACHED_NEW : Section.HELD)
+              : (detached ? Section.DETACHED_RETRY : Section.RETRY);
+      case SENDING -> detached ? Section.DETACHED_SENDING : Section.SENDING;
+      case FAILED -> Section.DETACHED_FAILED;
+      case CLOSED, ACCEPTED, UNRECOGNIZED -> null;
+    };
+  }
+
+  /** One line, for logs and lists: the status and the beginning of the body. */
+  private static String describe(Answer failure) {
+    var body = failure.getBody();
+    var text = body.substring(0, Math.min(body.size(), MAX_ERROR_BYTES)).toStringUtf8();
+    var line = text.replaceAll("[\\p{Cc}\\s]+", " ").strip();
+    return "status " + failure.getStatus() + (line.isEmpty() ? "" : ": " + line);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.fermata.core.home.state;
+
+import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.Extracted;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.HistoryCursor;
+import dev.fermata.core.schema.Load;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a workflow's history into pages, for workers and for inspection, so that neither a message
+ * nor a task grows with it. The first page has the start and the checkpoint. Segments follow, and
+ * then answers, which so include every one that the events rest on. Merged in order, the pages are
+ * the whole history.
+ */
+public final class HistoryPages {
+  /** A page ends with the checkpoint, the segment or the answer that takes it past this. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private static final int PAGE_SEGMENTS = 200;
+
+  private HistoryPages() {}
+
+  /** Fills in the page that a worker asks for. Returns where the next begins, if there is one. */
+  public static @Nullable HistoryCursor load(
+      WorkflowState workflow, Load load, History.Builder page) {
+    if (load.hasCursor()) {
+      return fill(workflow, load.getCursor(), page);
+    }
+    long until =
+        Math.min(workflow.journal().length(), load.hasUntil() ? load.getUntil() : Long.MAX_VALUE);
+    long limit = load.hasCheckpointBefore() ? load.getCheckpointBefore() - 1 : Long.MAX_VALUE;
+    return begin(
+        workflow, workflow.journal().readCheckpoint(Math.min(until, limit), page), until, page);
+  }
+
+  public static Extracted extract(@Nullable WorkflowState workflow, Extract asked) {
+    if (workflow == null) {
+      return Extracted.getDefaultInstance();
+    }
+    var extracted =
+        Extracted.newBuilder()
+            .setStatus(workflow.status())
+            .setCommitting(workflow.attempt() != null)
+            .addAllIncidents(workflow.incidents())
+            .addAllLog(workflow.log());
+    if (asked.getForMigration() && workflow.hasEnded()) {
+      return extracted.build();
+    }
+    if (asked.getForMigration() && !asked.hasCursor()) {
+      extracted.setMigrationFacts(workflow.migrationFacts());
+    }
+    if (!workflow.isPurged()) {
+      var next = extract(workflow, asked, extracted.getHistoryBuilder());
+      if (next != null) {
+        extracted.setNext(asked.toBuilder().setCursor(next));
+      }
+    }
+    return extracted.build();
+  }
+
+  private static @Nullable HistoryCursor extract(
+      WorkflowState workflow, Extract asked, History.Builder page) {
+    if (asked.hasCursor()) {
+      return fill(workflow, asked.getCursor(), page);
+    }
+    long length = workflow.journal().length();
+    long most = asked.getMostEvents() == 0 ? length : asked.getMostEvents();
+    long from = length > most ? workflow.journal().readCheckpoint(length, page) : 0;
+    return begin(workflow, from, Math.min(length, from + most), page);
+  }
+
+  private static @Nullable HistoryCursor begin(
+      WorkflowState workflow, long from, long until, History.Builder page) {
+    page.setStart(workflow.start()).setUntil(until).setAppended(!workflow.isNew());
+    return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
+  }
+
+  private static @Nullable HistoryCursor fill(
+      WorkflowState workflow, HistoryCursor cursor, History.Builder page) {
+    long bytes = page.getCheckpoint().getState().size();
+    long until = Math.min(cursor.getUntil(), workflow.journal().length());
+    long event = cursor.getEvent();
+    while (event < until && bytes < PAGE_BYTES && page.getSegmentsCount() < PAGE_SEGMENTS) {
+      var segment = workflow.journal().segmentWith(event);
+      page.addSegments(segment);
+      event = segment.getFrom() + segment.getCount();
+      bytes += segment.getEvents().size();
+    }
+    var calls = workflow.calls();
+    int answer = cursor.getAnswer();
+    while (event >= until && answer < calls.answerCount() && bytes < PAGE_BYTES) {
+      var next = calls.answerAt(answer++);
+      page.addAnswers(next);
+      bytes += next.getSerializedSize();
+    }
+    if (event < until || answer < calls.answerCount()) {
+      return cursor.toBuilder().setEvent(event).setAnswer(answer).build();
+    }
+    calls.addOpenCalls(page);
+    return null;
+  }
+}

@@ -1,0 +1,188 @@
+package dev.fermata.core.home.state;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Checkpoint;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Landmark;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.WorkflowRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * One workflow's events and checkpoints. They lie in the store, each written once; only their
+ * outline is in memory. The newest events gather in a tail that is part of the workflow's record,
+ * so that small appends cost neither a key each nor a line of the outline.
+ */
+final class Journal {
+  private static final int MAX_CHECKPOINTS = 32;
+  private static final int MAX_TAIL_BYTES = 2 << 10;
+
+  private final Store store;
+  private final String workflow;
+
+  /** Where each segment starts. It ends where the next one does, whatever more its bytes hold. */
+  private final List<Long> segments;
+
+  private final List<Landmark> landmarks;
+  private ByteString tail;
+  private int tailEvents;
+  private long length;
+
+  Journal(Store store, String workflow, WorkflowRecord record) {
+    this.store = store;
+    this.workflow = workflow;
+    this.segments = new ArrayList<>(record.getSegmentsList());
+    this.landmarks = new ArrayList<>(record.getLandmarksList());
+    this.tail = record.getTail();
+    this.tailEvents = record.getTailEvents();
+    this.length = record.getStatus().getEvents();
+  }
+
+  long length() {
+    return length;
+  }
+
+  boolean hasSegments() {
+    return !segments.isEmpty();
+  }
+
+  void append(Progress progress) {
+    var segment = progress.getSegment();
+    invariant(segment.getFrom() <= length, "%s: a gap in the journal at %d", workflow, length);
+    cut(segment.getFrom());
+    if (segment.getCount() > 0) {
+      tail = tail.concat(segment.getEvents());
+      tailEvents += segment.getCount();
+      length += segment.getCount();
+    }
+    if (tail.size() > MAX_TAIL_BYTES) {
+      storeTail();
+    }
+    if (progress.getObserved() && !landmarks.isEmpty()) {
+      landmarks.add(landmarks.removeLast().toBuilder().setObserved(true).build());
+    }
+    if (progress.hasCheckpoint()) {
+      keep(progress.getCheckpoint());
+    }
+  }
+
+  /** Adds the newest checkpoint that is not after the limit, and says where it is; 0 if none is. */
+  long readCheckpoint(long limit, History.Builder history) {
+    for (var landmark : landmarks.reversed()) {
+      if (landmark.getAt() <= limit) {
+        var state = store.get(Table.CHECKPOINTS.key(workflow, landmark.getAt()));
+        history.setCheckpoint(
+            Checkpoint.newBuilder()
+                .setAt(landmark.getAt())
+                .setState(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(state))));
+        return landmark.getAt();
+      }
+    }
+    return 0;
+  }
+
+  Segment segmentWith(long event) {
+    long tailFrom = length - tailEvents;
+    if (event >= tailFrom) {
+      return Segment.newBuilder().setFrom(tailFrom).setCount(tailEvents).setEvents(tail).build();
+    }
+    int found = Collections.binarySearch(segments, event);
+    int index = found >= 0 ? found : -found - 2;
+    long start = segments.get(index);
+    long end = index + 1 < segments.size() ? segments.get(index + 1) : tailFrom;
+    var events = store.get(Table.SEGMENTS.key(workflow, start));
+    return Segment.newBuilder()
+        .setFrom(start)
+        .setCount((int) (end - start))
+        .setEvents(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(events)))
+        .build();
+  }
+
+  /** Deletes everything, and remembers only how long it was. */
+  void purge() {
+    long was = length;
+    dropCheckpoints();
+    cut(0);
+    length = was;
+  }
+
+  void dropCheckpoints() {
+    while (!landmarks.isEmpty()) {
+      drop(landmarks.size() - 1);
+    }
+  }
+
+  void outline(WorkflowRecord.Builder record) {
+    record.addAllSegments(segments).addAllLandmarks(landmarks);
+    record.setTail(tail).setTailEvents(tailEvents);
+  }
+
+  private void storeTail() {
+    segments.add(length - tailEvents);
+    store.put(Table.SEGMENTS.key(workflow, segments.getLast()), tail.toByteArray());
+    dropTail();
+  }
+
+  private void dropTail() {
+    tail = ByteString.EMPTY;
+    tailEvents = 0;
+  }
+
+  private void cut(long at) {
+    if (at <= length - tailEvents) {
+      dropTail();
+    } else if (at < length) {
+      // The cut events stay in its bytes, so no more can follow them there.
+      storeTail();
+    }
+    while (!segments.isEmpty() && segments.getLast() >= at) {
+      store.delete(Table.SEGMENTS.key(workflow, segments.removeLast()));
+    }
+    while (!landmarks.isEmpty() && landmarks.getLast().getAt() > at) {
+      drop(landmarks.size() - 1);
+    }
+    length = at;
+  }
+
+  /** Only an observation can be rewound to, so only one makes an older checkpoint worth keeping. */
+  private void keep(Checkpoint checkpoint) {
+    if (!landmarks.isEmpty()) {
+      var last = landmarks.getLast();
+      if (!last.getObserved() || last.getAt() == checkpoint.getAt()) {
+        drop(landmarks.size() - 1);
+      }
+    }
+    store.put(
+        Table.CHECKPOINTS.key(workflow, checkpoint.getAt()), checkpoint.getState().toByteArray());
+    landmarks.add(Landmark.newBuilder().setAt(checkpoint.getAt()).build());
+    if (landmarks.size() > MAX_CHECKPOINTS) {
+      drop(mostCrowded());
+    }
+  }
+
+  private int mostCrowded() {
+    int crowded = 1;
+    for (int i = 2; i < landmarks.size() - 1; i++) {
+      if (gapWithout(i) < gapWithout(crowded)) {
+        crowded = i;
+      }
+    }
+    return crowded;
+  }
+
+  private long gapWithout(int index) {
+    return landmarks.get(index + 1).getAt() - landmarks.get(index - 1).getAt();
+  }
+
+  private void drop(int index) {
+    store.delete(Table.CHECKPOINTS.key(workflow, landmarks.remove(index).getAt()));
+  }
+}

@@ -1,0 +1,197 @@
+package dev.fermata.core.home.state;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Finished;
+import dev.fermata.core.schema.Purge;
+import dev.fermata.core.schema.Retained;
+import java.util.function.Consumer;
+
+/**
+ * Purges finished workflows, by age and by the bytes that they take. They are listed in numbered
+ * batches, in the order in which they finished. One cursor over the batches drops journals, and a
+ * second one, behind it, drops outcomes. A batch's histories are in the {@link HistorySegments}
+ * segment of the same number, except those of workflows that are too large or may still change.
+ */
+public final class Retention {
+  /** A batch ends at either limit, or with its second of shard time. */
+  private static final int BATCH_BYTES = 32 << 10;
+
+  private static final int BATCH_WORKFLOWS = 64;
+
+  /** For each cursor, in one command. */
+  private static final int MAX_BATCHES_AT_ONCE = 32;
+
+  private final Store store;
+  private final WorkflowTable workflows;
+  private final Retained.Builder retained;
+
+  /** The batch with the number {@code retained.open}. It may be empty. */
+  private Finished.Builder open;
+
+  private boolean unwritten;
+
+  public Retention(Store store, WorkflowTable workflows) {
+    this.store = store;
+    this.workflows = workflows;
+    var stored = store.get(Table.BATCHES.first());
+    retained =
+        stored == null
+            ? Retained.newBuilder()
+            : Stored.parse(Retained.parser(), stored).toBuilder();
+    open =
+        retained.getOpenIsStored() ? read(retained.getOpen()).toBuilder() : Finished.newBuilder();
+  }
+
+  public void finished(WorkflowState workflow, long time) {
+    workflow.noteFinished(time);
+    makeRoom(time / 1000);
+    long outcomeBytes = workflow.outcomeBytes();
+    long journalBytes = workflows.archive(workflow, retained.getOpen());
+    if (workflow.isArchived()) {
+      open.addArchived(workflow.id()).addLocators(StartIndex.locatorOf(workflow.status()));
+    } else {
+      open.addWorkflows(workflow.id());
+    }
+    open.setJournalBytes(open.getJournalBytes() + journalBytes);
+    open.setOutcomeBytes(open.getOutcomeBytes() + outcomeBytes);
+    count(journalBytes, outcomeBytes);
+  }
+
+  /** About what the kept journals take, before compression. */
+  public long journalBytes() {
+    return retained.getJournalBytes();
+  }
+
+  public long outcomeBytes() {
+    return retained.getOutcomeBytes();
+  }
+
+  public boolean isDue(Purge purge) {
+    return journalsAreDue(purge) || outcomesAreDue(purge);
+  }
+
+  public void purge(Purge purge) {
+    for (int i = 0; i < MAX_BATCHES_AT_ONCE && journalsAreDue(purge); i++) {
+      purgeJournals(retained.getJournals());
+    }
+    for (int i = 0; i < MAX_BATCHES_AT_ONCE && outcomesAreDue(purge); i++) {
+      purgeOutcomes(retained.getOutcomes());
+    }
+  }
+
+  public void save() {
+    if (unwritten) {
+      retained.setOpenIsStored(size(open) > 0);
+      if (retained.getOpenIsStored()) {
+        store.put(Table.BATCHES.key(retained.getOpen()), open.build().toByteArray());
+      }
+      store.put(Table.BATCHES.first(), retained.build().toByteArray());
+      unwritten = false;
+    }
+  }
+
+  /** Converts the lists of a backup from before there were batches. Their bytes are not counted. */
+  public void restored(byte[] key, byte[] value) {
+    if (Table.FINISHED.has(key)) {
+      for (var id : Stored.parse(Finished.parser(), value).getWorkflowsList()) {
+        makeRoom(Table.numberOf(key));
+        open.addWorkflows(id);
+        unwritten = true;
+      }
+    }
+    if (Table.FINISHED.has(key) || Table.PURGED.has(key)) {
+      store.delete(key);
+    }
+  }
+
+  private void makeRoom(long second) {
+    boolean full = size(open) >= BATCH_WORKFLOWS || open.getJournalBytes() >= BATCH_BYTES;
+    if (full || (size(open) > 0 && open.getSecond() != second)) {
+      close();
+    }
+    open.setSecond(second);
+  }
+
+  private void close() {
+    store.put(Table.BATCHES.key(retained.getOpen()), open.build().toByteArray());
+    retained.setOpen(retained.getOpen() + 1);
+    open = Finished.newBuilder();
+    unwritten = true;
+  }
+
+  private boolean journalsAreDue(Purge purge) {
+    long next = retained.getJournals();
+    if (next == retained.getOpen()) {
+      return size(open) > 0 && open.getSecond() < purge.getJournalsBefore() / 1000;
+    }
+    return isOver(journalBytes(), purge.getMaxJournalBytes())
+        || (next == retained.getOutcomes() && isOver(outcomeBytes(), purge.getMaxOutcomeBytes()))
+        || read(next).getSecond() < purge.getJournalsBefore() / 1000;
+  }
+
+  private boolean outcomesAreDue(Purge purge) {
+    boolean over = isOver(outcomeBytes(), purge.getMaxOutcomeBytes());
+    long before =
+        Math.max(
+            purge.getOutcomesBefore(), over ? purge.getExcessOutcomesBefore() : Long.MIN_VALUE);
+    return retained.getOutcomes() < retained.getJournals()
+        && read(retained.getOutcomes()).getSecond() < before / 1000;
+  }
+
+  private void purgeJournals(long number) {
+    if (number == retained.getOpen()) {
+      close();
+    }
+    var batch = read(number);
+    workflows.purgeArchived(number, batch.getArchivedList());
+    forEachUnarchived(batch, workflows::purge);
+    retained.setJournals(number + 1);
+    count(-batch.getJournalBytes(), 0);
+  }
+
+  private void purgeOutcomes(long number) {
+    var batch = read(number);
+    for (int i = 0; i < batch.getArchivedCount(); i++) {
+      workflows.deleteArchived(batch.getArchived(i), batch.getLocators(i));
+    }
+    forEachUnarchived(batch, workflows::delete);
+    store.delete(Table.BATCHES.key(number));
+    retained.setOutcomes(number + 1);
+    count(0, -batch.getOutcomeBytes());
+  }
+
+  /**
+   * A workflow stops being finished if a call that its service had accepted fails after all. It is
+   * listed again when that is resolved, and only its last listing counts.
+   */
+  private void forEachUnarchived(Finished batch, Consumer<WorkflowState> action) {
+    for (var id : batch.getWorkflowsList()) {
+      var workflow = workflows.find(id);
+      if (workflow != null
+          && workflow.isFinished()
+          && !workflow.isArchived()
+          && workflow.deliveredAt() / 1000 <= batch.getSecond()) {
+        action.accept(workflow);
+      }
+    }
+  }
+
+  private void count(long journalBytes, long outcomeBytes) {
+    retained.setJournalBytes(journalBytes() + journalBytes);
+    retained.setOutcomeBytes(outcomeBytes() + outcomeBytes);
+    unwritten = true;
+  }
+
+  private Finished read(long number) {
+    return Stored.parse(Finished.parser(), store.get(Table.BATCHES.key(number)));
+  }
+
+  private static int size(Finished.Builder batch) {
+    return batch.getWorkflowsCount() + batch.getArchivedCount();
+  }
+
+  private static boolean isOver(long bytes, long limit) {
+    return limit > 0 && bytes > limit;
+  }
+}

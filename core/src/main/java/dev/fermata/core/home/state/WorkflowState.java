@@ -1,0 +1,541 @@
+package dev.fermata.core.home.state;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Agenda;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Conflict;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Incident;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.LogLine;
+import dev.fermata.core.schema.Migrate;
+import dev.fermata.core.schema.MigrationFacts;
+import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One workflow at its home. It runs, perhaps paused or with an attempt open; then it has ended; and
+ * once its sequel has happened it is finished, and only waits to be purged.
+ */
+public final class WorkflowState {
+  private static final int MAX_INCIDENTS = 32;
+
+  /** What the record keeps of a program's log, for the console. The node's log has all of it. */
+  private static final int MAX_LOG_LINES = 20;
+
+  private static final int MAX_LOG_CHARS = 200;
+
+  /** Half a SHA-256 tells inputs apart as well, and older records have all of it. */
+  private static final int DIGEST_BYTES = 16;
+
+  /** For its key, its digest, and its line in a batch of finished workflows. */
+  private static final int OUTCOME_OVERHEAD_BYTES = 64;
+
+  private final String id;
+
+  /** Everything but the calls, the journal's outline and the status, which are kept apart. */
+  private final WorkflowRecord.Builder record;
+
+  private final Status.Builder status;
+  private final Journal journal;
+  private final LargeFields largeFields;
+  private final CallTable calls;
+
+  /** What the store holds as its agenda. */
+  @Nullable Agenda storedAgenda;
+
+  /** Its history is in a segment, or was. It never changes again. */
+  boolean archived;
+
+  /** What the store holds as its entry in the {@link StartIndex}. */
+  StartIndex.@Nullable Entry storedIndexEntry;
+
+  /** The number of the save after which it was last used. */
+  long usedAt;
+
+  /** The number of the save after which it was last written. */
+  long writtenAt = -1;
+
+  WorkflowState(Store store, CallQueue queue, WorkflowRecord head) {
+    id = head.getStatus().getWorkflow();
+    largeFields = new LargeFields(store, id);
+    var stored = largeFields.read(head);
+    record =
+        stored.toBuilder().clearCalls().clearSegments().clearLandmarks().clearTail().clearAgenda();
+    status = stored.getStatus().toBuilder();
+    journal = new Journal(store, id, stored);
+    calls = new CallTable(new CallPages(store, id), queue, stored);
+    storedAgenda = stored.hasAgenda() ? stored.getAgenda() : null;
+  }
+
+  static WorkflowState started(Store store, CallQueue queue, Start start, long time) {
+    var status =
+        Status.newBuilder()
+            .setWorkflow(start.getWorkflow())
+            .setType(start.getType())
+            .setStartedWallMillis(start.getWallMillis());
+    // Revisions begin at the time, so an append meant for a purged namesake can match none.
+    var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
+    return new WorkflowState(store, queue, record.setRevision((time << 16) + 1).build());
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public Start start() {
+    return record.getStart();
+  }
+
+  public Status status() {
+    var afterCommit = calls.afterCommit();
+    if (afterCommit == null) {
+      status.clearAfterCommit();
+    } else {
+      status.setAfterCommit(afterCommit);
+    }
+    return status.setEvents(journal.length()).build();
+  }
+
+  public long revision() {
+    return record.getRevision();
+  }
+
+  public CallTable calls() {
+    return calls;
+  }
+
+  public boolean hasEnded() {
+    return status.hasEnding();
+  }
+
+  public boolean hasCommitted() {
+    return status.getEnding().getCommitted();
+  }
+
+  /** Nothing has been appended yet, so its start is all that a worker needs. */
+  public boolean isNew() {
+    return record.getLastNonce() == 0;
+  }
+
+  public boolean isPaused() {
+    return status.hasPaused();
+  }
+
+  /** A worker could append to it. */
+  public boolean isOpen() {
+    return !hasEnded() && !record.hasAttempt() && !isPaused();
+  }
+
+  public boolean isRunnable() {
+    return isOpen() && (!record.getParked() || calls.hasUnseen());
+  }
+
+  /** Its leader has more to do for it than to wait for a deadline, an answer or a tuple. */
+  public boolean isActive() {
+    return hasEnded() || isRunnable() || !calls.owners().isEmpty();
+  }
+
+  /** Nothing is left to do for it, so it may be purged. */
+  public boolean isFinished() {
+    return isDormant() && !calls.hasUndelivered();
+  }
+
+  /** It has ended, and needs no leader's attention. Any calls that it has wait in the queue. */
+  public boolean isDormant() {
+    return hasEnded() && children().isEmpty() && calls.owners().isEmpty();
+  }
+
+  /** When it last became finished, if it has detached calls and so can do that more than once. */
+  long deliveredAt() {
+    return record.getDeliveredAt();
+  }
+
+  void noteFinished(long time) {
+    if (calls.hasDetached()) {
+      record.setDeliveredAt(time);
+    }
+  }
+
+  public @Nullable Blocked blocked() {
+    return isOpen() && record.hasBlocked() ? record.getBlocked() : null;
+  }
+
+  public @Nullable AttemptId attempt() {
+    return record.hasAttempt() ? record.getAttempt() : null;
+  }
+
+  public @Nullable Conflict conflict() {
+    return record.hasConflict() ? record.getConflict() : null;
+  }
+
+  /** The flow in which its answers and wakes are queued. */
+  public int flow() {
+    return record.getFlow();
+  }
+
+  public Contender contender() {
+    return record.getContender();
+  }
+
+  public List<Start> children() {
+    return record.getChildrenList();
+  }
+
+  /** Whether a start with this workflow's id asks for the same thing. */
+  public boolean isSameAs(Start other) {
+    return other.getType().equals(status.getType())
+        && (isPurged()
+            ? Digests.sha256(Json.withoutScale(other.getInput())).startsWith(record.getDigest())
+            : Json.withoutScale(other.getInput()).equals(Json.withoutScale(start().getInput())));
+  }
+
+  public boolean isPurged() {
+    return !record.getDigest().isEmpty();
+  }
+
+  public boolean isRepeat(Append append) {
+    return append.getNonce() == record.getLastNonce();
+  }
+
+  /** The compare of compare-and-set: it fences replaced workers, and answers that did not stand. */
+  public boolean accepts(Append append) {
+    if (!isOpen() || append.getRevision() != revision()) {
+      return false;
+    }
+    if (append.getProgress().getSegment().getFrom() > journal.length()) {
+      return false;
+    }
+    for (var seen : append.getSeenList()) {
+      if (!calls.stands(seen)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Makes a refusal final. A repeat might otherwise be accepted once its answers have arrived, and
+   * give calls to a worker that is no longer listening.
+   */
+  public void refuse(Append append) {
+    if (isOpen() && append.getRevision() == revision()) {
+      record.setRevision(revision() + 1);
+    }
+  }
+
+  public void append(Append append, long time) {
+    var progress = append.getProgress();
+    if (append.getResumes() > 0 || append.getRewinds() > 0) {
+      noteIncident(append);
+    }
+    if (progress.hasSegment()) {
+      if (!append.hasEnding() || append.hasAttempt()) {
+        RewoundJournals.beforeCut(progress.getSegment().getFrom(), journal, record);
+      }
+      journal.append(progress);
+      record.setJournalBytes(record.getJournalBytes() + progress.getSegment().getEvents().size());
+    }
+    if (progress.getIntentsCount() > 0) {
+      record.setLastCallAt(journal.length());
+    }
+    progress.getLogList().forEach(this::noteLogLine);
+    calls.markSeen(append.getSeenList());
+    calls.intend(append, time);
+    progress.getCancelsList().forEach(call -> calls.cancel(call, time));
+    record.setRevision(revision() + 1).setLastNonce(append.getNonce());
+    record.setParked(append.getParked()).clearBlocked().clearConflict();
+    if (append.getParked() && !calls.hasUnseen()) {
+      record.clearAnsweredWallMillis();
+    }
+    record.setFlow(append.getFlow());
+    if (append.hasBlocked()) {
+      record.setBlocked(append.getBlocked());
+    }
+    count(append);
+    if (append.hasAttempt()) {
+      record.setAttempt(append.getAttempt()).setProposed(append.getEnding());
+      record.setContender(append.getContender());
+    } else if (append.hasEnding()) {
+      end(append.getEnding(), time);
+    } else if (append.hasPaused()) {
+      setAside(append.getPaused());
+    }
+  }
+
+  /** The new revision fences the worker that has it, whose progress is lost. */
+  public void pause(PauseWorkflow pause) {
+    boolean outdated =
+        (pause.hasRevision() && pause.getRevision() != revision())
+            || (!pause.getUnlessProgram().isEmpty()
+                && pause.getUnlessProgram().equals(start().getProgram()));
+    // A transaction never waits, and its client would not learn why this one did.
+    if (isOpen() && !outdated && !start().getProgram().isEmpty()) {
+      record.setRevision(revision() + 1);
+      setAside(pause.getPaused());
+    }
+  }
+
+  public void resume() {
+    if (isPaused()) {
+      status.clearPaused();
+      record.setRevision(revision() + 1).clearAnsweredWallMillis();
+    }
+  }
+
+  /** Says whether it counted. The new revision fences a worker that still has the old program. */
+  public boolean migrate(Migrate migrate) {
+    var verdict = migrate.getVerdict();
+    if (hasEnded()
+        || record.hasAttempt()
+        || migrate.getRevision() != revision()
+        || verdict.getUntil() > journal.length()) {
+      return false;
+    }
+    noteIncident(
+        Incident.newBuilder()
+            .setAt(verdict.getUntil())
+            .setUndone(journal.length() - verdict.getUntil())
+            .setMigratedTo(migrate.getProgram()));
+    RewoundJournals.beforeCut(verdict.getUntil(), journal, record);
+    journal.dropCheckpoints();
+    var progress =
+        Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(verdict.getUntil()));
+    journal.append(
+        (verdict.hasCheckpoint() ? progress.setCheckpoint(verdict.getCheckpoint()) : progress)
+            .build());
+    record.setStart(start().toBuilder().setProgram(migrate.getProgram()));
+    record.setParked(record.getParked() && !record.hasBlocked() && verdict.getIdle());
+    record.setRevision(revision() + 1).clearBlocked().clearConflict();
+    if (isPaused()) {
+      status.clearPaused();
+      record.clearAnsweredWallMillis();
+    }
+    status.clearWarning();
+    return true;
+  }
+
+  StartIndex.Entry indexEntry() {
+    return StartIndex.Entry.of(status, start().getProgram());
+  }
+
+  MigrationFacts migrationFacts() {
+    return MigrationFacts.newBuilder()
+        .setRevision(revision())
+        .addAllCalls(calls.made())
+        .addAllRewound(record.getRewoundList())
+        .build();
+  }
+
+  private void setAside(Paused paused) {
+    status.setPaused(paused);
+    record.setParked(false).clearBlocked().clearConflict();
+  }
+
+  public void commit(Position position, long time) {
+    end(record.getProposed().toBuilder().setPosition(position).build(), time);
+  }
+
+  public void meet(Conflict conflict) {
+    record.clearAttempt().clearProposed().setConflict(conflict).setRevision(revision() + 1);
+  }
+
+  public void end(Ending ending, long time) {
+    invariant(!hasEnded(), "%s ends twice", id);
+    status.setEnding(ending.hasSequel() ? ending.toBuilder().clearSequel().build() : ending);
+    record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
+    status.clearPaused();
+    record.clearLastCallAt().clearRewound();
+    journal.dropCheckpoints();
+    calls.cancelAll(time);
+    if (ending.getCommitted()) {
+      for (var child : ending.getSequel().getWorkflowsList()) {
+        record.addChildren(child.toBuilder().setPromisedAt(ending.getPosition()));
+      }
+      ending.getSequel().getCallsList().forEach(intent -> calls.detach(intent, time));
+    }
+  }
+
+  public Receipt record(Answer answer, long time) {
+    var receipt = isPurged() ? Receipt.TOO_LATE : calls.record(answer, time);
+    // The sender of the answer that stood may ask again for ever; any other is late after the end.
+    boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.stands(answer);
+    return late ? Receipt.TOO_LATE : receipt;
+  }
+
+  /** Notes when a recorded answer reached the cluster, so that any leader can time the ack. */
+  public void answeredAt(long wallMillis) {
+    if (!hasEnded()) {
+      record.setAnsweredWallMillis(Math.max(answeredWallMillis(), wallMillis));
+    }
+  }
+
+  /** When its last answer reached the cluster, or 0 if it has parked since. */
+  public long answeredWallMillis() {
+    return record.getAnsweredWallMillis();
+  }
+
+  public void expire(long time) {
+    calls.expire(time);
+  }
+
+  public int handovers() {
+    return record.getHandovers();
+  }
+
+  /** Returns the calls that the heir is to send. */
+  public List<Intent> reclaim(Reclaim reclaim, long time) {
+    if (reclaim.getDueCount() > 0) {
+      if (calls.claim(reclaim)) {
+        // The heir is alive, so whoever gave it up before this must not take the calls from it.
+        record.setHandovers(handovers() + 1);
+      }
+    } else if (!reclaim.getCall().isEmpty()) {
+      calls.handBack(reclaim, time);
+    } else if (reclaim.getHandovers() == handovers()) {
+      record.setHandovers(handovers() + 1);
+      calls.handOver(reclaim, time);
+    }
+    return calls.givenBy(reclaim.getNonce());
+  }
+
+  /** Says whether it has such an undelivered call. */
+  public boolean resolve(ResolveCalls resolve, long time) {
+    return calls.resolve(resolve, time);
+  }
+
+  public void childrenStarted() {
+    record.clearChildren();
+  }
+
+  Journal journal() {
+    return journal;
+  }
+
+  List<LogLine> log() {
+    return record.getLogList();
+  }
+
+  private void noteLogLine(LogLine line) {
+    if (record.getLogCount() == MAX_LOG_LINES) {
+      record.removeLog(0);
+    }
+    var text = line.getText();
+    boolean fits = text.codePointCount(0, text.length()) <= MAX_LOG_CHARS;
+    record.addLog(
+        fits
+            ? line
+            : line.toBuilder()
+                .setText(text.substring(0, text.offsetByCodePoints(0, MAX_LOG_CHARS)) + "...")
+                .build());
+  }
+
+  List<Incident> incidents() {
+    return record.getIncidentsList();
+  }
+
+  boolean isArchived() {
+    return archived;
+  }
+
+  ByteString inputDigest() {
+    return Digests.sha256(Json.withoutScale(start().getInput())).substring(0, DIGEST_BYTES);
+  }
+
+  /** About what is kept of it once its journal is purged. */
+  long outcomeBytes() {
+    return OUTCOME_OVERHEAD_BYTES + (long) status().getSerializedSize();
+  }
+
+  /** About what it has in the store besides the record that was last written. */
+  long separateBytes() {
+    long segmentBytes = journal.hasSegments() ? Math.max(1, record.getJournalBytes()) : 0;
+    return segmentBytes + calls.separateBytes() + largeFields.storedBytes();
+  }
+
+  /** Keeps only what a repeated start or a question about its outcome needs. */
+  void purge() {
+    journal.purge();
+    calls.purge();
+    record.setDigest(inputDigest()).clearStart().clearIncidents().clearLog();
+  }
+
+  /** Null while it is dormant. */
+  @Nullable Agenda agenda() {
+    if (isDormant()) {
+      return null;
+    }
+    return Agenda.newBuilder().setDeadline(calls.deadline()).setActive(isActive()).build();
+  }
+
+  /** Writes what has changed under keys of its own, and returns the record that refers to it. */
+  WorkflowRecord write() {
+    var stored = record.clone().setStatus(status());
+    journal.outline(stored);
+    calls.write(stored);
+    if (storedAgenda != null) {
+      stored.setAgenda(storedAgenda);
+    }
+    largeFields.write(stored);
+    return stored.build();
+  }
+
+  /** Deletes what a purged workflow still has under keys of its own. */
+  void delete() {
+    largeFields.delete();
+  }
+
+  private void count(Append append) {
+    status.setWorker(append.getWorker().getNode());
+    status.setRewinds(status.getRewinds() + append.getRewinds());
+    status.setResumes(status.getResumes() + append.getResumes());
+    status.setMostReplayed(Math.max(status.getMostReplayed(), append.getMostReplayed()));
+    if (append.getProgress().hasMalformed()) {
+      var more = append.getProgress().getMalformed();
+      status.setMalformed(
+          more.toBuilder().setCount(status.getMalformed().getCount() + more.getCount()));
+    }
+    if (!append.getProgress().getWarning().isEmpty()) {
+      status.setWarning(append.getProgress().getWarning());
+    }
+  }
+
+  private void noteIncident(Append append) {
+    var progress = append.getProgress();
+    long at = progress.hasSegment() ? progress.getSegment().getFrom() : journal.length();
+    noteIncident(
+        Incident.newBuilder()
+            .setAt(at)
+            .setResumes(append.getResumes())
+            .setRewinds(append.getRewinds())
+            .setUndone(journal.length() - at)
+            .setWorker(append.getWorker().getNode()));
+  }
+
+  private void noteIncident(Incident.Builder incident) {
+    if (record.getIncidentsCount() == MAX_INCIDENTS) {
+      record.removeIncidents(0);
+    }
+    record.addIncidents(incident);
+  }
+}

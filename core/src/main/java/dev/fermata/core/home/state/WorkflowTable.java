@@ -1,0 +1,328 @@
+package dev.fermata.core.home.state;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.Browsed;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.WorkflowRecord;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workflows of one home. Those used in the last few seconds are in memory, and reach the store
+ * only when they come to rest or the replica saves, so the dozen commands of a purchase cost about
+ * two writes. A {@link WorkflowState} may be evicted between commands: hold on to its id instead.
+ */
+public final class WorkflowTable {
+  private static final int SAVES_IN_MEMORY = 10;
+  private static final int MAX_UNCHANGED_IN_MEMORY = 5_000;
+
+  /** Longer than the gaps within a burst of commands, such as a start and its first answers. */
+  private static final long REST_MILLIS = 50;
+
+  /** No record that this version writes is as large. */
+  private static final int MAX_RECORD_BYTES = 1 << 20;
+
+  private final Store store;
+  private final Predicate<String> isOwn;
+  private final SuspendedIndex suspendedIndex;
+  private final HistorySegments histories;
+  private final StartIndex startIndex;
+  private final CallQueue callQueue;
+  private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<WorkflowState> changed = new LinkedHashSet<>();
+
+  /** The changed ones that may be written before the next save, and when each last changed. */
+  private final SequencedMap<WorkflowState, Long> stirring = new LinkedHashMap<>();
+
+  private long saves;
+
+  public WorkflowTable(Store store) {
+    this(store, _ -> true);
+  }
+
+  /** After a split, the store also has workflows of the other half, which {@code isOwn} hides. */
+  public WorkflowTable(Store store, Predicate<String> isOwn) {
+    this.isOwn = isOwn;
+    this.store = store;
+    this.histories = new HistorySegments(store);
+    this.suspendedIndex = new SuspendedIndex(store);
+    this.startIndex = new StartIndex(store);
+    this.callQueue = new CallQueue(store, isOwn);
+  }
+
+  public CallQueue callQueue() {
+    return callQueue;
+  }
+
+  public static byte[] firstRecord() {
+    return Table.RECORDS.first();
+  }
+
+  public static byte[] endOfRecords() {
+    return Table.RECORDS.end();
+  }
+
+  public static String idOfRecord(byte[] key) {
+    return Table.workflowOf(key);
+  }
+
+  public boolean isOwn(String id) {
+    return isOwn.test(id);
+  }
+
+  public @Nullable WorkflowState find(String id) {
+    return isOwn(id) ? findStored(id) : null;
+  }
+
+  /** Deletes all traces of a workflow that a split has given to another home. */
+  public void discard(String id) {
+    var workflow = findStored(id);
+    if (workflow == null) {
+      return;
+    }
+    if (workflow.isArchived()) {
+      deleteArchived(id, StartIndex.locatorOf(workflow.status()));
+      return;
+    }
+    if (!workflow.hasEnded()) {
+      suspendedIndex.countRunning(-1);
+    }
+    if (workflow.blocked() != null) {
+      suspendedIndex.setWait(id, 0, null);
+    }
+    suspendedIndex.moveDue(id, workflow.storedAgenda, null);
+    store.delete(Table.AGENDAS.key(id));
+    workflow.calls().leaveQueue();
+    workflow.purge();
+    delete(workflow);
+  }
+
+  private @Nullable WorkflowState findStored(String id) {
+    var workflow = inMemory.get(id);
+    if (workflow == null) {
+      var stored = store.get(Table.RECORDS.key(id));
+      if (stored == null) {
+        return null;
+      }
+      workflow = load(Stored.parse(WorkflowRecord.parser(), stored));
+      workflow.storedIndexEntry = workflow.indexEntry();
+      evictOneIfFull();
+      inMemory.put(id, workflow);
+    }
+    workflow.usedAt = saves;
+    return workflow;
+  }
+
+  private WorkflowState load(WorkflowRecord record) {
+    var history = record.hasHistory() ? histories.read(record.getHistory()) : null;
+    var whole =
+        history == null
+            ? record
+            : Stored.parse(WorkflowRecord.parser(), history).toBuilder()
+                .setStatus(record.getStatus())
+                .build();
+    var workflow = new WorkflowState(store, callQueue, whole);
+    workflow.archived = record.hasHistory();
+    return workflow;
+  }
+
+  public WorkflowState create(Start start, long time) {
+    var workflow = WorkflowState.started(store, callQueue, start, time);
+    workflow.usedAt = saves;
+    inMemory.put(workflow.id(), workflow);
+    changed(workflow, time);
+    return workflow;
+  }
+
+  public void changed(WorkflowState workflow, long time) {
+    if (workflow.archived) {
+      return;
+    }
+    changed.add(workflow);
+    if (workflow.writtenAt != saves) {
+      stirring.putLast(workflow, time);
+    }
+  }
+
+  /** Only for a workflow that has just become dormant, and so is still in the processor's cache. */
+  public void finished(WorkflowState workflow) {
+    if (changed.remove(workflow)) {
+      stirring.remove(workflow);
+      write(workflow);
+    }
+  }
+
+  /**
+   * Writes a workflow that has just finished. If it is one value and can no longer change, its
+   * history goes to that segment, and its record keeps only the outcome. Returns about how many
+   * bytes purging its journal will free.
+   */
+  long archive(WorkflowState workflow, long segment) {
+    forget(workflow);
+    var record = prepare(workflow);
+    long separateBytes = workflow.separateBytes();
+    var history = record.toBuilder().clearStatus().build();
+    if (separateBytes == 0 && record.getCallsList().stream().allMatch(CallTable::isClosed)) {
+      workflow.archived = true;
+      record =
+          WorkflowRecord.newBuilder()
+              .setStatus(record.getStatus())
+              .setDigest(workflow.inputDigest())
+              .setHistory(histories.append(segment, history.toByteString()))
+              .build();
+    }
+    store.put(Table.RECORDS.key(workflow.id()), record.toByteArray());
+    return history.getSerializedSize() + separateBytes;
+  }
+
+  /**
+   * Does most of a save's work ahead of it and in small steps, since a save stops its lane. Each
+   * workflow gets that once between two saves, however often it rests.
+   */
+  public void writeResting(long time) {
+    while (!stirring.isEmpty() && time - stirring.firstEntry().getValue() >= REST_MILLIS) {
+      var workflow = stirring.pollFirstEntry().getKey();
+      changed.remove(workflow);
+      write(workflow);
+    }
+  }
+
+  public StartIndex startIndex() {
+    return startIndex;
+  }
+
+  public SuspendedIndex suspendedIndex() {
+    return suspendedIndex;
+  }
+
+  /** Those whose entries in the stored indexes may be out of date. */
+  public List<WorkflowState> unwritten() {
+    return List.copyOf(changed);
+  }
+
+  /**
+   * Indexes a record that has just been restored, since a backup from before these indexes lacks
+   * them. A later backup has the same entries, and its own count follows and replaces this one.
+   */
+  public void restored(byte[] key, byte[] value) {
+    if (!Table.RECORDS.has(key)) {
+      return;
+    }
+    var record = Stored.parse(WorkflowRecord.parser(), value);
+    if (value.length > MAX_RECORD_BYTES) {
+      // It is from before there were pages, and so can be read without the keys that follow.
+      store.put(key, new WorkflowState(store, callQueue, record).write().toByteArray());
+    }
+    var id = record.getStatus().getWorkflow();
+    startIndex.restore(StartIndex.Entry.of(record.getStatus(), record.getStart().getProgram()));
+    if (record.hasAgenda()) {
+      suspendedIndex.moveDue(id, null, record.getAgenda());
+    }
+    if (record.hasBlocked() && record.getAgenda().getActive()) {
+      suspendedIndex.setWait(id, record.getRevision(), record.getBlocked());
+    }
+    if (!record.getStatus().hasEnding()) {
+      suspendedIndex.countRestored();
+    }
+  }
+
+  public Browsed browse(Browse browse) {
+    return WorkflowListing.page(store, startIndex, changed, browse);
+  }
+
+  public void save() {
+    writeChanged();
+    suspendedIndex.save();
+    histories.save();
+    callQueue.save();
+    saves++;
+    var oldestFirst = inMemory.values().iterator();
+    while (oldestFirst.hasNext() && saves - oldestFirst.next().usedAt > SAVES_IN_MEMORY) {
+      oldestFirst.remove();
+    }
+  }
+
+  /** Drops the journal of a finished workflow that is not archived. */
+  void purge(WorkflowState workflow) {
+    if (!workflow.isPurged()) {
+      forget(workflow);
+      workflow.purge();
+      write(workflow);
+    }
+  }
+
+  void purgeArchived(long segment, List<String> ids) {
+    if (!ids.isEmpty()) {
+      histories.delete(segment);
+      ids.forEach(inMemory::remove);
+    }
+  }
+
+  /** Only for a workflow whose journal is purged. */
+  void delete(WorkflowState workflow) {
+    forget(workflow);
+    workflow.delete();
+    startIndex.update(workflow.storedIndexEntry, null);
+    store.delete(Table.RECORDS.key(workflow.id()));
+  }
+
+  void deleteArchived(String id, long locator) {
+    startIndex.deleteEnded(id, locator);
+    inMemory.remove(id);
+    store.delete(Table.RECORDS.key(id));
+  }
+
+  private void forget(WorkflowState workflow) {
+    inMemory.remove(workflow.id());
+    changed.remove(workflow);
+    stirring.remove(workflow);
+  }
+
+  private void evictOneIfFull() {
+    if (inMemory.size() - changed.size() < MAX_UNCHANGED_IN_MEMORY) {
+      return;
+    }
+    var oldestFirst = inMemory.values().iterator();
+    if (!changed.contains(oldestFirst.next())) {
+      oldestFirst.remove();
+    }
+  }
+
+  private void writeChanged() {
+    changed.forEach(this::write);
+    changed.clear();
+    stirring.clear();
+  }
+
+  private void write(WorkflowState workflow) {
+    store.put(Table.RECORDS.key(workflow.id()), prepare(workflow).toByteArray());
+    if (workflow.storedAgenda == null) {
+      inMemory.remove(workflow.id());
+    }
+  }
+
+  /** Writes all of a workflow but its record, and returns that. */
+  private WorkflowRecord prepare(WorkflowState workflow) {
+    var agenda = workflow.agenda();
+    if (agenda == null && workflow.storedAgenda != null) {
+      store.delete(Table.AGENDAS.key(workflow.id()));
+    } else if (agenda != null && !agenda.equals(workflow.storedAgenda)) {
+      store.put(Table.AGENDAS.key(workflow.id()), agenda.toByteArray());
+    }
+    suspendedIndex.moveDue(workflow.id(), workflow.storedAgenda, agenda);
+    workflow.storedAgenda = agenda;
+    var entry = workflow.indexEntry();
+    startIndex.update(workflow.storedIndexEntry, entry);
+    workflow.storedIndexEntry = entry;
+    workflow.writtenAt = saves;
+    return workflow.write();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.fermata.core.port;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.HttpOptions;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The services that programs call. */
+public interface CallTransport {
+  /**
+   * One HTTP request.
+   *
+   * @param trace a W3C traceparent, or empty
+   * @param timeoutMillis when to give up on the connection; 0 for never
+   */
+  record Post(
+      String service,
+      String baseUrl,
+      String operation,
+      String workflow,
+      String idempotencyKey,
+      String replyToken,
+      String trace,
+      ByteString body,
+      long timeoutMillis,
+      HttpOptions http) {
+
+    /** A POST of JSON to the operation's name. */
+    public Post(
+        String service,
+        String baseUrl,
+        String operation,
+        String workflow,
+        String idempotencyKey,
+        String replyToken,
+        String trace,
+        ByteString body,
+        long timeoutMillis) {
+      this(
+          service,
+          baseUrl,
+          operation,
+          workflow,
+          idempotencyKey,
+          replyToken,
+          trace,
+          body,
+          timeoutMillis,
+          HttpOptions.getDefaultInstance());
+    }
+
+    public String method() {
+      return http.getMethod().isEmpty() ? "POST" : http.getMethod();
+    }
+
+    /** The path below the base URL, and the query. */
+    public String target() {
+      return http.getTarget().isEmpty() ? operation : http.getTarget();
+    }
+  }
+
+  /** What came of a post. */
+  sealed interface Result {}
+
+  /**
+   * The service's whole response.
+   *
+   * @param headers those of a success are left out unless the request's options ask for them
+   */
+  record Responded(int status, ByteString body, List<HttpHeader> headers) implements Result {
+    public Responded(int status, ByteString body) {
+      this(status, body, List.of());
+    }
+  }
+
+  /**
+   * No response.
+   *
+   * @param unsent no byte of the request has left. Otherwise it may or may not have arrived
+   */
+  record Broken(String why, boolean unsent) implements Result {
+    public Broken(String why) {
+      this(why, false);
+    }
+  }
+
+  /** Sends the request at most once, and calls back exactly once. */
+  void send(Post post, Consumer<Result> then);
+
+  /**
+   * Sends a request that may have arrived before, and so may be answered at any moment. If it has
+   * to wait long for a connection, it breaks unsent: the decision to repeat it is then out of date.
+   */
+  default void repeat(Post post, Consumer<Result> then) {
+    send(post, then);
+  }
+}

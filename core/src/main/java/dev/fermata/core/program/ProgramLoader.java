@@ -1,0 +1,101 @@
+package dev.fermata.core.program;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.workflow.Program;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gets one lane the program with a given hash. */
+public final class ProgramLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(ProgramLoader.class);
+  private static final long RETRY_MILLIS = 5_000;
+
+  private final Router router;
+  private final Loop loop;
+  private final ProgramCache cache;
+  private final Map<ByteString, List<Consumer<Program>>> waiting = new HashMap<>();
+
+  public ProgramLoader(Router router, Loop loop, ProgramCache cache) {
+    this.router = router;
+    this.loop = loop;
+    this.cache = cache;
+  }
+
+  /** Calls back at once if the program is at hand, and otherwise as soon as it can be had. */
+  public void load(ByteString hash, Consumer<Program> then) {
+    var program = hash.isEmpty() ? Program.TRANSACTIONS : cache.find(hash);
+    if (program != null) {
+      then.accept(program);
+      return;
+    }
+    boolean first = !waiting.containsKey(hash);
+    waiting.computeIfAbsent(hash, _ -> new ArrayList<>()).add(then);
+    if (first) {
+      fetch(hash);
+    }
+  }
+
+  /** Gets the deployed programs before a workflow has to wait for one. */
+  public void prefetch(View view) {
+    for (var hash : new TreeMap<>(view.getTypesMap()).values()) {
+      if (!waiting.containsKey(hash)) {
+        load(hash, _ -> {});
+      }
+    }
+  }
+
+  /** Fetches a program's JAR, which is not kept. Returns what calls that off. */
+  public Runnable download(ByteString hash, Consumer<ByteString> then) {
+    var download = new Download(router, loop, hash, then);
+    download.fetch();
+    return download::cancel;
+  }
+
+  private void fetch(ByteString hash) {
+    if (Views.isFounded(router.view())) {
+      new Download(router, loop, hash, jar -> open(hash, jar)).fetch();
+    } else {
+      loop.after(RETRY_MILLIS, () -> fetch(hash));
+    }
+  }
+
+  private void open(ByteString hash, ByteString jar) {
+    var loadedMeanwhile = cache.find(hash);
+    if (loadedMeanwhile != null) {
+      lend(loadedMeanwhile);
+      return;
+    }
+    loop.offload(
+        () -> cache.open(jar),
+        loadResult -> {
+          switch (loadResult) {
+            case LoadResult.Accepted(var program) when program.hash().equals(hash) ->
+                lend(cache.keep(program));
+            case LoadResult.Accepted _ -> retry(hash, "what was fetched has another hash");
+            case LoadResult.Refused(var errors) -> retry(hash, String.join("; ", errors));
+          }
+        });
+  }
+
+  private void retry(ByteString hash, String why) {
+    LOG.error("Cannot load program {}, so its workflows wait: {}", Jars.name(hash), why);
+    loop.after(RETRY_MILLIS, () -> fetch(hash));
+  }
+
+  private void lend(Program program) {
+    var borrowers = waiting.remove(program.hash());
+    if (borrowers != null) {
+      borrowers.forEach(borrower -> borrower.accept(program));
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package dev.fermata.core.rpc;
+
+import dev.fermata.core.port.ElectionCause;
+import dev.fermata.core.schema.Owner;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Decides, once for the whole node, which other nodes are silent. Any lane may ping a node, and a
+ * packet that reaches any lane is a sign of life, so one busy lane at either end raises no alarm.
+ *
+ * <p>This is Chandra and Toueg's eventually perfect detector: the timeout for a node grows when it
+ * turns out to have been only late. Here it also shrinks again. Its clock stands still while this
+ * process does, so a node that was frozen does not find everyone else dead. Safety never depends on
+ * it. Any thread may use it.
+ */
+public final class FailureDetector {
+  static final long TICK_MILLIS = 25;
+
+  /**
+   * A node is suspected when a ping has gone unanswered for this long, or for more if it pauses.
+   */
+  private static final long MIN_TIMEOUT_MILLIS = 125;
+
+  /** Raft's own timeout, beyond which waiting would gain nothing. */
+  private static final long MAX_TIMEOUT_MILLIS = 600;
+
+  /** The timeout is this many times the longest recent wait for an answer. */
+  private static final double MARGIN = 1.5;
+
+  private static final double HALF_LIFE_OF_A_WAIT_MILLIS = 10_000;
+
+  /** A process that has just started stalls often, while it loads and compiles its code. */
+  private static final double FIRST_WAIT_MILLIS = 170;
+
+  /** Giving up on a process loses its once calls, so it takes far longer than suspecting it. */
+  private static final long GONE_MILLIS = 1_750;
+
+  /** The same, if its connection broke or a majority has replaced it as a leader. */
+  private static final long CONFIRMED_GONE_MILLIS = 650;
+
+  /** Silence counts only while somebody pings the node at least this often. */
+  private static final long MAX_PING_GAP_MILLIS = 250;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private static final class Peer {
+    /** Set for every packet, without the lock, and taken into account at the next tick. */
+    volatile boolean heard;
+
+    volatile boolean suspect;
+    volatile int lostLinks;
+    boolean awaited;
+    boolean confirmed;
+    boolean disconnected;
+    long unansweredMillis;
+    long heardAt;
+    long pingedAt = NEVER;
+    long suspectedAt = NEVER;
+    double longestWaitMillis = FIRST_WAIT_MILLIS;
+    long start;
+    long startAsOfMillis = Long.MIN_VALUE;
+
+    double timeoutMillis() {
+      return Math.clamp(MARGIN * longestWaitMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+    }
+  }
+
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private volatile Set<String> suspects = Set.of();
+  private long tickedAtMillis = NEVER;
+  private long now;
+
+  boolean isSuspect(String node) {
+    var peer = peers.get(node);
+    return peer != null && peer.suspect && !peer.heard;
+  }
+
+  /** In order of name, as of the last tick. */
+  Set<String> suspects() {
+    return suspects;
+  }
+
+  /** See {@link Pinger#isGone}. */
+  synchronized boolean isGone(Owner owner, long knownAtMillis) {
+    var peer = peer(owner.getNode());
+    boolean restarted = peer.startAsOfMillis > knownAtMillis && peer.start != owner.getStart();
+    long limit = peer.confirmed ? CONFIRMED_GONE_MILLIS : GONE_MILLIS;
+    return restarted || (!peer.heard && peer.unansweredMillis >= limit);
+  }
+
+  int lostLinks(String node) {
+    return peer(node).lostLinks;
+  }
+
+  /** Why a leader on this node may just have been replaced. */
+  synchronized ElectionCause causeOfReplacing(String node) {
+    var peer = peer(node);
+    if (now - peer.suspectedAt > MAX_TIMEOUT_MILLIS) {
+      return ElectionCause.TIMEOUT;
+    }
+    return peer.disconnected ? ElectionCause.DISCONNECTION : ElectionCause.SILENCE;
+  }
+
+  /** For how long nothing has come from the node. */
+  synchronized long quietMillis(String node) {
+    var peer = peer(node);
+    return peer.heard ? 0 : now - peer.heardAt;
+  }
+
+  /** Whether a node that should be heard all the time has been quiet, and was not just pinged. */
+  synchronized boolean needsPing(String node) {
+    var peer = peer(node);
+    return !peer.suspect
+        && quietMillis(node) >= 2 * TICK_MILLIS
+        && now > peer.pingedAt + TICK_MILLIS / 2;
+  }
+
+  void heardFrom(String node) {
+    var peer = peers.get(node);
+    if (peer != null && !peer.heard) {
+      peer.heard = true;
+    }
+  }
+
+  synchronized void pinged(String node) {
+    var peer = peer(node);
+    clearIfHeard(peer);
+    peer.awaited = true;
+    peer.pingedAt = now;
+  }
+
+  /** This start of the node has answered a ping that was sent at the given time. */
+  synchronized void answered(String node, long start, long pingMillis) {
+    var peer = peer(node);
+    if (pingMillis > peer.startAsOfMillis) {
+      if (start != peer.start) {
+        peer.longestWaitMillis = Math.max(peer.longestWaitMillis, FIRST_WAIT_MILLIS);
+      }
+      peer.start = start;
+      peer.startAsOfMillis = pingMillis;
+    }
+  }
+
+  synchronized void linkLost(String node) {
+    var peer = peer(node);
+    clearIfHeard(peer);
+    peer.lostLinks = peer.lostLinks + 1;
+    peer.disconnected = !peer.suspect || peer.disconnected;
+    peer.suspect = true;
+    peer.confirmed = true;
+    peer.suspectedAt = now;
+  }
+
+  /** A majority of some group has elected another leader in this node's place. */
+  synchronized void replaced(String node) {
+    var peer = peer(node);
+    clearIfHeard(peer);
+    peer.confirmed = true;
+  }
+
+  /** Every lane calls this at its own tick, with the clock that they share. */
+  synchronized void tick(long millis) {
+    long elapsed = Math.clamp(millis - tickedAtMillis, 0, TICK_MILLIS);
+    tickedAtMillis = Math.max(tickedAtMillis, millis);
+    now += elapsed;
+    double decay = StrictMath.pow(0.5, elapsed / HALF_LIFE_OF_A_WAIT_MILLIS);
+    boolean changed = false;
+    for (var entry : peers.entrySet()) {
+      var peer = entry.getValue();
+      peer.longestWaitMillis *= decay;
+      if (!clearIfHeard(peer)) {
+        countSilence(peer, elapsed);
+      }
+      changed |= peer.suspect != suspects.contains(entry.getKey());
+    }
+    if (changed) {
+      var names = new TreeSet<>(peers.keySet());
+      names.removeIf(name -> !peer(name).suspect);
+      suspects = names;
+    }
+  }
+
+  private boolean clearIfHeard(Peer peer) {
+    if (!peer.heard) {
+      return false;
+    }
+    peer.heard = false;
+    // A longer wait was an outage, and says nothing about pauses.
+    if (peer.unansweredMillis <= MAX_TIMEOUT_MILLIS) {
+      peer.longestWaitMillis = Math.max(peer.longestWaitMillis, (double) peer.unansweredMillis);
+    }
+    peer.heardAt = now;
+    peer.unansweredMillis = 0;
+    peer.awaited = false;
+    peer.suspect = false;
+    peer.confirmed = false;
+    return true;
+  }
+
+  private void countSilence(Peer peer, long elapsed) {
+    if (!peer.awaited || now - peer.pingedAt > MAX_PING_GAP_MILLIS) {
+      // Its old silence is reason to go on suspecting it, but not to give up on it.
+      peer.unansweredMillis = 0;
+      return;
+    }
+    peer.unansweredMillis += elapsed;
+    if (!peer.suspect && peer.unansweredMillis >= peer.timeoutMillis()) {
+      peer.suspect = true;
+      peer.disconnected = false;
+    }
+    if (peer.suspect) {
+      peer.suspectedAt = now;
+    }
+  }
+
+  private Peer peer(String node) {
+    var peer = peers.get(node);
+    return peer != null ? peer : peers.computeIfAbsent(node, _ -> new Peer());
+  }
+}

@@ -1,0 +1,64 @@
+package dev.fermata.core.rpc;
+
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Redirect;
+import dev.fermata.core.schema.Response;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A server on this lane, and the requests that it has yet to answer. */
+final class HostedServer {
+  private final Server server;
+  private final BiConsumer<String, Packet> send;
+  private final Map<Asker, Open> open = new LinkedHashMap<>();
+
+  private record Asker(String node, int lane, long id) {}
+
+  private final class Open implements Consumer<Response> {
+    private final Asker asker;
+    private final boolean unhurried;
+
+    Open(Asker asker, boolean unhurried) {
+      this.asker = asker;
+      this.unhurried = unhurried;
+    }
+
+    @Override
+    public void accept(Response response) {
+      if (open.remove(asker, this)) {
+        answer(Packet.newBuilder().setResponse(response).setUnhurried(unhurried));
+      }
+    }
+
+    void answer(Packet.Builder body) {
+      send.accept(asker.node, body.setLane(asker.lane).setId(asker.id).build());
+    }
+  }
+
+  HostedServer(Server server, BiConsumer<String, Packet> send) {
+    this.server = server;
+    this.send = send;
+  }
+
+  /** A repeat of a request that is still open is dropped, or being slow would bring more work. */
+  void serve(String node, Packet packet) {
+    var asker = new Asker(node, packet.getReplyLane(), packet.getId());
+    var reply = new Open(asker, packet.getUnhurried());
+    if (open.putIfAbsent(asker, reply) == null) {
+      server.serve(packet.getRequest(), reply);
+    }
+  }
+
+  int unanswered() {
+    return open.size();
+  }
+
+  /** Sends everyone who is still waiting to look for the next leader. */
+  void close() {
+    var deposed = Redirect.newBuilder().setDeposed(true).build();
+    open.values().forEach(reply -> reply.answer(Packet.newBuilder().setRedirect(deposed)));
+    open.clear();
+  }
+}

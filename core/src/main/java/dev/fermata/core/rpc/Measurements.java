@@ -1,0 +1,134 @@
+package dev.fermata.core.rpc;
+
+import dev.fermata.core.port.Network;
+import dev.fermata.core.schema.Measurement;
+import dev.fermata.core.schema.Ping;
+import dev.fermata.core.schema.Slowness.Indicator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * The indicators by which the control group compares this node with its peers, each covering about
+ * the last second. Each is the lower median over the node's lanes or peers, so that one busy lane
+ * or one slow peer is not held against it. Any thread may use it.
+ */
+public final class Measurements {
+  /** How much the latest sample counts in a moving average. */
+  private static final double WEIGHT = 0.125;
+
+  private static final int ROUND_TRIPS_KEPT = 7;
+
+  /** The distance between zones is the shortest round trip, which may grow this much a sample. */
+  private static final double DRIFT_MILLIS = 0.01;
+
+  /** Added to the writes, so that one retransmission among a few is no rate of loss. */
+  private static final double PRIOR_WRITES = 30;
+
+  private static final long FRESH_MILLIS = 1_500;
+
+  private static final class LaneFigures {
+    double lagMillis;
+    long syncMillis = -1;
+  }
+
+  private static final class Connection {
+    final long[] roundTrips = new long[ROUND_TRIPS_KEPT];
+    long samples;
+    long sampledAt;
+    double shortestMillis = Double.MAX_VALUE;
+    double writes;
+    double retransmissions;
+    Ping theirs = Ping.getDefaultInstance();
+
+    int roundTripMillis() {
+      return samples < ROUND_TRIPS_KEPT
+          ? 0
+          : (int) lowerMedian(LongStream.of(roundTrips).toArray());
+    }
+
+    int lossPermille() {
+      return (int) (1_000 * retransmissions / (writes + PRIOR_WRITES));
+    }
+  }
+
+  private final Map<Integer, LaneFigures> lanes = new HashMap<>();
+  private final Map<String, Connection> connections = new HashMap<>();
+
+  /** A lane's timer ran this late. Its syncs take this long, or -1 if it has had none lately. */
+  synchronized void onTick(int lane, long lateMillis, long syncMillis) {
+    var figures = lanes.computeIfAbsent(lane, _ -> new LaneFigures());
+    figures.lagMillis += WEIGHT * (lateMillis - figures.lagMillis);
+    figures.syncMillis = syncMillis;
+  }
+
+  synchronized void onTraffic(String node, Network.Traffic traffic) {
+    var connection = connections.computeIfAbsent(node, _ -> new Connection());
+    connection.writes = (1 - WEIGHT) * connection.writes + traffic.writes();
+    connection.retransmissions =
+        (1 - WEIGHT) * connection.retransmissions + traffic.retransmissions();
+  }
+
+  synchronized void onPong(String node, Ping pong, long nowMillis) {
+    var connection = connections.computeIfAbsent(node, _ -> new Connection());
+    long millis = nowMillis - pong.getMillis();
+    connection.roundTrips[(int) (connection.samples++ % ROUND_TRIPS_KEPT)] = millis;
+    connection.shortestMillis = Math.min(connection.shortestMillis + DRIFT_MILLIS, (double) millis);
+    connection.sampledAt = nowMillis;
+    connection.theirs = pong;
+  }
+
+  /**
+   * Tells a node how it looks from here: it cannot see its own pauses, or what never reaches it.
+   */
+  synchronized void describe(String node, Ping.Builder pong, long nowMillis) {
+    var connection = connections.get(node);
+    if (connection != null && nowMillis - connection.sampledAt <= FRESH_MILLIS) {
+      pong.setRoundTripMillis(connection.roundTripMillis())
+          .setLossPermille(connection.lossPermille());
+    }
+  }
+
+  /** Leaves out an indicator for which there are no recent samples. */
+  public synchronized List<Measurement> latest(long nowMillis, Predicate<String> inOtherZone) {
+    var roundTrips = LongStream.builder();
+    var losses = LongStream.builder();
+    connections.forEach(
+        (node, it) -> {
+          if (nowMillis - it.sampledAt <= FRESH_MILLIS && it.samples >= ROUND_TRIPS_KEPT) {
+            long distance = inOtherZone.test(node) ? (long) it.shortestMillis : 0;
+            roundTrips.add(
+                Math.max(it.roundTripMillis(), it.theirs.getRoundTripMillis()) - distance);
+            losses.add(Math.max(it.lossPermille(), it.theirs.getLossPermille()));
+          }
+        });
+    var latest = new ArrayList<Measurement>();
+    add(latest, Indicator.LAG, lanes.values().stream().mapToLong(it -> (long) it.lagMillis), 1);
+    add(
+        latest,
+        Indicator.SYNC,
+        lanes.values().stream().mapToLong(it -> it.syncMillis).filter(millis -> millis >= 0),
+        1);
+    // A single connection does not show which of its ends is slow.
+    add(latest, Indicator.ROUND_TRIP, roundTrips.build(), 2);
+    add(latest, Indicator.LOSS, losses.build(), 2);
+    return latest;
+  }
+
+  private static void add(List<Measurement> to, Indicator indicator, LongStream values, int least) {
+    long[] all = values.toArray();
+    if (all.length >= least) {
+      int value = Math.clamp(lowerMedian(all), 0, Integer.MAX_VALUE);
+      to.add(Measurement.newBuilder().setIndicator(indicator).setValue(value).build());
+    }
+  }
+
+  private static long lowerMedian(long[] values) {
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
+  }
+}

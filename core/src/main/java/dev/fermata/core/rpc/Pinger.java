@@ -1,0 +1,235 @@
+package dev.fermata.core.rpc;
+
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Network;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Ping;
+import dev.fermata.core.schema.View;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * One lane's part in the node's {@link FailureDetector}: it sends and answers the pings. Nodes that
+ * share a group with this one are pinged all the time, by the lanes in turn. Any other is pinged
+ * only while this lane depends on it, so the cost does not grow with the cluster.
+ */
+public final class Pinger {
+  /** How often a node that shares a group is pinged, and one that owes an answer and is quiet. */
+  private static final int TICKS_BETWEEN_PINGS = 4;
+
+  private static final int TICKS_OF_INTEREST = 20;
+
+  /** A node that owes nothing but long polls is left in peace for this long after each packet. */
+  private static final int TICKS_OF_REST = 14;
+
+  /**
+   * A node without replicas measures itself against this many of the leaders that it keeps busy.
+   */
+  private static final int SAMPLED_LEADERS = 3;
+
+  /** What this lane wants of a node. */
+  private static final class Interest {
+    long watchedAt = -TICKS_OF_INTEREST - 1;
+    long awaitedAt = -TICKS_OF_INTEREST - 1;
+    long urgentAt = -TICKS_OF_INTEREST - 1;
+
+    /** When it last owed prompt answers twice in a row. */
+    long busyAt = -TICKS_OF_INTEREST - 1;
+
+    int quietTicks;
+    int restTicks;
+  }
+
+  private final Owner self;
+  private final int lane;
+  private final int laneCount;
+  private final Loop loop;
+  private final Network network;
+  private final FailureDetector detector;
+  private final Measurements measurements;
+  private final Map<String, Interest> interests = new LinkedHashMap<>();
+  private Set<String> fellows = Set.of();
+  private Set<String> suspects = Set.of();
+  private Consumer<String> onSuspicion = _ -> {};
+  private LongSupplier syncMillis = () -> -1;
+  private long tickedAtMillis;
+  private long ticks;
+
+  Pinger(Owner self, int lane, int laneCount, Loop loop, Network network, Router.Shared shared) {
+    this.self = self;
+    this.lane = lane;
+    this.laneCount = laneCount;
+    this.loop = loop;
+    this.network = network;
+    this.detector = shared.detector();
+    this.measurements = shared.measurements();
+    this.tickedAtMillis = loop.millis();
+    loop.every(FailureDetector.TICK_MILLIS, this::tick);
+  }
+
+  /** Lets the lane's replicas hear of each new suspicion at once, and measures their syncs. */
+  public void attach(Logs logs) {
+    onSuspicion = logs::linkLost;
+    syncMillis = logs::syncMillis;
+  }
+
+  /** It has been silent for long enough to try another node, where a mistake is cheap. */
+  public boolean isSuspect(String node) {
+    return watch(node) && detector.isSuspect(node);
+  }
+
+  /**
+   * Whether to give up on a process that is known to have existed at the given time: it has been
+   * silent for long, or its node has since answered as another start.
+   */
+  public boolean isGone(Owner owner, long knownAtMillis) {
+    return watch(owner.getNode())
+        ? detector.isGone(owner, knownAtMillis)
+        : owner.getStart() != self.getStart();
+  }
+
+  /** Goes up whenever packets to the node may have been lost. */
+  public int lostLinks(String node) {
+    return watch(node) ? detector.lostLinks(node) : 0;
+  }
+
+  /** Keeps a node pinged for a while, and says whether it is another than this one. */
+  private boolean watch(String node) {
+    boolean other = !node.equals(self.getNode());
+    if (other) {
+      interestIn(node).watchedAt = ticks;
+    }
+    return other;
+  }
+
+  /** Like {@link #isSuspect}, for a node that owes answers. Call it often while it does. */
+  boolean keepsSilent(String node, boolean mayTakeItsTime) {
+    if (node.equals(self.getNode())) {
+      return false;
+    }
+    var interest = interestIn(node);
+    interest.awaitedAt = ticks;
+    if (!mayTakeItsTime) {
+      if (ticks - interest.urgentAt < TICKS_BETWEEN_PINGS) {
+        interest.busyAt = ticks;
+      }
+      interest.urgentAt = ticks;
+      interest.restTicks = 0;
+    }
+    return detector.isSuspect(node);
+  }
+
+  private Interest interestIn(String node) {
+    return interests.computeIfAbsent(node, _ -> new Interest());
+  }
+
+  void see(View view) {
+    var nodes = new LinkedHashSet<String>();
+    for (var group : view.getGroupsList()) {
+      if (group.getReplicasList().contains(self.getNode())) {
+        nodes.addAll(group.getReplicasList());
+      }
+    }
+    nodes.remove(self.getNode());
+    fellows = nodes;
+  }
+
+  void heardFrom(String node) {
+    detector.heardFrom(node);
+    var interest = interests.get(node);
+    if (interest != null) {
+      interest.quietTicks = 0;
+      interest.restTicks = TICKS_OF_REST;
+    }
+  }
+
+  void onPing(String node, Packet packet) {
+    var pong = packet.getPing().toBuilder().setStart(self.getStart());
+    if (pong.getSample()) {
+      measurements.describe(node, pong, loop.millis());
+    }
+    network.send(node, Packet.newBuilder().setLane(packet.getReplyLane()).setPong(pong).build());
+  }
+
+  void onPong(String node, Ping pong) {
+    // An answer to an earlier start of this node is dated by a clock that no longer exists.
+    if (pong.getAsker() == self.getStart()) {
+      detector.answered(node, pong.getStart(), pong.getMillis());
+      if (pong.getSample()) {
+        measurements.onPong(node, pong, loop.millis());
+      }
+    }
+  }
+
+  private void tick() {
+    ticks++;
+    long now = loop.millis();
+    long late = Math.max(0, now - tickedAtMillis - FailureDetector.TICK_MILLIS);
+    tickedAtMillis = now;
+    measurements.onTick(lane, late, syncMillis.getAsLong());
+    detector.tick(now);
+    announceSuspects();
+    if (ticks % TICKS_BETWEEN_PINGS == 0 && ticks / TICKS_BETWEEN_PINGS % laneCount == lane) {
+      sampled().forEach(this::sample);
+    }
+    for (var node : fellows) {
+      if (detector.needsPing(node)) {
+        ping(node, false);
+      }
+    }
+    interests.forEach(this::pingIfDue);
+  }
+
+  private void announceSuspects() {
+    var before = suspects;
+    suspects = detector.suspects();
+    for (var node : suspects) {
+      if (!before.contains(node) && detector.isSuspect(node)) {
+        onSuspicion.accept(node);
+      }
+    }
+  }
+
+  private Collection<String> sampled() {
+    return !fellows.isEmpty()
+        ? fellows
+        : interests.keySet().stream()
+            .filter(node -> ticks - interestIn(node).busyAt <= TICKS_OF_INTEREST)
+            .limit(SAMPLED_LEADERS)
+            .toList();
+  }
+
+  private void sample(String node) {
+    measurements.onTraffic(node, network.takeTraffic(node));
+    ping(node, true);
+  }
+
+  /** Each lane has connections of its own, and only its own pings find a way round a broken one. */
+  private void pingIfDue(String node, Interest interest) {
+    boolean watched = ticks - interest.watchedAt <= TICKS_OF_INTEREST;
+    boolean awaited = ticks - interest.awaitedAt <= TICKS_BETWEEN_PINGS;
+    if (!watched && (!awaited || interest.restTicks-- > 0)) {
+      return;
+    }
+    interest.quietTicks++;
+    // Only a pong shows a restart, so a watched node must be pinged even while it talks.
+    long count = watched && !fellows.contains(node) ? ticks : interest.quietTicks;
+    if (count % TICKS_BETWEEN_PINGS == 0) {
+      ping(node, false);
+    }
+  }
+
+  private void ping(String node, boolean sample) {
+    detector.pinged(node);
+    var ping =
+        Ping.newBuilder().setMillis(loop.millis()).setAsker(self.getStart()).setSample(sample);
+    network.send(node, Packet.newBuilder().setLane(lane).setReplyLane(lane).setPing(ping).build());
+  }
+}

@@ -1,0 +1,52 @@
+package dev.fermata.core.rpc;
+
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.SpaceRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the one workflow id or channel key that decides which shard a request is for. */
+public final class RoutingKeys {
+  private RoutingKeys() {}
+
+  /** Null if it concerns several keys, or a shard as a whole. */
+  public static @Nullable String of(Request request) {
+    return switch (request.getKindCase()) {
+      case HOME -> of(request.getHome());
+      case SPACE -> of(request.getSpace());
+      case INSPECT ->
+          request.getInspect().hasExtract()
+              ? request.getInspect().getExtract().getWorkflow()
+              : null;
+      default -> null;
+    };
+  }
+
+  private static @Nullable String of(HomeRequest request) {
+    return switch (request.getKindCase()) {
+      case START -> request.getStart().getWorkflow();
+      case CHILD -> request.getChild().getWorkflow();
+      case APPEND -> request.getAppend().getWorkflow();
+      case LOAD -> request.getLoad().getWorkflow();
+      case INPUT -> request.getInput().getWorkflow();
+      case RECLAIM -> request.getReclaim().getWorkflow();
+      case AWAIT -> request.getAwait().getWorkflow();
+      case CANCEL -> request.getCancel();
+      case RESOLVE_CALLS -> request.getResolveCalls().getWorkflow();
+      case PAUSE -> request.getPause().getWorkflow();
+      case RESUME -> request.getResume();
+      case MIGRATE -> request.getMigrate().getWorkflow();
+      case KIND_NOT_SET -> null;
+    };
+  }
+
+  private static @Nullable String of(SpaceRequest request) {
+    if (request.hasFind()) {
+      return request.getFind().getPattern().getChannel().getKey();
+    }
+    var query = request.getRead().getQuery();
+    return request.hasRead() && !query.getEveryKey()
+        ? query.getPattern().getChannel().getKey()
+        : null;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.fermata.core.rpc;
+
+import dev.fermata.core.schema.View;
+
+/**
+ * Which shard owns a channel's key or a workflow's id: Litwin's linear hashing. A cluster begins
+ * with {@code initial} shards and the hash modulo that. Each further shard takes half the keys of
+ * one earlier shard, its parent, in round-robin order, so two numbers describe the whole map.
+ */
+public record ShardMap(int initial, int count) {
+  public static final int MAX_SHARDS = 1_024;
+
+  /** The shards that serve, as far as this view knows. */
+  public static ShardMap of(View view) {
+    int count = Groups.shardCount(view);
+    return new ShardMap(view.getInitialShards() == 0 ? count : view.getInitialShards(), count);
+  }
+
+  public ShardMap withCount(int other) {
+    return new ShardMap(initial, other);
+  }
+
+  public int shardOf(String keyOrId) {
+    int modulus = modulusBelow(count);
+    int shard = Groups.shardOf(keyOrId, 2 * modulus);
+    return shard < count ? shard : shard - modulus;
+  }
+
+  /** The shard from which one that was not there at the start takes its keys. */
+  public int parentOf(int shard) {
+    return shard - modulusBelow(shard);
+  }
+
+  /** The shard of this map that owns the keys of a shard of a larger one. */
+  public int ancestorOf(int shard) {
+    return shard < count ? shard : ancestorOf(parentOf(shard));
+  }
+
+  /** The largest of {@code initial}, twice that, and so on, that does not exceed the limit. */
+  private int modulusBelow(int limit) {
+    return initial * Integer.highestOneBit(limit / initial);
+  }
+}

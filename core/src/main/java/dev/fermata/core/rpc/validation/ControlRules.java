@@ -1,0 +1,81 @@
+package dev.fermata.core.rpc.validation;
+
+import static dev.fermata.core.rpc.validation.Rules.require;
+import static java.util.stream.Collectors.toSet;
+
+import dev.fermata.core.control.CounterQuorum;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.Increment;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Offer;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.View;
+
+/** The shape of a request to the control group, and of a view. */
+final class ControlRules {
+  private ControlRules() {}
+
+  static void check(ControlRequest request, int shards) {
+    switch (request.getKindCase()) {
+      case MOVED -> {
+        int group = request.getMoved().getGroup();
+        require(group >= 0 && group <= shards, "it names a group that does not exist");
+      }
+      case HEARTBEAT ->
+          require(!request.getHeartbeat().getNode().getId().isEmpty(), "it has no id");
+      default -> {}
+    }
+  }
+
+  /** A counter that wrapped would hand a position out twice. */
+  static void check(Increment increment) {
+    require(increment.getTicks() >= 0 && isTick(increment.getAtLeast()), "a tick is out of range");
+  }
+
+  static void check(Offer offer) {
+    int voters = offer.getIncarnationsCount();
+    require(
+        !offer.hasReached()
+            || (offer.getVoter() >= 0
+                && offer.getVoter() < voters
+                && voters <= CounterQuorum.MAX_VOTERS),
+        "an offer comes from no voter");
+    require(isTick(offer.getReached()), "a tick is out of range");
+  }
+
+  private static boolean isTick(Position counter) {
+    long tick = counter.getCounter();
+    return counter.getTerm() >= 0
+        && tick >= 0
+        && tick < Long.MAX_VALUE / CounterQuorum.MAX_VOTERS / 2;
+  }
+
+  /** A view is saved as it comes, so a bad one would be there again after a restart. */
+  static void check(View offered, View own) {
+    if (offered.getVersion() <= own.getVersion()) {
+      return;
+    }
+    require(!offered.getCluster().isEmpty(), "a view names no cluster");
+    var map = ShardMap.of(offered);
+    require(
+        offered.getPendingShards() >= 0 && map.initial() >= 1 && map.initial() <= map.count(),
+        "a view has no shards");
+    require(
+        !Views.isFounded(own)
+            || !own.getCluster().equals(offered.getCluster())
+            || (ShardMap.of(own).initial() == ShardMap.of(offered).initial()
+                && Groups.shardCount(own) <= Groups.shardCount(offered)
+                && own.getGroupsCount() <= offered.getGroupsCount()),
+        "a view changes the number of shards other than by resharding");
+    var nodes = offered.getNodesList().stream().map(NodeInfo::getId).collect(toSet());
+    require(nodes.size() == offered.getNodesCount(), "a view lists a node twice");
+    for (var group : offered.getGroupsList()) {
+      require(group.getFoundersCount() > 0 && group.getWantedCount() > 0, "a group has no members");
+      require(nodes.containsAll(group.getReplicasList()), "a replica is on no node of its view");
+      require(group.getReplicasList().containsAll(group.getWantedList()), "a voter has no replica");
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.fermata.core.rpc.validation;
+
+import static dev.fermata.core.rpc.validation.Rules.checkWait;
+import static dev.fermata.core.rpc.validation.Rules.require;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.HistoryCursor;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Migrate;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.Wake;
+import dev.fermata.core.schema.journal.Events;
+import java.util.List;
+
+/** The shape of what passes between a home, its workers and the desks. */
+final class HomeRules {
+  private HomeRules() {}
+
+  static void check(HomeRequest request, int shards) {
+    switch (request.getKindCase()) {
+      case APPEND -> check(request.getAppend(), shards);
+      case INPUT -> checkAnswers(request.getInput().getAnswersList());
+      case MIGRATE -> check(request.getMigrate());
+      case AWAIT -> checkWait(request.getAwait().getWaitMillis());
+      case LOAD -> {
+        require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
+        check(request.getLoad().getCursor());
+      }
+      case START, CHILD, RECLAIM, RESOLVE_CALLS, CANCEL, PAUSE, RESUME, KIND_NOT_SET -> {}
+    }
+  }
+
+  static void check(Extract extract) {
+    require(extract.getMostEvents() >= 0, "it extracts less than nothing");
+    check(extract.getCursor());
+  }
+
+  private static void check(HistoryCursor cursor) {
+    require(cursor.getEvent() >= 0 && cursor.getAnswer() >= 0, "a page begins before its history");
+  }
+
+  static void check(Wake wake) {
+    require(!wake.hasStart() || wake.getRevision() != 0, "a new workflow has no revision");
+    checkAnswers(wake.getAnswersList());
+  }
+
+  private static void check(Append append, int shards) {
+    require(!append.hasAttempt(), "only a home's leader names an attempt");
+    require(append.getHeldCallsCount() == 0, "only a home's leader holds calls back");
+    require(!(append.hasPaused() && append.hasEnding()), "it both pauses and ends");
+    check(append.getProgress());
+    for (var intent : append.getEnding().getSequel().getCallsList()) {
+      require(intent.getKind() == Intent.Kind.KEYED, "an after-commit call is not keyed");
+    }
+    SpaceRules.checkClaims(append.getBlocked().getUntilList());
+    SpaceRules.checkClaims(append.getBlocked().getClaimsList());
+    append.getPartsList().forEach(part -> SpaceRules.check(part, shards));
+    require(
+        append.getPartsList().stream().map(Part::getShard).distinct().count()
+            == append.getPartsCount(),
+        "two parts are for one shard");
+  }
+
+  private static void check(Migrate migrate) {
+    var verdict = migrate.getVerdict();
+    require(!migrate.getProgram().isEmpty(), "it migrates to no program");
+    require(verdict.getUntil() >= 0, "it keeps less than nothing of a journal");
+    require(
+        !verdict.hasCheckpoint() || verdict.getCheckpoint().getAt() == verdict.getUntil(),
+        "a checkpoint is not at the end of its journal");
+  }
+
+  private static void check(Progress progress) {
+    var segment = progress.getSegment();
+    require(segment.getFrom() >= 0, "a segment begins before its journal");
+    require(segment.getCount() == eventsIn(segment), "a segment miscounts its events");
+    require(
+        !progress.hasCheckpoint()
+            || progress.getCheckpoint().getAt() == segment.getFrom() + segment.getCount(),
+        "a checkpoint is not at the end of its segment");
+    require(progress.getMalformed().getCount() >= 0, "it passed over less than nothing");
+    checkIntents(progress.getIntentsList());
+  }
+
+  private static int eventsIn(Segment segment) {
+    try {
+      return Events.parseFrom(segment.getEvents()).getEventsCount();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("a segment cannot be read", e);
+    }
+  }
+
+  private static void checkIntents(List<Intent> intents) {
+    for (var intent : intents) {
+      require(intent.getKind() != Intent.Kind.UNRECOGNIZED, "an intent is of an unknown kind");
+      require(!intent.getDetached(), "only a home detaches a call");
+    }
+  }
+
+  private static void checkAnswers(List<Answer> answers) {
+    for (var answer : answers) {
+      require(answer.getKind() != Answer.Kind.UNRECOGNIZED, "an answer is of an unknown kind");
+      boolean failure =
+          answer.getKind() == Answer.Kind.FAILED || answer.getKind() == Answer.Kind.LOST;
+      require(failure || !answer.hasAttempt(), "a failed attempt is no failure");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.fermata.core.rpc.validation;
+
+import static dev.fermata.core.rpc.validation.Rules.checkShard;
+import static dev.fermata.core.rpc.validation.Rules.checkWait;
+import static dev.fermata.core.rpc.validation.Rules.require;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.AttemptRange;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.AttemptIds;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Patterns;
+import java.util.List;
+
+/** The shape of a request to a shard's space. */
+final class SpaceRules {
+  private static final ByteString NO_FIELDS = ByteString.copyFromUtf8("{}");
+
+  private SpaceRules() {}
+
+  static void check(SpaceRequest request, int shards) {
+    switch (request.getKindCase()) {
+      case FIND -> check(request.getFind().getPattern());
+      case CHECK -> checkClaims(request.getCheck().getClaimsList());
+      case READ -> check(request.getRead().getQuery().getPattern());
+      case SUBSCRIBE -> {
+        checkShard(request.getSubscribe().getHome(), shards);
+        request.getSubscribe().getWatchesList().forEach(it -> checkClaims(it.getClaimsList()));
+      }
+      case AWAIT_FIRED -> checkShard(request.getAwaitFired().getHome(), shards);
+      case TURN -> {
+        check(request.getTurn().getPart(), shards);
+        checkWait(request.getTurn().getWaitMillis());
+      }
+      case PREPARE -> {
+        check(request.getPrepare().getPart(), shards);
+        check(request.getPrepare().getAttempt(), shards);
+      }
+      case SETTLE -> {
+        check(request.getSettle().getLowWater(), shards);
+        for (var decision : request.getSettle().getDecisionsList()) {
+          check(decision.getAttempt(), shards);
+        }
+        request.getSettle().getRangesList().forEach(range -> check(range, shards));
+      }
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  private static void check(AttemptId attempt, int shards) {
+    checkShard(attempt.getHome(), shards);
+    require(attempt.getTerm() >= 0 && attempt.getCounter() >= 0, "an attempt is out of range");
+  }
+
+  private static void check(AttemptRange range, int shards) {
+    check(range.getFirst(), shards);
+    check(range.getLast(), shards);
+    require(
+        range.getFirst().getHome() == range.getLast().getHome()
+            && AttemptIds.ORDER.compare(range.getFirst(), range.getLast()) <= 0,
+        "a range of attempts is out of order");
+  }
+
+  static void check(Part part, int shards) {
+    checkShard(part.getShard(), shards);
+    checkClaims(part.getClaimsList());
+    for (var delta : part.getDeltasList()) {
+      checkTuple(delta.getTuple());
+    }
+  }
+
+  static void checkClaims(List<Claim> claims) {
+    for (var claim : claims) {
+      check(claim.getPattern());
+    }
+  }
+
+  private static void check(Pattern pattern) {
+    if (Patterns.isExact(pattern)) {
+      checkTuple(pattern.getExact());
+    }
+    if (pattern.getConditionsCount() > 0) {
+      var _ = Patterns.conditions(pattern);
+    }
+  }
+
+  /** A shard parses a tuple only when a pattern needs that, which may be years after it was put. */
+  private static void checkTuple(ByteString tuple) {
+    require(
+        tuple.equals(NO_FIELDS) || Json.parse(tuple) instanceof Json.Fields,
+        "a tuple is not a JSON object");
+  }
+}

@@ -1,0 +1,41 @@
+package dev.fermata.core.shard;
+
+import dev.fermata.core.backup.BackupLeader;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.space.leader.SpaceLeader;
+import java.util.HashSet;
+import java.util.function.BooleanSupplier;
+
+/** A shard and its leader's term, as they sit for a backup. */
+record BackupHost(Shard shard, Term term, SpaceLeader space) implements BackupLeader.Host {
+  @Override
+  public long begin() {
+    space.backupBegins();
+    shard.save();
+    return shard.clock.applied();
+  }
+
+  @Override
+  public Store.Frozen freeze() {
+    return shard.store.freeze();
+  }
+
+  @Override
+  public void end() {
+    space.backupEnds();
+  }
+
+  @Override
+  public void flush(Runnable applied) {
+    term.flush(applied);
+  }
+
+  @Override
+  public BooleanSupplier openCommitsAreOver() {
+    var attempts = new HashSet<>(shard.home.undecided());
+    var holders = new HashSet<>(shard.space.holders());
+    return () ->
+        shard.home.undecided().stream().noneMatch(attempts::contains)
+            && shard.space.holders().stream().noneMatch(holders::contains);
+  }
+}

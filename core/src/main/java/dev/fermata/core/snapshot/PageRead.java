@@ -1,0 +1,332 @@
+package dev.fermata.core.snapshot;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.ReadCursor;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a read. The rows come leg by leg, where a leg is one query on one shard. Several legs
+ * are asked at once, each for its share of the limit, so a read of a few channels takes one round
+ * and a read of many does not fetch a full page from each.
+ */
+final class PageRead {
+
+  /** How often a slow read asks whether this node is cut off, so that another might do better. */
+  private static final long DOUBT_MILLIS = 1_250;
+
+  /** A long search for few rows ends its page after this, so that each request gets somewhere. */
+  private static final long MAX_SEARCH_MILLIS = 3_000;
+
+  private static final long NOT_YET = Long.MIN_VALUE;
+  private static final int LEGS_AT_ONCE = 64;
+  private static final int MAX_BYTES = 8 << 20;
+
+  /** A read of less holds little more than its request does, and never ends for lack of memory. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  private final ShardRequests shards;
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final ReadMemory memory;
+  private final List<Query> queries;
+  private final int limit;
+  private final Consumer<Outcome<Snapshots.Reading>> then;
+  private final long deadlineMillis;
+  private final Deque<ShardQuery> asked = new ArrayDeque<>();
+  private final List<List<Row>> results = new ArrayList<>();
+  private Position position = Position.getDefaultInstance();
+  private @Nullable ShardQuery unasked;
+  private Loop.Timer nextDoubt;
+  private boolean awaitsPosition;
+  private boolean isContinued;
+  private boolean isFinished;
+  private long searchingSince;
+
+  /** The number of shards when the first page of the read began. */
+  private int firstMapShards;
+
+  private int room;
+  private int bytes;
+
+  /** Of all the shards' pages that it has received, whether it kept them or not. */
+  private long receivedBytes;
+
+  /** Whether it has got past the point at which it began. */
+  private boolean hasAdvanced;
+
+  PageRead(
+      ShardRequests shards,
+      Loop loop,
+      Sequencer sequencer,
+      ReadMemory memory,
+      List<Query> queries,
+      int limit,
+      long deadlineMillis,
+      Consumer<Outcome<Snapshots.Reading>> then) {
+    this.shards = shards;
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.queries = queries;
+    this.limit = limit;
+    this.then = then;
+    this.memory = memory;
+    this.deadlineMillis = deadlineMillis;
+    this.nextDoubt = loop.after(DOUBT_MILLIS, this::doubt);
+  }
+
+  /** Takes a position even for a later page, to be sure that the cursor's is not a future one. */
+  void start(@Nullable ReadCursor cursor) {
+    awaitsPosition = true;
+    sequencer.next(
+        now -> {
+          awaitsPosition = false;
+          if (isFinished) {
+            return;
+          }
+          if (shards.count() < 1) {
+            giveUp();
+          } else if (cursor == null) {
+            firstMapShards = shards.count();
+            begin(now, firstLegOf(0));
+          } else if (isPossible(cursor, now)) {
+            isContinued = true;
+            firstMapShards = cursor.getShards();
+            begin(
+                cursor.getPosition(),
+                new ShardQuery(cursor.getQuery(), cursor.getShard(), cursor.getPartsList()));
+          } else if (isFromNewerMap(cursor)) {
+            giveUp();
+          } else {
+            finish(new Outcome.Refused<>(Outcome.Why.INVALID, Cursors.NOT_OURS));
+          }
+        });
+  }
+
+  private boolean isPossible(ReadCursor cursor, Position now) {
+    return SerialOrder.isBefore(cursor.getPosition(), now)
+        && isShard(cursor.getShard(), cursor.getShards())
+        && cursor.getPartsCount() > 0
+        && cursor.getPartsList().stream().allMatch(it -> isShard(it.getShard(), it.getShards()));
+  }
+
+  private boolean isShard(int shard, int of) {
+    return shard >= 0 && shard < of && of >= shards.map().initial() && of <= shards.count();
+  }
+
+  /** Another node may have heard of a split before this one. */
+  private boolean isFromNewerMap(ReadCursor cursor) {
+    return cursor.getPartsList().stream().anyMatch(part -> part.getShards() > shards.count());
+  }
+
+  private void begin(Position at, @Nullable ShardQuery first) {
+    position = at;
+    unasked = first;
+    room = limit;
+    bytes = 0;
+    hasAdvanced = false;
+    searchingSince = NOT_YET;
+    asked.clear();
+    results.clear();
+    queries.forEach(_ -> results.add(new ArrayList<>()));
+    askMoreLegs();
+  }
+
+  private void askMoreLegs() {
+    while (unasked != null && asked.size() < LEGS_AT_ONCE) {
+      var _ = followsSplit(unasked);
+      asked.add(unasked);
+      unasked = following(unasked);
+    }
+    if (asked.isEmpty()) {
+      succeed(null);
+    }
+    asked.forEach(shardQuery -> ask(shardQuery, room / asked.size()));
+  }
+
+  /** With no room left it still asks for one row, to learn whether there is a next page. */
+  private void ask(ShardQuery shardQuery, int rows) {
+    if (followsSplit(shardQuery)) {
+      // The legs that follow it are now others.
+      shards.cancelAll();
+      unasked = asked.peek();
+      asked.clear();
+      askMoreLegs();
+      return;
+    }
+    shardQuery.answer = null;
+    var read =
+        Read.newBuilder()
+            .setPosition(position)
+            .setQuery(queries.get(shardQuery.query))
+            .setLimit(Math.max(rows, 1))
+            .setAfter(shardQuery.range.getAfter());
+    var request = SpaceRequest.newBuilder().setRead(read);
+    shards.ask(
+        shardOf(shardQuery),
+        request,
+        Math.max(1, deadlineMillis - loop.millis()),
+        response -> onPage(shardQuery, response.getPage()),
+        () -> ask(shardQuery, rows));
+  }
+
+  private void onPage(ShardQuery shardQuery, Page page) {
+    if (page.getOverloaded() && shardQuery == asked.peek()) {
+      endEarly();
+    } else if (!page.getExpired()) {
+      shardQuery.answer = page;
+      receivedBytes += page.getSerializedSize();
+      memory.add(page.getSerializedSize());
+      collect();
+      if (!isFinished && memory.isFullBeside(receivedBytes) && receivedBytes > SMALL_BYTES) {
+        if (!hasAdvanced) {
+          memory.countRefusal();
+        }
+        endEarly();
+      }
+    } else if (isContinued) {
+      var why = "That snapshot is no longer kept. Leave out \"after\" to start a new one.";
+      finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
+    } else {
+      shards.cancelAll();
+      start(null);
+    }
+  }
+
+  /** Uses the answers that have come, in the order of their legs. */
+  private void collect() {
+    for (var shardQuery = asked.peek(); shardQuery != null; shardQuery = asked.peek()) {
+      var page = shardQuery.answer;
+      if (page == null) {
+        return;
+      }
+      // A leg that was refused out of turn may only have been crowded out by this read's others.
+      if (page.getOverloaded() || page.getRowsCount() > room) {
+        askAgainOrEnd(shardQuery);
+        return;
+      }
+      keep(shardQuery, page);
+      if (!page.getNext().isEmpty()) {
+        shardQuery.goOnAfter(page.getNext());
+        askAgainOrEnd(shardQuery);
+        return;
+      }
+      asked.remove();
+    }
+    askMoreLegs();
+  }
+
+  private void keep(ShardQuery shardQuery, Page page) {
+    results.get(shardQuery.query).addAll(page.getRowsList());
+    hasAdvanced = true;
+    bytes += page.getSerializedSize();
+    room = bytes < MAX_BYTES ? room - page.getRowsCount() : 0;
+  }
+
+  private void askAgainOrEnd(ShardQuery shardQuery) {
+    if (searchingSince == NOT_YET) {
+      searchingSince = loop.millis();
+    }
+    if (room > 0 && loop.millis() - searchingSince < MAX_SEARCH_MILLIS) {
+      ask(shardQuery, room);
+    } else {
+      endAt(shardQuery);
+    }
+  }
+
+  /** Ends the page under overload. A large read keeps what it has, since that was dear to get. */
+  private void endEarly() {
+    if (hasAdvanced && (receivedBytes > SMALL_BYTES || searchingSince != NOT_YET)) {
+      endAt(asked.element());
+    } else {
+      finish(Snapshots.overloaded());
+    }
+  }
+
+  private void endAt(ShardQuery shardQuery) {
+    var cursor =
+        ReadCursor.newBuilder()
+            .setPosition(position)
+            .setQuery(shardQuery.query)
+            .setShard(shardQuery.firstMapShard)
+            .setShards(firstMapShards)
+            .addParts(shardQuery.range)
+            .addAllParts(shardQuery.laterParts);
+    succeed(Cursors.text(cursor.build(), queries));
+  }
+
+  private boolean followsSplit(ShardQuery shardQuery) {
+    return queries.get(shardQuery.query).getEveryKey() && shardQuery.follow(shards.map());
+  }
+
+  private int shardOf(ShardQuery shardQuery) {
+    var query = queries.get(shardQuery.query);
+    return query.getEveryKey() ? shardQuery.range.getShard() : shards.of(query.getPattern());
+  }
+
+  private @Nullable ShardQuery following(ShardQuery shardQuery) {
+    if (!shardQuery.laterParts.isEmpty()) {
+      return new ShardQuery(shardQuery.query, shardQuery.firstMapShard, shardQuery.laterParts);
+    }
+    boolean hasMore =
+        queries.get(shardQuery.query).getEveryKey()
+            && shardQuery.firstMapShard + 1 < firstMapShards;
+    return hasMore
+        ? ShardQuery.whole(shardQuery.query, shardQuery.firstMapShard + 1, firstMapShards)
+        : firstLegOf(shardQuery.query + 1);
+  }
+
+  private @Nullable ShardQuery firstLegOf(int index) {
+    return index == queries.size() ? null : ShardQuery.whole(index, 0, firstMapShards);
+  }
+
+  private void succeed(@Nullable String next) {
+    finish(new Outcome.Done<>(new Snapshots.Reading(position, results, next)));
+  }
+
+  private void doubt() {
+    long left = deadlineMillis - loop.millis();
+    if (left <= 0 || isCutOff()) {
+      giveUp();
+    } else {
+      nextDoubt = loop.after(Math.min(left, DOUBT_MILLIS), this::doubt);
+    }
+  }
+
+  private boolean isCutOff() {
+    return awaitsPosition
+        ? shards.isCutOffFromSequencer()
+        : asked.stream()
+            .anyMatch(
+                shardQuery ->
+                    shardQuery.answer == null && shards.isCutOffFrom(shardOf(shardQuery)));
+  }
+
+  private void giveUp() {
+    finish(
+        new Outcome.Unknown<>(
+            "The read got no answer in time: a shard or the sequencer may be without a majority."
+                + " It changed nothing, so send it again, to any node."));
+  }
+
+  private void finish(Outcome<Snapshots.Reading> outcome) {
+    isFinished = true;
+    memory.add(-receivedBytes);
+    nextDoubt.cancel();
+    shards.cancelAll();
+    then.accept(outcome);
+  }
+}

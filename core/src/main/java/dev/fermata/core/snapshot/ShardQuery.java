@@ -1,0 +1,63 @@
+package dev.fermata.core.snapshot;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.KeyRange;
+import dev.fermata.core.schema.Page;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query on one shard. A query of every key visits the shards of the map with which its read
+ * began. If one of them has been split since, its parts are read in turn, each from the row that
+ * the whole had reached.
+ */
+final class ShardQuery {
+  final int query;
+
+  /** For a query of every key, the shard of the read's first map that this is, or is a part of. */
+  final int firstMapShard;
+
+  /** The keys that it reads, as a shard of some map, and how far it has got. */
+  KeyRange range;
+
+  /** The other parts of that shard, which follow. */
+  List<KeyRange> laterParts;
+
+  @Nullable Page answer;
+
+  ShardQuery(int query, int firstMapShard, List<KeyRange> parts) {
+    this.query = query;
+    this.firstMapShard = firstMapShard;
+    this.range = parts.getFirst();
+    this.laterParts = parts.subList(1, parts.size());
+  }
+
+  static ShardQuery whole(int query, int shard, int shards) {
+    return new ShardQuery(
+        query, shard, List.of(KeyRange.newBuilder().setShard(shard).setShards(shards).build()));
+  }
+
+  void goOnAfter(ByteString cursor) {
+    range = range.toBuilder().setAfter(cursor).build();
+  }
+
+  /** Narrows it to a shard of a newer map, and says whether that has added parts. */
+  boolean follow(ShardMap map) {
+    var before = map.withCount(range.getShards());
+    var parts = new ArrayList<KeyRange>();
+    for (int shard = before.count(); shard < map.count(); shard++) {
+      if (before.ancestorOf(shard) == range.getShard()) {
+        parts.add(range.toBuilder().setShard(shard).setShards(map.count()).build());
+      }
+    }
+    if (parts.isEmpty()) {
+      return false;
+    }
+    range = range.toBuilder().setShards(map.count()).build();
+    parts.addAll(laterParts);
+    laterParts = parts;
+    return true;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.fermata.core.snapshot;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The requests that one check or read has out at the shards. */
+final class ShardRequests {
+  private static final long PAUSE_MILLIS = 50;
+
+  private final Router router;
+  private final Loop loop;
+
+  /** For each open request, how to stop its sending or the pause before its next. */
+  private final Map<Long, Runnable> cancellations = new LinkedHashMap<>();
+
+  private long nextNumber;
+
+  ShardRequests(Router router, Loop loop) {
+    this.router = router;
+    this.loop = loop;
+  }
+
+  /** Less than 1 until the node has joined its cluster. */
+  int count() {
+    return map().count();
+  }
+
+  ShardMap map() {
+    return router.shardMap();
+  }
+
+  int of(Pattern pattern) {
+    return router.shardOf(pattern.getChannel().getKey());
+  }
+
+  boolean isCutOffFrom(int shard) {
+    return router.isCutOffFrom(Groups.ofShard(shard));
+  }
+
+  boolean isCutOffFromSequencer() {
+    return router.isCutOffFrom(Groups.CONTROL);
+  }
+
+  /**
+   * If the shard is held up by undecided holds, calls {@code again} after a pause instead.
+   *
+   * @param timeoutMillis how much longer the asker waits, or 0 for ever
+   */
+  void ask(
+      int shard,
+      SpaceRequest.Builder request,
+      long timeoutMillis,
+      Consumer<SpaceResponse> answered,
+      Runnable again) {
+    long number = nextNumber++;
+    Consumer<SpaceResponse> onAnswer =
+        answer -> {
+          cancellations.remove(number);
+          if (answer.getChecked().getHeldUp() || answer.getPage().getHeldUp()) {
+            cancellations.put(number, loop.after(PAUSE_MILLIS, again)::cancel);
+          } else {
+            answered.accept(answer);
+          }
+        };
+    var whole =
+        Request.newBuilder()
+            .setSpace(request)
+            .setTimeoutMillis(timeoutMillis)
+            .setShards(request.getRead().getQuery().getEveryKey() ? count() : 0)
+            .build();
+    var pending =
+        router.ask(Groups.ofShard(shard), whole, response -> onAnswer.accept(response.getSpace()));
+    cancellations.put(number, pending::cancel);
+  }
+
+  void cancelAll() {
+    cancellations.values().forEach(Runnable::run);
+    cancellations.clear();
+  }
+}

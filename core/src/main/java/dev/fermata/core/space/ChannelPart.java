@@ -1,0 +1,130 @@
+package dev.fermata.core.space;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.tuple.Patterns;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** What one part claims of one channel and does to it, with repeats merged. */
+public final class ChannelPart {
+  /** More than any count, and small enough to add to another. */
+  private static final long TOO_MANY = Bounds.MAX / 2;
+
+  private final ChannelId channel;
+  private final Map<Pattern, Bounds> claims = new LinkedHashMap<>(4);
+  private final Map<ByteString, Change> changes = new LinkedHashMap<>(4);
+  private long gains;
+  private boolean takes;
+  private boolean hasFloor;
+  private boolean hasCeiling;
+
+  private ChannelPart(ChannelId channel) {
+    this.channel = channel;
+  }
+
+  public static List<ChannelPart> of(Part part) {
+    var channelParts = new LinkedHashMap<ChannelId, ChannelPart>();
+    for (var claim : part.getClaimsList()) {
+      var pattern = claim.getPattern();
+      channelParts
+          .computeIfAbsent(pattern.getChannel(), ChannelPart::new)
+          .claim(pattern, Bounds.of(claim));
+    }
+    for (var delta : part.getDeltasList()) {
+      channelParts.computeIfAbsent(delta.getChannel(), ChannelPart::new).add(delta);
+    }
+    channelParts.values().forEach(ChannelPart::complete);
+    return List.copyOf(channelParts.values());
+  }
+
+  public ChannelId channel() {
+    return channel;
+  }
+
+  public Map<Pattern, Bounds> claims() {
+    return claims;
+  }
+
+  public Collection<Change> changes() {
+    return changes.values();
+  }
+
+  /** The copies that it puts, or just over {@link Bounds#MAX} if they are more. */
+  long gains() {
+    return gains;
+  }
+
+  public boolean takes() {
+    return takes;
+  }
+
+  public boolean puts() {
+    return gains > 0;
+  }
+
+  /** How it changes the count of the tuples that are picked. */
+  long net(Predicate<Change> selector) {
+    long net = 0;
+    for (var change : changes.values()) {
+      net += selector.test(change) ? change.amount() : 0;
+    }
+    return net;
+  }
+
+  /** Whether either could make a claim of the other false, going by their kinds alone. */
+  public boolean mayClashWith(ChannelPart other) {
+    return threatens(other) || other.threatens(this);
+  }
+
+  /** Picks the changes to tuples that match. */
+  static Predicate<Change> selector(Pattern pattern) {
+    if (Patterns.isExact(pattern)) {
+      return change -> change.tuple().equals(pattern.getExact());
+    }
+    if (Patterns.isWildcard(pattern)) {
+      return _ -> true;
+    }
+    var conditions = Patterns.conditions(pattern);
+    return change -> conditions.test(change.parsed());
+  }
+
+  private boolean threatens(ChannelPart other) {
+    return (takes && other.hasFloor) || (puts() && other.hasCeiling);
+  }
+
+  private void claim(Pattern pattern, Bounds bounds) {
+    claims.merge(pattern, bounds, Bounds::and);
+    hasFloor |= bounds.hasFloor();
+    hasCeiling |= bounds.hasCeiling();
+  }
+
+  private void add(Delta delta) {
+    var earlier = changes.get(delta.getTuple());
+    long amount = limited(delta.getChange()) + (earlier == null ? 0 : earlier.amount());
+    changes.put(delta.getTuple(), new Change(delta.getTuple(), limited(amount)));
+  }
+
+  private static long limited(long amount) {
+    return Math.clamp(amount, -TOO_MANY, TOO_MANY);
+  }
+
+  /** Each take claims what it takes, whatever the part says, so no count can fall below zero. */
+  private void complete() {
+    changes.values().removeIf(change -> change.amount() == 0);
+    for (var change : changes.values()) {
+      if (change.amount() < 0) {
+        takes = true;
+        claim(Patterns.exactly(channel, change.tuple()), new Bounds(-change.amount(), Bounds.MAX));
+      } else {
+        gains = Math.min(gains + change.amount(), Bounds.MAX + 1);
+      }
+    }
+  }
+}

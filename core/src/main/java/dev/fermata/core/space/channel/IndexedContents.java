@@ -1,0 +1,213 @@
+package dev.fermata.core.space.channel;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Key;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.ExtendIndex;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.StoredChannel;
+import dev.fermata.core.schema.StoredMany;
+import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Patterns;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tuples of a channel that may outgrow memory. Each has a record under its name and an entry
+ * under its age. Fields get {@link Indexes}, and patterns {@link Counters}, on demand.
+ */
+final class IndexedContents implements Contents {
+
+  private final Store store;
+  private final Key tuples;
+  private final AgeRange ages;
+  private final Indexes indexes;
+  private final Counters counters;
+  private long distinct;
+  private int largestBytes;
+
+  IndexedContents(Store store, ChannelId id, StoredMany record) {
+    this.store = store;
+    this.tuples = Tables.within(Tables.TUPLES, id);
+    this.ages = new AgeRange(store, Tables.within(Tables.AGES, id), record.getHead());
+    this.indexes = new Indexes(store, id, ages, record.getIndexesList());
+    this.counters = new Counters(record.getCountersList());
+    this.distinct = record.getDistinct();
+    this.largestBytes = record.getLargestBytes();
+  }
+
+  @Override
+  public long distinct() {
+    return distinct;
+  }
+
+  @Override
+  public @Nullable StoredTuple find(ByteString tuple) {
+    return named(nameOf(tuple));
+  }
+
+  @Override
+  public void change(ByteString tuple, long change, LongSupplier newAge) {
+    var name = nameOf(tuple);
+    var before = named(name);
+    var after = Contents.changed(before, tuple, change, newAge);
+    counters.changed(after, change);
+    if (before == null) {
+      add(name, after);
+    } else if (after.getCount() == 0) {
+      remove(name, before);
+    } else {
+      store.put(tuples.andRaw(name).bytes(), after.toByteArray());
+    }
+  }
+
+  @Override
+  public long count(Pattern pattern) {
+    return counters.count(pattern).orElseGet(() -> countByScan(pattern));
+  }
+
+  @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
+    return distinct > Indexes.GLANCE ? indexes.lacking(pattern, forRead) : null;
+  }
+
+  /** Whether counting the pattern would examine more than so many tuples or bytes. */
+  boolean lacksCounter(Pattern pattern, int maxTuples, int maxBytes) {
+    int affordable = Math.clamp(maxBytes / Math.max(largestBytes, 1), 1, maxTuples);
+    return distinct > affordable
+        && counters.count(pattern).isEmpty()
+        && indexes.candidates(pattern).sizeUpTo(affordable + 1) > affordable;
+  }
+
+  void extendIndex(ExtendIndex index, Slice slice) {
+    indexes.extend(index, this::listed, slice);
+  }
+
+  void extendCounter(Pattern pattern, Slice slice) {
+    var counter = counters.open(pattern.getConditionsList());
+    if (counter.coveredBelow != FieldIndex.ALL) {
+      counter.coveredBelow =
+          oldestFirst(
+                  pattern,
+                  counter.coveredBelow,
+                  slice,
+                  stored -> {
+                    counter.count += stored.getCount();
+                    return true;
+                  })
+              .orElse(FieldIndex.ALL);
+    }
+  }
+
+  private long countByScan(Pattern pattern) {
+    long[] count = {0};
+    var _ =
+        oldestFirst(
+            pattern,
+            0,
+            Slice.unlimited(),
+            stored -> {
+              count[0] += stored.getCount();
+              return true;
+            });
+    return count[0];
+  }
+
+  /** Takes over a tuple that is not here yet. */
+  void adopt(StoredTuple stored) {
+    add(nameOf(stored.getTuple()), stored);
+  }
+
+  @Override
+  public void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+    if (Patterns.isExact(pattern)) {
+      var stored = find(pattern.getExact());
+      if (stored != null && stored.getAge() >= fromAge) {
+        var _ = visitor.test(stored);
+      }
+      return;
+    }
+    indexes.candidates(pattern).visit(fromAge, (_, name) -> visitor.test(listed(name)));
+  }
+
+  @Override
+  public void candidatesByName(
+      Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor) {
+    var names = fewNames(pattern, maxSorted);
+    if (names == null) {
+      store.scan(
+          tuples.andRaw(from.bytes().toByteArray()).bytes(),
+          tuples.end(),
+          (key, record) ->
+              visitor.test(
+                  TupleName.of(tuples.rest(key).raw()),
+                  Stored.parse(StoredTuple.parser(), record)));
+      return;
+    }
+    for (var name : names.tailSet(from)) {
+      var stored = named(name.bytes().toByteArray());
+      if (stored != null && !visitor.test(name, stored)) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void describeIn(StoredChannel.Builder record) {
+    record.setMany(
+        StoredMany.newBuilder()
+            .setDistinct(distinct)
+            .setHead(ages.head())
+            .setLargestBytes(largestBytes)
+            .addAllIndexes(indexes.records())
+            .addAllCounters(counters.records()));
+  }
+
+  private void add(byte[] name, StoredTuple stored) {
+    distinct++;
+    largestBytes = Math.max(largestBytes, stored.getTuple().size());
+    store.put(tuples.andRaw(name).bytes(), stored.toByteArray());
+    ages.add(stored.getAge(), name);
+    indexes.add(stored, name);
+  }
+
+  private void remove(byte[] name, StoredTuple stored) {
+    distinct--;
+    store.delete(tuples.andRaw(name).bytes());
+    ages.remove(stored.getAge());
+    indexes.remove(stored);
+  }
+
+  /** The names of all that may match, unless they are so many that a plain scan will meet them. */
+  private @Nullable NavigableSet<TupleName> fewNames(Pattern pattern, int maxSorted) {
+    var names = new TreeSet<TupleName>();
+    if (Patterns.isExact(pattern)) {
+      names.add(TupleName.ofTuple(pattern.getExact()));
+    } else if (Patterns.isWildcard(pattern) && distinct >= maxSorted) {
+      return null;
+    } else {
+      indexes
+          .candidates(pattern)
+          .visit(0, (_, name) -> names.add(TupleName.of(name)) && names.size() < maxSorted);
+    }
+    return names.size() < maxSorted ? names : null;
+  }
+
+  private StoredTuple listed(byte[] name) {
+    return Stored.parse(StoredTuple.parser(), store.get(tuples.andRaw(name).bytes()));
+  }
+
+  private @Nullable StoredTuple named(byte[] name) {
+    var record = store.get(tuples.andRaw(name).bytes());
+    return record == null ? null : Stored.parse(StoredTuple.parser(), record);
+  }
+
+  private static byte[] nameOf(ByteString tuple) {
+    return TupleName.ofTuple(tuple).bytes().toByteArray();
+  }
+}

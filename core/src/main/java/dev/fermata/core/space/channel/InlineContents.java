@@ -1,0 +1,110 @@
+package dev.fermata.core.space.channel;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.StoredChannel;
+import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tuples that fit in their channel's own record. Stock, a balance or a counter can then change any
+ * number of times between saves for one write, and leaves no tombstones.
+ */
+final class InlineContents implements Contents {
+  private static final int MAX_TUPLES = 8;
+  private static final int MAX_BYTES = 1_024;
+
+  private final List<StoredTuple> oldestFirst;
+
+  InlineContents(List<StoredTuple> oldestFirst) {
+    this.oldestFirst = new ArrayList<>(oldestFirst);
+  }
+
+  List<StoredTuple> all() {
+    return oldestFirst;
+  }
+
+  boolean isCrowded() {
+    int bytes = 0;
+    for (var stored : oldestFirst) {
+      bytes += stored.getTuple().size();
+    }
+    return oldestFirst.size() > MAX_TUPLES || bytes > MAX_BYTES;
+  }
+
+  @Override
+  public long distinct() {
+    return oldestFirst.size();
+  }
+
+  @Override
+  public @Nullable StoredTuple find(ByteString tuple) {
+    int at = indexOf(tuple);
+    return at < 0 ? null : oldestFirst.get(at);
+  }
+
+  @Override
+  public void change(ByteString tuple, long change, LongSupplier newAge) {
+    int at = indexOf(tuple);
+    var after = Contents.changed(at < 0 ? null : oldestFirst.get(at), tuple, change, newAge);
+    if (at < 0) {
+      oldestFirst.add(after);
+    } else if (after.getCount() == 0) {
+      oldestFirst.remove(at);
+    } else {
+      oldestFirst.set(at, after);
+    }
+  }
+
+  @Override
+  public long count(Pattern pattern) {
+    var matches = Patterns.matcher(pattern);
+    long count = 0;
+    for (var stored : oldestFirst) {
+      count += matches.test(stored.getTuple()) ? stored.getCount() : 0;
+    }
+    return count;
+  }
+
+  @Override
+  public void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+    for (var stored : oldestFirst) {
+      if (stored.getAge() >= fromAge && !visitor.test(stored)) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void candidatesByName(
+      Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor) {
+    var byName = new TreeMap<TupleName, StoredTuple>();
+    oldestFirst.forEach(stored -> byName.put(TupleName.ofTuple(stored.getTuple()), stored));
+    for (var named : byName.tailMap(from).entrySet()) {
+      if (!visitor.test(named.getKey(), named.getValue())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void describeIn(StoredChannel.Builder record) {
+    record.addAllFew(oldestFirst);
+  }
+
+  private int indexOf(ByteString tuple) {
+    for (int i = 0; i < oldestFirst.size(); i++) {
+      if (oldestFirst.get(i).getTuple().equals(tuple)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

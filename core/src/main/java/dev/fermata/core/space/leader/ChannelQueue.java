@@ -1,0 +1,105 @@
+package dev.fermata.core.space.leader;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Invariants;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.space.ChannelPart;
+import dev.fermata.core.space.Holds;
+import dev.fermata.core.tuple.Patterns;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contenders for one channel: those that wait, and those whose turn it is. Nobody is ever kept
+ * back by a younger one, so the oldest of all gets through everywhere and lines cannot deadlock.
+ */
+final class ChannelQueue {
+  private final NavigableMap<Contender, ChannelPart> waiting =
+      new TreeMap<>(QueueEntry.OLDEST_FIRST);
+  private final NavigableMap<Contender, ChannelPart> exclusive =
+      new TreeMap<>(QueueEntry.OLDEST_FIRST);
+  private final NavigableMap<Contender, ChannelPart> shared =
+      new TreeMap<>(QueueEntry.OLDEST_FIRST);
+
+  /** The copies of each tuple that are kept for the shared turns. */
+  private final Map<ByteString, Long> kept = new HashMap<>();
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && exclusive.isEmpty() && shared.isEmpty();
+  }
+
+  @Nullable Contender first() {
+    return waiting.isEmpty() ? null : waiting.firstKey();
+  }
+
+  void enter(QueueEntry queueEntry, ChannelPart channelPart) {
+    place(queueEntry).put(queueEntry.contender, channelPart);
+    keep(queueEntry, channelPart, 1);
+  }
+
+  void leave(QueueEntry queueEntry, ChannelPart channelPart) {
+    place(queueEntry).remove(queueEntry.contender);
+    keep(queueEntry, channelPart, -1);
+  }
+
+  boolean isBehindWaiter(Contender contender, ChannelPart channelPart) {
+    return isBehind(waiting, contender, channelPart);
+  }
+
+  boolean isBehindExclusiveTurn(Contender contender, ChannelPart channelPart) {
+    return isBehind(exclusive, contender, channelPart);
+  }
+
+  boolean isBehindSharedTurn(Contender contender, ChannelPart channelPart) {
+    return isBehind(shared, contender, channelPart);
+  }
+
+  /** Whether it would take copies that are kept for shared turns, of which one is older. */
+  boolean intrudes(Contender contender, ChannelPart channelPart, Holds holds) {
+    if (!isBehindSharedTurn(contender, channelPart)) {
+      return false;
+    }
+    for (var change : channelPart.changes()) {
+      var copies = kept.get(change.tuple());
+      if (change.amount() < 0 && copies != null) {
+        long free = holds.possible(Patterns.exactly(channelPart.channel(), change.tuple())).min();
+        if (free - copies < -change.amount()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isBehind(
+      NavigableMap<Contender, ChannelPart> others, Contender contender, ChannelPart channelPart) {
+    var oldest = others.firstEntry();
+    return oldest != null
+        && QueueEntry.OLDEST_FIRST.compare(oldest.getKey(), contender) < 0
+        && !oldest.getKey().getWorkflow().equals(contender.getWorkflow())
+        && oldest.getValue().mayClashWith(channelPart);
+  }
+
+  private NavigableMap<Contender, ChannelPart> place(QueueEntry queueEntry) {
+    return switch (queueEntry.state) {
+      case WAITING -> waiting;
+      case EXCLUSIVE -> exclusive;
+      case SHARED -> shared;
+      case ASIDE, HOLDING -> throw new Invariants.Broken("such a ticket stands in no line");
+    };
+  }
+
+  private void keep(QueueEntry queueEntry, ChannelPart channelPart, int sign) {
+    if (queueEntry.state != QueueEntry.State.SHARED) {
+      return;
+    }
+    for (var change : channelPart.changes()) {
+      if (change.amount() < 0) {
+        kept.merge(change.tuple(), -sign * change.amount(), (a, b) -> a + b == 0 ? null : a + b);
+      }
+    }
+  }
+}

@@ -1,0 +1,313 @@
+package dev.fermata.core.space.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Turn;
+import dev.fermata.core.schema.TurnOutcome;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.Bounds;
+import dev.fermata.core.space.ChannelPart;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.Space;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Says when a workflow that has met a conflict should try again, so that the oldest is not starved
+ * and a crowd does not rewind once for each of its commits. Safety never depends on it.
+ *
+ * <p>Contenders wait in a {@link ChannelQueue} for each channel that they contest, and only the
+ * first is looked at. If it is busy, it waits for holds to end. If it could be granted, it gets a
+ * shared turn. If it is stale, it is sent to observe again: at once if it is merely too late, as
+ * when an item is sold out, and with an exclusive turn if it would only be overtaken again, as on a
+ * counter.
+ */
+final class ConflictQueue {
+  /** Time to check, rewind and prepare. Only a worker that has died uses it all. */
+  static final long TURN_MILLIS = 300;
+
+  private static final long ASIDE_MILLIS = 500;
+
+  /** Thousands that are looked at again twice a second would be much of a slow lane's work. */
+  private static final long ASIDE_MILLIS_EACH = 2;
+
+  private static final long MAX_ASIDE_MILLIS = 8_000;
+  private static final long MAX_WAIT_MILLIS = 600_000;
+  private static final int MAX_TICKETS = 100_000;
+  private static final int MAX_TICKETS_IN_A_TASK = 256;
+
+  /** With so many conflicts, any contender that is overtaken gets an exclusive turn. */
+  private static final int CONFLICTS_FOR_EXCLUSIVE = 2;
+
+  /** With so many, it keeps its turn here while it waits for one on the shard that refused it. */
+  private static final int CONFLICTS_FOR_KEEPING = 4;
+
+  private final Space space;
+  private final DeadlineQueue deadlines;
+  private final Predicate<ChannelId> isStuck;
+  private final Map<String, QueueEntry> queueEntries = new HashMap<>();
+  private final Map<ChannelId, ChannelQueue> channelQueues = new HashMap<>();
+
+  /** Channels whose first waiter may now be able to go. */
+  private final LinkedHashSet<ChannelId> stirred = new LinkedHashSet<>();
+
+  private boolean sliceIsDue;
+
+  ConflictQueue(Space space, DeadlineQueue deadlines, Predicate<ChannelId> isStuck) {
+    this.space = space;
+    this.deadlines = deadlines;
+    this.isStuck = isStuck;
+  }
+
+  void request(Turn turn, Consumer<TurnOutcome> reply) {
+    var contender = turn.getContender();
+    var earlier = queueEntries.get(contender.getWorkflow());
+    if (earlier != null) {
+      end(earlier);
+    }
+    if (turn.getDone() || queueEntries.size() >= MAX_TICKETS) {
+      reply.accept(TurnOutcome.getDefaultInstance());
+    } else {
+      var channelParts = ChannelPart.of(turn.getPart());
+      var contested =
+          channelParts.stream().filter(channelPart -> isContested(contender, channelPart)).toList();
+      long waitMillis = Math.min(turn.getWaitMillis(), MAX_WAIT_MILLIS);
+      var queueEntry =
+          new QueueEntry(
+              contender, channelParts, contested, deadlines.millis() + waitMillis, reply);
+      queueEntries.put(contender.getWorkflow(), queueEntry);
+      enter(queueEntry, QueueEntry.State.WAITING, waitMillis);
+      consider(queueEntry);
+    }
+    advance();
+  }
+
+  /** Whether a prepare may go to the log, or would push in before an older contender. */
+  boolean admits(Prepare prepare) {
+    if (channelQueues.isEmpty()) {
+      return true;
+    }
+    var contender = prepare.getContender();
+    var own = queueEntries.get(contender.getWorkflow());
+    boolean hasTurn = own != null && own.hasTurn();
+    for (var channelPart : ChannelPart.of(prepare.getPart())) {
+      if (isKeptBack(contender, channelPart, hasTurn)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void judged(Prepare prepare, Verdict verdict) {
+    var queueEntry = queueEntries.get(prepare.getContender().getWorkflow());
+    if (queueEntry != null && queueEntry.hasTurn()) {
+      if (verdict == Verdict.GRANTED) {
+        move(queueEntry, QueueEntry.State.HOLDING, MAX_WAIT_MILLIS);
+      } else {
+        end(queueEntry);
+      }
+      advance();
+    }
+  }
+
+  /** Takes note of a hold's end. {@link #advance} acts on it. */
+  void released(Hold hold, boolean committed) {
+    if (queueEntries.isEmpty()) {
+      return;
+    }
+    hold.channelParts().forEach(channelPart -> stirred.add(channelPart.channel()));
+    var queueEntry = queueEntries.get(hold.prepare().getContender().getWorkflow());
+    if (queueEntry == null || queueEntry.state != QueueEntry.State.HOLDING) {
+      return;
+    }
+    if (committed || queueEntry.contender.getConflicts() < CONFLICTS_FOR_KEEPING) {
+      end(queueEntry);
+    } else {
+      move(
+          queueEntry,
+          queueEntry.wasExclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
+          TURN_MILLIS);
+    }
+  }
+
+  /** Lets go whoever can, a slice at a time: when an item sells out, that is its whole line. */
+  void advance() {
+    for (int left = MAX_TICKETS_IN_A_TASK; !stirred.isEmpty(); left--) {
+      if (left == 0) {
+        advanceLater();
+        return;
+      }
+      var channelQueue = channelQueues.get(stirred.removeFirst());
+      var first = channelQueue == null ? null : channelQueue.first();
+      if (first != null) {
+        consider(requireNonNull(queueEntries.get(first.getWorkflow())));
+      }
+    }
+  }
+
+  private void advanceLater() {
+    if (!sliceIsDue) {
+      sliceIsDue = true;
+      deadlines.nextSlice(
+          () -> {
+            sliceIsDue = false;
+            advance();
+          });
+    }
+  }
+
+  /** Looks again at those who wait for a hold that has been found stuck. */
+  void reconsider(Hold stuck) {
+    stuck.channelParts().forEach(channelPart -> stirred.add(channelPart.channel()));
+    advance();
+  }
+
+  private void consider(QueueEntry queueEntry) {
+    var verdict = space.holds.judge(queueEntry.contested);
+    boolean exclusive = verdict == Verdict.STALE && wouldBeOvertaken(queueEntry);
+    if (verdict == Verdict.OVERFLOW || (verdict == Verdict.STALE && !exclusive)) {
+      leave(queueEntry);
+      queueEntries.remove(queueEntry.contender.getWorkflow());
+      queueEntry.grant(stalePatterns(queueEntry));
+    } else if (verdict == Verdict.BUSY || (exclusive && isChanging(queueEntry))) {
+      waitForHolds(queueEntry);
+    } else if (queueEntry.contested.stream()
+        .noneMatch(channelPart -> mustWait(queueEntry, channelPart, exclusive))) {
+      queueEntry.wasExclusive = exclusive;
+      move(
+          queueEntry,
+          exclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
+          TURN_MILLIS);
+      queueEntry.grant(stalePatterns(queueEntry));
+    }
+  }
+
+  private List<Pattern> stalePatterns(QueueEntry queueEntry) {
+    return queueEntry.contested.stream()
+        .flatMap(channelPart -> channelPart.claims().entrySet().stream())
+        .filter(claim -> claim.getValue().includesNone(space.holds.possible(claim.getKey())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A waiter keeps younger ones back, which it must not do for as long as a home is down. */
+  private void waitForHolds(QueueEntry queueEntry) {
+    if (queueEntry.contested.stream()
+        .anyMatch(channelPart -> isStuck.test(channelPart.channel()))) {
+      long millis = queueEntries.size() * ASIDE_MILLIS_EACH;
+      move(queueEntry, QueueEntry.State.ASIDE, Math.clamp(millis, ASIDE_MILLIS, MAX_ASIDE_MILLIS));
+    }
+  }
+
+  private boolean mustWait(QueueEntry queueEntry, ChannelPart channelPart, boolean exclusive) {
+    var channelQueue = requireNonNull(channelQueues.get(channelPart.channel()));
+    return isKeptBack(queueEntry.contender, channelPart, false)
+        || (exclusive && channelQueue.isBehindSharedTurn(queueEntry.contender, channelPart));
+  }
+
+  private boolean isKeptBack(Contender contender, ChannelPart channelPart, boolean hasTurn) {
+    var channelQueue = channelQueues.get(channelPart.channel());
+    if (channelQueue == null) {
+      return false;
+    }
+    return channelQueue.isBehindExclusiveTurn(contender, channelPart)
+        || (!hasTurn
+            && (channelQueue.isBehindWaiter(contender, channelPart)
+                || channelQueue.intrudes(contender, channelPart, space.holds)));
+  }
+
+  private boolean isContested(Contender contender, ChannelPart channelPart) {
+    return (channelPart.takes() && channelPart.puts())
+        || isKeptBack(contender, channelPart, false)
+        || space.holds.on(channelPart.channel()).judge(channelPart) != Verdict.GRANTED;
+  }
+
+  private boolean isChanging(QueueEntry queueEntry) {
+    return queueEntry.contested.stream()
+        .anyMatch(channelPart -> space.holds.on(channelPart.channel()).isChanging());
+  }
+
+  /** Whether a stale contender will find something else, which others are likely to change too. */
+  private boolean wouldBeOvertaken(QueueEntry queueEntry) {
+    boolean unlucky = queueEntry.contender.getConflicts() >= CONFLICTS_FOR_EXCLUSIVE;
+    boolean overtaken = false;
+    for (var channelPart : queueEntry.contested) {
+      for (var claim : channelPart.claims().entrySet()) {
+        var possible = space.holds.possible(claim.getKey());
+        if (claim.getValue().includesNone(possible)) {
+          if (isSoldOut(claim.getKey(), claim.getValue(), possible)) {
+            return false;
+          }
+          overtaken |= unlucky || (channelPart.takes() && channelPart.puts());
+        }
+      }
+    }
+    return overtaken;
+  }
+
+  /** There are too few copies of a tuple, and no other tuple has taken its place. */
+  private boolean isSoldOut(Pattern pattern, Bounds claimed, Bounds possible) {
+    return !claimed.hasCeiling()
+        && (possible.max() > 0 || space.channels.total(pattern.getChannel()) == 0);
+  }
+
+  private void move(QueueEntry queueEntry, QueueEntry.State state, long millis) {
+    leave(queueEntry);
+    enter(queueEntry, state, millis);
+  }
+
+  private void enter(QueueEntry queueEntry, QueueEntry.State state, long millis) {
+    queueEntry.state = state;
+    for (var channelPart : queueEntry.standsIn()) {
+      channelQueues
+          .computeIfAbsent(channelPart.channel(), _ -> new ChannelQueue())
+          .enter(queueEntry, channelPart);
+    }
+    queueEntry.timer =
+        deadlines.after(
+            millis,
+            () -> {
+              timeOut(queueEntry);
+              advance();
+            });
+  }
+
+  /** Who stood aside returns without being asked to, as asking would keep the holds from ending. */
+  private void timeOut(QueueEntry queueEntry) {
+    long leftMillis = queueEntry.waitsUntilMillis - deadlines.millis();
+    if (queueEntry.state == QueueEntry.State.ASIDE && leftMillis > 0) {
+      move(queueEntry, QueueEntry.State.WAITING, leftMillis);
+      consider(queueEntry);
+    } else {
+      end(queueEntry);
+    }
+  }
+
+  private void leave(QueueEntry queueEntry) {
+    queueEntry.timer.cancel();
+    for (var channelPart : queueEntry.standsIn()) {
+      var channelQueue = requireNonNull(channelQueues.get(channelPart.channel()));
+      channelQueue.leave(queueEntry, channelPart);
+      if (channelQueue.isEmpty()) {
+        channelQueues.remove(channelPart.channel());
+      }
+      stirred.add(channelPart.channel());
+    }
+  }
+
+  private void end(QueueEntry queueEntry) {
+    leave(queueEntry);
+    queueEntries.remove(queueEntry.contender.getWorkflow());
+    if (queueEntry.isUnanswered()) {
+      queueEntry.refuse();
+    }
+  }
+}

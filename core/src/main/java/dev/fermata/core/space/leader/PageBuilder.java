@@ -1,0 +1,166 @@
+package dev.fermata.core.space.leader;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.space.RecentDeltas;
+import dev.fermata.core.space.Space;
+import dev.fermata.core.space.channel.Slice;
+import dev.fermata.core.space.channel.TupleName;
+import dev.fermata.core.space.leader.UndoSet.Copies;
+import dev.fermata.core.tuple.Patterns;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one page of a snapshot: the current rows, less the deltas above its position. It gathers
+ * those deltas a slice at a time, and then merges them with one slice of the stored tuples.
+ */
+final class PageBuilder {
+  private record Changed(String key, ByteString tuple) {}
+
+  private final Space space;
+  private final Read read;
+  private final Query query;
+  private final Budgets budgets;
+  private final Predicate<ByteString> matches;
+  private final RowId from;
+  private final RecentDeltas.Walk later;
+  private final UndoSet undo;
+  private final Page.Builder page = Page.newBuilder();
+
+  /** The caller has seen to it that no hold below the position is left. */
+  PageBuilder(Space space, Read read, Budgets budgets) {
+    this.space = space;
+    this.read = read;
+    this.query = read.getQuery();
+    this.budgets = budgets;
+    this.matches = Patterns.matcher(query.getPattern());
+    var cursor = RowId.ofCursor(read.getAfter());
+    var ownKey = query.getPattern().getChannel().getKeyBytes();
+    this.from = query.getEveryKey() ? cursor : new RowId(ownKey, cursor.name());
+    this.later = space.recent.above(read.getPosition(), query);
+    this.undo = new UndoSet(from, budgets);
+  }
+
+  /** Does one slice of work, and returns the page if that has finished it. */
+  @Nullable Page advance() {
+    if (!space.recent.reachBackTo(read.getPosition())) {
+      return page.setExpired(true).build();
+    }
+    if (!gatherLaterChanges()) {
+      return null;
+    }
+    var slice = slice();
+    boolean sawAll = query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);
+    var end = undo.end();
+    if (sawAll && emitBefore(null) && end != null) {
+      page.setNext(end.cursor());
+    }
+    return page.build();
+  }
+
+  private Slice slice() {
+    return new Slice(budgets.sliceTuples(), budgets.sliceBytes());
+  }
+
+  /** It adds up before it names the tuples, since naming one may take a hash. */
+  private boolean gatherLaterChanges() {
+    Map<Changed, Long> sums = new LinkedHashMap<>();
+    boolean done =
+        later.advance(
+            slice(),
+            (key, tuple, change) -> sums.merge(new Changed(key, tuple), change, Long::sum));
+    sums.forEach(
+        (changed, sum) -> {
+          if (sum != 0 && matches.test(changed.tuple)) {
+            var row =
+                new RowId(ByteString.copyFromUtf8(changed.key), TupleName.ofTuple(changed.tuple));
+            undo.add(row, changed.tuple, sum);
+          }
+        });
+    return done;
+  }
+
+  /** Says whether it got past the last stored tuple. */
+  private boolean fillFromEveryKey(Slice slice) {
+    int most = Math.clamp(read.getLimit() + 2L, 1, budgets.sliceTuples());
+    var name = query.getPattern().getChannel().getName();
+    for (var key : space.channels.keys(name, from.key().toStringUtf8(), most + 1)) {
+      var first = RowId.firstOf(key);
+      if (most-- == 0) {
+        return stopAt(first);
+      }
+      if (!fillFrom(first.key().equals(from.key()) ? from : first, slice)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds the rows of one key, and says whether it got past the last that is stored. */
+  private boolean fillFrom(RowId first, Slice slice) {
+    var channel = query.getPattern().getChannel().toBuilder().setKeyBytes(first.key());
+    var pattern = query.getPattern().toBuilder().setChannel(channel).build();
+    space.channels.candidatesByName(
+        pattern,
+        first.name(),
+        2 * budgets.sliceTuples(),
+        (name, stored) -> {
+          var row = new RowId(first.key(), name);
+          if (slice.isUsedUp() || !undo.covers(row)) {
+            return stopAt(row);
+          }
+          slice.spend(stored.getTuple().size());
+          if (!matches.test(stored.getTuple())) {
+            return true;
+          }
+          undo.rows.merge(row, new Copies(stored.getTuple(), stored.getCount()), Copies::plus);
+          return emitBefore(row) && emitFirst();
+        });
+    return page.getNext().isEmpty();
+  }
+
+  /** Ends the page before this row, or earlier where the later changes are not known. */
+  private boolean stopAt(RowId row) {
+    var end = undo.covers(row) ? row : undo.end();
+    if (emitBefore(end) && end != null) {
+      page.setNext(end.cursor());
+    }
+    return false;
+  }
+
+  /** Moves the rows before this one, or all for null, to the page. Says whether they fitted. */
+  private boolean emitBefore(@Nullable RowId row) {
+    while (!undo.rows.isEmpty() && (row == null || undo.rows.firstKey().compareTo(row) < 0)) {
+      if (!emitFirst()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean emitFirst() {
+    var first = undo.rows.pollFirstEntry();
+    var copies = first.getValue();
+    // Only a position that the sequencer never gave out could make a count negative.
+    if (copies.count() <= 0) {
+      return true;
+    }
+    if (page.getRowsCount() >= Math.max(read.getLimit(), 1)) {
+      page.setNext(first.getKey().cursor());
+      return false;
+    }
+    page.addRows(
+        Row.newBuilder()
+            .setKeyBytes(first.getKey().key())
+            .setTuple(copies.tuple())
+            .setCount(copies.count()));
+    return true;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.fermata.core.space.leader;
+
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.tuple.ChannelHashes;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest positions at which channels were read, checked or committed to. A commit fetches its
+ * position while it prepares, and may keep it if it is above the footprints on all that it holds:
+ * then nobody who missed the holds comes after it. See journal/fewer-hops.md.
+ *
+ * <p>Channels that hash alike share a footprint, which at worst costs a commit a second position.
+ */
+final class TimestampCache {
+  private static final int SLOTS = 1_024;
+
+  private final Sequencer sequencer;
+  private final Position[] latest = new Position[SLOTS];
+
+  /** Is above whatever has left no footprint here; null while that is not known. */
+  private @Nullable Position ground;
+
+  private long blurs;
+
+  /** What earlier leaders have answered is unknown, but lies below any position fetched now. */
+  TimestampCache(Sequencer sequencer) {
+    this.sequencer = sequencer;
+    Arrays.fill(latest, Position.getDefaultInstance());
+    renew();
+  }
+
+  /** From now on the space is read in ways that leave no footprints. */
+  void blur() {
+    blurs++;
+    ground = null;
+  }
+
+  /** All reading that left no footprints is over. */
+  void renew() {
+    long asOf = blurs;
+    sequencer.next(position -> ground = asOf == blurs ? position : ground);
+  }
+
+  void read(Read read) {
+    tread(ChannelHashes.of(read.getQuery()), read.getPosition());
+  }
+
+  void checked(Check check) {
+    checked(check, check.getPosition());
+  }
+
+  /** A check without a position stands just after the last that happened on any of its channels. */
+  void checkedNow(Check check) {
+    var position = Position.getDefaultInstance();
+    for (var claim : check.getClaimsList()) {
+      position = SerialOrder.later(position, at(ChannelHashes.of(claim.getPattern().getChannel())));
+    }
+    checked(check, position);
+  }
+
+  void committed(Hold hold, Position position) {
+    for (var channelPart : hold.channelParts()) {
+      tread(ChannelHashes.of(channelPart.channel()), position);
+    }
+  }
+
+  /** The latest footprint on a hold's channels, or null if only a new position is sure to do. */
+  @Nullable Position under(Hold hold) {
+    var under = ground;
+    if (under != null) {
+      for (var channelPart : hold.channelParts()) {
+        under = SerialOrder.later(under, at(ChannelHashes.of(channelPart.channel())));
+        under = SerialOrder.later(under, at(ChannelHashes.ofEveryKey(channelPart.channel())));
+      }
+    }
+    return under;
+  }
+
+  private void checked(Check check, Position position) {
+    for (var claim : check.getClaimsList()) {
+      tread(ChannelHashes.of(claim.getPattern().getChannel()), position);
+    }
+  }
+
+  private void tread(int hash, Position position) {
+    latest[Math.floorMod(hash, SLOTS)] = SerialOrder.later(at(hash), position);
+  }
+
+  private Position at(int hash) {
+    return latest[Math.floorMod(hash, SLOTS)];
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fermata.core.space.leader;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the commits above a snapshot have changed, for the first rows from a cursor on. However much
+ * they changed, it keeps one slice, and says where that ends.
+ */
+final class UndoSet {
+  /** Copies of a tuple, which are negative where they undo a put. */
+  record Copies(ByteString tuple, long count) {
+    Copies plus(Copies other) {
+      return new Copies(tuple, count + other.count);
+    }
+  }
+
+  private final RowId from;
+  private final Budgets budgets;
+  final NavigableMap<RowId, Copies> rows = new TreeMap<>();
+
+  /** The first row about which it knows nothing; null if it knows about all. */
+  private @Nullable RowId end;
+
+  private long bytes;
+
+  UndoSet(RowId from, Budgets budgets) {
+    this.from = from;
+    this.budgets = budgets;
+  }
+
+  @Nullable RowId end() {
+    return end;
+  }
+
+  boolean covers(RowId row) {
+    return end == null || row.compareTo(end) < 0;
+  }
+
+  void add(RowId row, ByteString tuple, long change) {
+    if (row.compareTo(from) < 0 || !covers(row)) {
+      return;
+    }
+    bytes += rows.containsKey(row) ? 0 : tuple.size();
+    rows.merge(row, new Copies(tuple, -change), Copies::plus);
+    while (rows.size() > 1
+        && (rows.size() > budgets.sliceTuples() || bytes > budgets.sliceBytes())) {
+      var last = rows.pollLastEntry();
+      bytes -= last.getValue().tuple.size();
+      end = last.getKey();
+    }
+  }
+}

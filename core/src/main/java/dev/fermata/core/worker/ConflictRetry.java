@@ -1,0 +1,124 @@
+package dev.fermata.core.worker;
+
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Conflict;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Turn;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One workflow's standing among those that want the same tuples: its age, and its turn. */
+final class ConflictRetry {
+  private static final long FIRST_WAIT_MILLIS = 10_000;
+
+  /** The wait doubles up to this, or a slow line would be slowed further by its own asking. */
+  private static final long MAX_WAIT_MILLIS = 60_000;
+
+  private final Router router;
+  private Contender contender;
+  private @Nullable Conflict conflict;
+  private @Nullable Part turn;
+  private @Nullable PendingRequest queueing;
+
+  ConflictRetry(String workflow, Router router) {
+    this.router = router;
+    this.contender = Contender.newBuilder().setWorkflow(workflow).build();
+  }
+
+  /** Splits claims and deltas by shard. */
+  List<Part> parts(List<Claim> claims, List<Delta> deltas) {
+    var parts = new TreeMap<Integer, Part.Builder>();
+    for (var claim : claims) {
+      partOf(claim.getPattern().getChannel().getKey(), parts).addClaims(claim);
+    }
+    for (var delta : deltas) {
+      partOf(delta.getChannel().getKey(), parts).addDeltas(delta);
+    }
+    return parts.values().stream().map(Part.Builder::build).toList();
+  }
+
+  void restore(Contender stored) {
+    if (stored.getSince() != 0) {
+      contender = stored;
+    }
+  }
+
+  /** Its age is fixed at its first attempt. A turn passes to the attempt, if that needs it. */
+  Contender attempt(List<Part> parts, long wallMillis) {
+    if (contender.getSince() == 0) {
+      contender = contender.toBuilder().setSince(wallMillis).build();
+    }
+    var held = turn;
+    if (held != null && parts.stream().anyMatch(part -> part.getShard() == held.getShard())) {
+      turn = null;
+    }
+    return contender;
+  }
+
+  void met(Conflict met) {
+    conflict = met;
+  }
+
+  /** What the last attempt met, if the run has yet to deal with it. */
+  @Nullable Conflict takeConflict() {
+    var met = conflict;
+    conflict = null;
+    return met;
+  }
+
+  /**
+   * Calls back when it is this workflow's turn on the part's shard, with any of the part's claims
+   * that the shard knows to be false.
+   */
+  void queue(Part part, Consumer<List<Claim>> granted) {
+    contender = contender.toBuilder().setConflicts(contender.getConflicts() + 1).build();
+    keepQueueing(part, FIRST_WAIT_MILLIS, granted);
+  }
+
+  /** Nobody may keep a turn while waiting for something outside. */
+  void leave() {
+    if (queueing != null) {
+      queueing.cancel();
+      queueing = null;
+    }
+    if (turn != null) {
+      var done = Turn.newBuilder().setContender(contender).setPart(turn).setDone(true);
+      router.askSpace(turn.getShard(), SpaceRequest.newBuilder().setTurn(done), 0, _ -> {});
+      turn = null;
+    }
+  }
+
+  private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
+    turn = part; // A place in the line must be given up too, or it would become an unused turn.
+    var ask = Turn.newBuilder().setContender(contender).setPart(part);
+    queueing =
+        router.askSpace(
+            part.getShard(),
+            SpaceRequest.newBuilder().setTurn(ask.setWaitMillis(waitMillis)),
+            waitMillis,
+            response -> {
+              queueing = null;
+              if (response.getTurn().getGranted()) {
+                var stale = response.getTurn().getStaleList();
+                granted.accept(
+                    part.getClaimsList().stream()
+                        .filter(claim -> stale.contains(claim.getPattern()))
+                        .toList());
+              } else {
+                keepQueueing(part, Math.min(2 * waitMillis, MAX_WAIT_MILLIS), granted);
+              }
+            });
+  }
+
+  private Part.Builder partOf(String key, Map<Integer, Part.Builder> parts) {
+    return parts.computeIfAbsent(router.shardOf(key), shard -> Part.newBuilder().setShard(shard));
+  }
+}

@@ -1,0 +1,261 @@
+package dev.fermata.core.worker.calls;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.ViewRefresher;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Appended;
+import dev.fermata.core.schema.FailedAttempt;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.QueuedCall;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.Retries;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Sends the calls that a home has given to this process. It never decides to send one itself: each
+ * send follows a log entry that names this process, and so none follows a recorded answer.
+ */
+public final class Caller {
+  private static final int OK = 200;
+  private static final int ACCEPTED = 202;
+  private static final int NOT_IMPLEMENTED = 501;
+
+  /** The home times the call out first, so that the program hears "timed out" and not "lost". */
+  private static final long EXTRA_TIMEOUT_MILLIS = 5_000;
+
+  /** For one attempt at a detached call, if its operation has no timeout. */
+  private static final long DETACHED_TIMEOUT_MILLIS = 60_000;
+
+  /** Each failed attempt is logged, so a service's error pages must not fill the log. */
+  private static final int MAX_RETRIED_BODY_BYTES = 16 << 10;
+
+  /** One call that the request with this nonce has given to this process. */
+  private record Grant(String workflow, String trace, Intent intent, long nonce, boolean repeat) {}
+
+  /** These two keep a request of several answers far below the largest command. */
+  private static final int MAX_TOGETHER = 64;
+
+  private static final int SHARED_BYTES = 16 << 10;
+
+  private final Map<String, Input.Builder> arrived = new LinkedHashMap<>();
+  private final Router router;
+  private final Loop loop;
+  private final CallTransport callTransport;
+
+  /** Requests to homes, and to services, that have no answer yet. */
+  private int debts;
+
+  private int inFlight;
+  private long lastFirstSendAt;
+
+  public Caller(Router router, Loop loop, CallTransport callTransport) {
+    this.router = router;
+    this.loop = loop;
+    this.callTransport = callTransport;
+  }
+
+  /** Takes an append to its home, and sends the calls that the home gives to this process. */
+  public void appendAndSend(Append append, String trace, Consumer<Appended> then) {
+    router.askHome(
+        append.getWorkflow(),
+        HomeRequest.newBuilder().setAppend(append),
+        owing(
+            response -> {
+              // Whatever has become of the run that asked, nobody else will send these.
+              var given = new HashSet<>(response.getAppended().getCallsList());
+              for (var intent : append.getProgress().getIntentsList()) {
+                if (given.remove(intent.getCall())) {
+                  send(new Grant(append.getWorkflow(), trace, intent, append.getNonce(), false));
+                }
+              }
+              then.accept(response.getAppended());
+            }));
+  }
+
+  /** Takes over the calls of a process that is gone. */
+  public void inherit(String workflow, Owner lost, int handovers) {
+    if (!lost.equals(router.self())) {
+      reclaim(Reclaim.newBuilder().setWorkflow(workflow).setLost(lost).setHandovers(handovers));
+    }
+  }
+
+  /** Asks for calls that are due in their home's queue. */
+  public void claim(String workflow, List<QueuedCall> due) {
+    reclaim(Reclaim.newBuilder().setWorkflow(workflow).addAllDue(due));
+  }
+
+  private void reclaim(Reclaim.Builder reclaim) {
+    var workflow = reclaim.getWorkflow();
+    long nonce = loop.random().nextLong() | 1;
+    router.askHome(
+        workflow,
+        HomeRequest.newBuilder().setReclaim(reclaim.setHeir(router.self()).setNonce(nonce)),
+        owing(
+            response -> {
+              var sends = response.getSends();
+              for (var intent : sends.getIntentsList()) {
+                boolean repeat = intent.getKind() != Intent.Kind.ONCE;
+                send(new Grant(workflow, sends.getTrace(), intent, nonce, repeat));
+              }
+            }));
+  }
+
+  /** This node's view may be older than the deploy that named the service. */
+  private void send(Grant grant) {
+    if (router.view().containsServices(grant.intent.getService())) {
+      sendOrFail(grant);
+      return;
+    }
+    debts++;
+    // One of its own, since a shared one drops those who wait when they are too many.
+    var refresher = new ViewRefresher(router);
+    refresher.refresh(
+        () -> {
+          debts--;
+          sendOrFail(grant);
+        });
+  }
+
+  private void sendOrFail(Grant grant) {
+    var service = grant.intent.getService();
+    var baseUrl = router.view().getServicesMap().get(service);
+    if (baseUrl != null) {
+      post(grant, baseUrl);
+    } else if (grant.intent.getDetached()) {
+      deliver(grant.workflow, answerOf(grant, new CallTransport.Broken("it has no address", true)));
+    } else {
+      var body =
+          ByteString.copyFromUtf8(
+              "No address is known for '%s'. Deploy with --service %s=URL, or in a test stub it."
+                  .formatted(service, service));
+      deliver(grant.workflow, answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
+    }
+  }
+
+  /** Wraps the callback of a request to a home, without which a call may be lost. */
+  private <T> Consumer<T> owing(Consumer<T> callback) {
+    debts++;
+    return value -> {
+      callback.accept(value);
+      debts--;
+    };
+  }
+
+  /** Whether this process could end without losing a call, other than one that is this slow. */
+  public boolean owesNothing(long slowMillis) {
+    return debts == 0
+        && arrived.isEmpty()
+        && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
+  }
+
+  private void post(Grant grant, String baseUrl) {
+    var intent = grant.intent;
+    var token = new ReplyToken(grant.workflow, IdempotencyKeys.subjectOf(intent));
+    var post =
+        new CallTransport.Post(
+            intent.getService(),
+            baseUrl,
+            intent.getOperation(),
+            grant.workflow,
+            token.idempotencyKey(),
+            token.text(),
+            grant.trace,
+            intent.getRequest(),
+            timeoutMillis(intent),
+            intent.getHttp());
+    inFlight++;
+    Consumer<CallTransport.Result> then =
+        result -> {
+          inFlight--;
+          deliver(grant.workflow, answerOf(grant, result));
+        };
+    if (grant.repeat) {
+      callTransport.repeat(post, then);
+    } else {
+      lastFirstSendAt = loop.millis();
+      callTransport.send(post, then);
+    }
+  }
+
+  private static long timeoutMillis(Intent intent) {
+    long timeout = intent.getTimeoutMillis();
+    if (intent.getDetached()) {
+      return timeout == 0 ? DETACHED_TIMEOUT_MILLIS : timeout;
+    }
+    return timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_TIMEOUT_MILLIS);
+  }
+
+  /** Quotes that arrive in one turn share a request, a command and a wake. */
+  private void deliver(String workflow, Answer answer) {
+    if (arrived.isEmpty()) {
+      loop.soon(this::deliverArrived);
+    }
+    var input = arrived.computeIfAbsent(workflow, _ -> Input.newBuilder().setWorkflow(workflow));
+    input.addAnswers(answer).setArrivedWallMillis(loop.arrivalWallMillis());
+    if (answer.getSerializedSize() > SHARED_BYTES || input.getAnswersCount() == MAX_TOGETHER) {
+      arrived.remove(workflow);
+      deliver(input);
+    }
+  }
+
+  private void deliverArrived() {
+    arrived.values().forEach(this::deliver);
+    arrived.clear();
+  }
+
+  private void deliver(Input.Builder input) {
+    router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), owing(_ -> {}));
+  }
+
+  /** What to tell the home. It alone decides whether a failed attempt is followed by another. */
+  private Answer answerOf(Grant grant, CallTransport.Result result) {
+    return switch (result) {
+      case CallTransport.Responded response -> answerOf(grant, response);
+      case CallTransport.Broken(var why, boolean unsent) ->
+          Answer.newBuilder()
+              .setCall(grant.intent.getCall())
+              .setKind(Answer.Kind.LOST)
+              .setAttempt(
+                  FailedAttempt.newBuilder().setNonce(grant.nonce).setError(why).setUnsent(unsent))
+              .build();
+    };
+  }
+
+  private Answer answerOf(Grant grant, CallTransport.Responded response) {
+    var call = grant.intent.getCall();
+    int status = response.status();
+    if (status == ACCEPTED && !grant.intent.getHttp().getAcceptedIsAnswer()) {
+      return Answer.newBuilder().setCall(call).setKind(Answer.Kind.ACCEPTED).build();
+    }
+    if (Retries.isSuccess(status) && grant.intent.getDetached()) {
+      return answer(call, status, ByteString.EMPTY);
+    }
+    var body = response.body();
+    var answer = answer(call, status, body).toBuilder().addAllHeaders(response.headers());
+    if (Retries.retries(grant.intent, status)) {
+      long retryAfter = Retries.retryAfterMillis(response.headers(), loop.wallMillis());
+      answer.setBody(body.substring(0, Math.min(body.size(), MAX_RETRIED_BODY_BYTES)));
+      answer.getAttemptBuilder().setNonce(grant.nonce).setRetryAfterMillis(retryAfter);
+    }
+    return answer.build();
+  }
+
+  /** What a service has said, in a response or in a reply of its own. */
+  public static Answer answer(ByteString call, int status, ByteString body) {
+    var kind = Retries.isSuccess(status) ? Answer.Kind.VALUE : Answer.Kind.FAILED;
+    var answer = Answer.newBuilder().setCall(call).setKind(kind).setBody(body);
+    return answer.setStatus(status == OK ? 0 : status).build();
+  }
+}

@@ -1,0 +1,228 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.workflow.matching.Fit;
+import dev.fermata.core.workflow.matching.OwnChannels;
+import dev.fermata.core.workflow.matching.PageCache.PageWanted;
+import java.time.Instant;
+import java.util.Objects;
+
+/**
+ * Decides whose wait ends next, and journals it. A move adds one event at most.
+ *
+ * <p><em>Inner</em> moves (private matches, joins) follow from the program alone, and always come
+ * first. Only when there is none does the world get an <em>outer</em> move: a look at the space, or
+ * an answer. So a replay needs to be told only which outer move came next, and a look that found
+ * nothing and left its branch blocked needs no event at all.
+ */
+final class BranchScheduler {
+  /**
+   * Looks go before answers, so that after a rewind every branch gets back to its call before the
+   * first is fed. But a branch that polls the space must not keep an answer from its sibling.
+   */
+  private static final int MAX_LOOKS_IN_A_ROW = 64;
+
+  private final Interpreter interpreter;
+  private final Queues queues;
+  private final OwnChannels channels;
+  private final KnownCalls calls;
+  private final JournalTail journal;
+
+  BranchScheduler(Interpreter interpreter, KnownCalls calls, JournalTail journal) {
+    this.interpreter = interpreter;
+    this.calls = calls;
+    this.journal = journal;
+    queues = interpreter.queues();
+    channels = interpreter.channels();
+  }
+
+  /** Makes a move, or says that there is none. */
+  boolean next(long wallMillis) throws PageWanted {
+    return wakeOne(wallMillis) || attendNext(wallMillis) || replay() || outer();
+  }
+
+  private boolean wakeOne(long wallMillis) throws PageWanted {
+    var signal = queues.firstStirred();
+    if (signal == null) {
+      return false;
+    }
+    boolean drained =
+        signal instanceof Queues.Signal.PrivatePut(var channel)
+            && !channels.holdsPrivately(channel);
+    if (!drained) {
+      for (var listener : queues.listenersOf(signal)) {
+        if (tryInner(listener, Objects.requireNonNull(listener.waitingFor), wallMillis)) {
+          return true;
+        }
+      }
+    }
+    queues.calm(signal);
+    return true;
+  }
+
+  private boolean attendNext(long wallMillis) throws PageWanted {
+    var branch = queues.nextReady();
+    if (branch == null) {
+      return false;
+    }
+    var wait = branch.waitingFor;
+    if (wait == null) {
+      interpreter.run(branch, null);
+    } else if (!tryInner(branch, wait, wallMillis)) {
+      queues.park(branch, wait);
+      calls.checkBudget(branch);
+    }
+    return true;
+  }
+
+  private boolean tryInner(Branch branch, Wait wait, long wallMillis) throws PageWanted {
+    switch (wait) {
+      case Wait.Matching matching when !matching.involvesSpace() -> {
+        var finding = channels.match(matching.wants(), Fit.ANY);
+        if (blocks(matching, finding)) {
+          return false;
+        }
+        var event = matching.event();
+        observe(branch, matching, finding, event.setDigest(event.getDigest() + digest(finding)));
+      }
+      case Wait.Joining joining -> {
+        var reply = interpreter.tree().join(joining, interpreter::copy);
+        if (reply == null) {
+          return false;
+        }
+        finish(branch, joining.event(), reply);
+      }
+      case Wait.Closing(var result) -> {
+        var outcome = interpreter.tree().close(branch, result);
+        if (outcome == null) {
+          return false;
+        }
+        queues.remove(branch);
+        interpreter.end(branch, outcome);
+      }
+      case Wait.ReadingClock clock -> {
+        var recorded = journal.expected();
+        long now = recorded == null ? memo(clock, wallMillis) : recorded.getWallMillis();
+        calls.checkBudget(branch);
+        finish(
+            branch, clock.event().setWallMillis(now), new Reply.Value(Instant.ofEpochMilli(now)));
+      }
+      case Wait.Matching _, Wait.Calling _, Wait.Sleeping _ -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean outer() throws PageWanted {
+    var looker = queues.nextToLook();
+    var answered = calls.nextAnswered();
+    if (answered != null && (looker == null || interpreter.looksInARow >= MAX_LOOKS_IN_A_ROW)) {
+      feed(answered);
+    } else if (looker != null && looker.waitingFor instanceof Wait.Matching matching) {
+      var finding = channels.match(matching.wants(), fitFor(matching));
+      if (blocks(matching, finding)) {
+        looker.blockedOn = channels.blockedOn(finding, matching.wants());
+      } else {
+        look(looker, matching, finding);
+      }
+    }
+    return looker != null || answered != null;
+  }
+
+  /** A transaction asks in no program's terms, so any tuple will do for it. */
+  private Fit fitFor(Wait.Matching matching) {
+    return matching.asked().isEmpty()
+        ? Fit.ANY
+        : (want, tuple) ->
+            interpreter.malformed().fits(matching.asked().get(want).pattern().channel(), tuple);
+  }
+
+  private boolean replay() {
+    var recorded = journal.expected();
+    if (recorded == null) {
+      return false;
+    }
+    var branch = interpreter.tree().find(recorded.getBranch());
+    if (branch == null || branch.waitingFor == null) {
+      throw journal.diverged(recorded, "that branch is not waiting", Location.UNKNOWN);
+    }
+    var wait = branch.waitingFor;
+    var call = wait.awaitedCall();
+    if (recorded.hasFinding() && wait instanceof Wait.Matching matching) {
+      look(branch, matching, recorded.getFinding());
+    } else if (call != null && calls.answerTo(call.getCall()) != null) {
+      feed(branch);
+    } else {
+      var asked = JournalTail.describe(wait.event().setBranch(branch.number()));
+      throw journal.diverged(recorded, "the program waits for another " + asked, branch.location());
+    }
+    return true;
+  }
+
+  private void look(Branch branch, Wait.Matching matching, Finding finding) {
+    interpreter.looksInARow++;
+    interpreter.observedBytes += finding.getSerializedSize();
+    Budget.OBSERVED_BYTES.check(interpreter.observedBytes, branch::location);
+    observe(branch, matching, finding, matching.event().setFinding(finding));
+  }
+
+  private void observe(
+      Branch branch, Wait.Matching matching, Finding finding, Event.Builder event) {
+    long number = journal.position();
+    journal.record(branch, event);
+    queues.remove(branch);
+    channels.apply(finding, matching.wants(), branch, number);
+    Budget.TUPLE_BYTES.check(channels.weightBytes(), branch::location);
+    interpreter.run(
+        branch, Replies.to(matching, finding, branch.location(), interpreter.encoding()));
+  }
+
+  private void feed(Branch branch) {
+    interpreter.looksInARow = 0;
+    switch (branch.waitingFor) {
+      case Wait.Calling calling -> {
+        var answer = Objects.requireNonNull(calls.answerTo(calling.intent().getCall()));
+        finish(
+            branch,
+            calling.event(),
+            Replies.to(calling, answer, branch.location(), interpreter.encoding()));
+      }
+      case Wait.Matching matching -> {
+        journal.record(branch, matching.event().setVerb(Event.Verb.EXPIRE));
+        queues.remove(branch);
+        branch.waitingFor = matching.expired();
+        queues.makeReady(branch);
+      }
+      case Wait.Sleeping sleeping -> finish(branch, sleeping.event(), Reply.NOTHING);
+      case null, default -> throw new IllegalStateException(branch + " awaits no answer");
+    }
+  }
+
+  private void finish(Branch branch, Event.Builder event, Reply reply) {
+    journal.record(branch, event);
+    queues.remove(branch);
+    interpreter.run(branch, reply);
+  }
+
+  private long memo(Wait.ReadingClock clock, long wallMillis) {
+    var fresh = ByteString.copyFromUtf8(Long.toString(wallMillis));
+    return Long.parseLong(calls.memo(clock.memo(), fresh).toStringUtf8());
+  }
+
+  private static boolean blocks(Wait.Matching matching, Finding finding) {
+    return finding.getAlternative() == 0 && matching.blocking();
+  }
+
+  /** What a private match chose can be computed again, so the journal keeps only a trace of it. */
+  private static int digest(Finding finding) {
+    int digest = finding.getAlternative() + Long.hashCode(finding.getCount());
+    for (var pick : finding.getPicksList()) {
+      digest = 31 * digest + pick.getTuple().hashCode();
+    }
+    return digest;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.fermata.core.workflow;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.Values;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.workflow.WorkflowSummary.Need;
+import dev.fermata.core.workflow.matching.Want;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** Puts waits, events and claims into a few words. */
+final class Descriptions {
+  private static final int MAX_BYTES = 400;
+  private static final int MAX_PARTS = 8;
+
+  private Descriptions() {}
+
+  static Need need(Branch branch, Wait wait) {
+    var at = branch.location().toString();
+    return switch (wait) {
+      case Wait.Calling(var intent, _) ->
+          new Need("call", subject(intent), clip(intent.getRequest()), at);
+      case Wait.Matching matching ->
+          new Need("match", some(matching.wants(), Descriptions::want), null, at);
+      case Wait.Sleeping(var timer) ->
+          new Need("sleep", timer.getTimeoutMillis() + " ms", null, at);
+      case Wait.ReadingClock _ -> new Need("now", "the clock", null, at);
+      case Wait.Joining(var members, var quorum, int enough) -> {
+        var share = quorum == Wait.Joining.Quorum.FIRST ? enough + " of " : "";
+        yield new Need("join", share + branches(members), null, at);
+      }
+      case Wait.Closing _ -> new Need("join", branches(branch.children()), null, "its end");
+    };
+  }
+
+  static String outcome(Event event, Wait wait, KnownCalls calls) {
+    return switch (event.getVerb()) {
+      case CALL -> {
+        var call = wait.awaitedCall();
+        var answer = call == null ? null : calls.answerTo(call.getCall());
+        yield answer == null ? "" : answer(answer);
+      }
+      case MATCH -> event.hasFinding() ? finding(event.getFinding()) : "";
+      case NOW -> Instant.ofEpochMilli(event.getWallMillis()).toString();
+      case EXPIRE -> "its time is up";
+      case SLEEP, JOIN, UNRECOGNIZED -> "";
+    };
+  }
+
+  static String claim(Claim claim) {
+    long min = claim.getMin();
+    String amount;
+    if (!claim.hasMax()) {
+      amount = "at least " + min;
+    } else if (claim.getMax() == min) {
+      amount = "exactly " + min;
+    } else {
+      amount = min == 0 ? "at most " + claim.getMax() : min + " to " + claim.getMax();
+    }
+    return amount + " × " + pattern(claim.getPattern());
+  }
+
+  static String clip(ByteString text) {
+    return text.size() <= MAX_BYTES
+        ? text.toStringUtf8()
+        : text.substring(0, MAX_BYTES).toStringUtf8() + "…";
+  }
+
+  private static String subject(Intent call) {
+    var http = call.getHttp();
+    var target = http.getTarget().isEmpty() ? call.getOperation() : clip(http.getTargetBytes());
+    return (http.getMethod() + " " + call.getService() + "/" + target).strip();
+  }
+
+  private static String answer(Answer answer) {
+    return switch (answer.getKind()) {
+      case VALUE -> clip(answer.getBody());
+      case FAILED -> "failed with " + answer.getStatus() + ": " + clip(answer.getBody());
+      case LOST, TIMED_OUT, CANCELLED, ACCEPTED, OVER_LIMIT, UNRECOGNIZED ->
+          words(answer.getKind());
+    };
+  }
+
+  private static String finding(Finding finding) {
+    if (finding.getAlternative() == 0) {
+      return "no match";
+    }
+    return finding.getPicksCount() == 0
+        ? "counted " + finding.getCount()
+        : some(finding.getPicksList(), pick -> pick.getCopies() + " × " + clip(pick.getTuple()));
+  }
+
+  private static String want(Want want) {
+    boolean numbered = want.verb() == Want.Verb.TAKE || want.verb() == Want.Verb.READ;
+    return (want.alternative() > 1 ? "or " : "")
+        + words(want.verb())
+        + (numbered ? " " + want.copies() + " × " : " ")
+        + (want.shared()
+            ? pattern(want.pattern())
+            : tuples(want.pattern()) + " on a private channel");
+  }
+
+  private static String pattern(Pattern pattern) {
+    return tuples(pattern)
+        + " on "
+        + pattern.getChannel().getName()
+        + "/"
+        + pattern.getChannel().getKey();
+  }
+
+  private static String tuples(Pattern pattern) {
+    if (!pattern.getExact().isEmpty()) {
+      return clip(pattern.getExact());
+    }
+    if (pattern.getConditionsCount() == 1 && pattern.getConditions(0).getPathCount() == 0) {
+      return clip(pattern.getConditions(0).getEqual());
+    }
+    return pattern.getConditionsCount() == 0
+        ? "any tuple"
+        : "{" + some(pattern.getConditionsList(), Descriptions::condition) + "}";
+  }
+
+  private static String condition(Condition condition) {
+    var field = String.join(".", condition.getPathList());
+    return switch (condition.getTestCase()) {
+      case RANGE -> range(field, condition.getRange());
+      case ONE_OF -> field + " is one of " + values(condition.getOneOf());
+      case SAME_ITEMS -> field + " = " + values(condition.getSameItems());
+      case FIELD_COUNT -> (field + " no other fields").strip();
+      case EQUAL, TEST_NOT_SET -> field + " = " + clip(condition.getEqual());
+    };
+  }
+
+  private static String values(Values values) {
+    return "[" + some(values.getValuesList(), Descriptions::clip) + "]";
+  }
+
+  private static String range(String field, Range range) {
+    return (range.getLow().isEmpty()
+            ? ""
+            : clip(range.getLow()) + (range.getLowExcluded() ? " < " : " ≤ "))
+        + field
+        + (range.getHigh().isEmpty()
+            ? ""
+            : (range.getHighExcluded() ? " < " : " ≤ ") + clip(range.getHigh()));
+  }
+
+  private static String branches(Collection<Branch> members) {
+    return (members.size() == 1 ? "branch " : "branches ")
+        + some(members, member -> "" + member.number());
+  }
+
+  private static <T> String some(Collection<T> parts, Function<T, String> caption) {
+    var more = parts.size() > MAX_PARTS ? " and " + (parts.size() - MAX_PARTS) + " more" : "";
+    return parts.stream().limit(MAX_PARTS).map(caption).collect(joining(", ", "", more));
+  }
+
+  private static String words(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

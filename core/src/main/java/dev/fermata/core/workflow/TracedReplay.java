@@ -1,0 +1,244 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.codec.DamagedCheckpointException;
+import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Deadline;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.workflow.matching.PageCache;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A history, run again for somebody to watch. It makes the same {@link BranchScheduler} as an
+ * {@link Execution}, but none that would add an event, and so it never needs the space or a
+ * service.
+ */
+public final class TracedReplay {
+  private static final int MAX_BRANCHES = 300;
+  private static final int MAX_EFFECTS = 300;
+
+  private static final class JournalEnds extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final class Lifetime {
+    final Branch branch;
+    final long from;
+    long until;
+
+    Lifetime(Branch branch, long from) {
+      this.branch = branch;
+      this.from = from;
+      this.until = from;
+    }
+  }
+
+  private final History history;
+  private final int maxEntries;
+  private final KnownCalls calls = new KnownCalls();
+  private final JournalTail journal;
+  private final Interpreter interpreter;
+  private final Deque<WorkflowSummary.Entry> entries = new ArrayDeque<>();
+  private final List<Lifetime> living = new ArrayList<>();
+  private final Deque<Lifetime> ended = new ArrayDeque<>();
+  private int noticed;
+  private long wallMillis;
+  private @Nullable Ending ending;
+
+  private TracedReplay(Program program, History history, int maxEntries) {
+    this.history = history;
+    this.maxEntries = maxEntries;
+    history.getAnswersList().forEach(calls::answer);
+    history.getOpenCallsList().forEach(calls::open);
+    journal = JournalTail.of(history);
+    interpreter = new Interpreter(program, history.getStart(), calls);
+  }
+
+  /** Runs to the end of the history, and keeps a note of so many of the last events. */
+  public static TracedReplay of(Program program, History history, int maxEntries) {
+    var tracedReplay = new TracedReplay(program, history, maxEntries);
+    tracedReplay.run();
+    return tracedReplay;
+  }
+
+  /** How the program ended. Null if it still waits where the history ends. */
+  public @Nullable Ending ending() {
+    return ending;
+  }
+
+  /** Whether the program asked for something else than the journal has. */
+  public boolean hasDiverged() {
+    return ending != null && ending.getReason().equals(Stop.DIVERGED);
+  }
+
+  /** The number of the event before which it stopped. */
+  public long position() {
+    return journal.position();
+  }
+
+  public List<Delta> staged() {
+    return interpreter.channels().deltas();
+  }
+
+  /** Why the branch that waits for this call could not read this answer, if it could not. */
+  public Optional<String> problemWithAnswer(ByteString call, ByteString body) {
+    for (var branch : interpreter.tree().branches()) {
+      if (branch.waitingFor instanceof Wait.Calling calling
+          && calling.intent().getCall().equals(call)) {
+        var answer = Answer.newBuilder().setCall(call).setBody(body).build();
+        if (Replies.to(calling, answer, branch.location(), interpreter.encoding())
+            instanceof Reply.Failure failure) {
+          return Optional.of(String.valueOf(failure.exception().getMessage()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  public WorkflowSummary summary() {
+    return summary(List.of());
+  }
+
+  public WorkflowSummary summary(List<Deadline> deadlines) {
+    var byCall = new HashMap<ByteString, Instant>();
+    deadlines.forEach(it -> byCall.put(it.getCall(), Instant.ofEpochMilli(it.getWallMillis())));
+    return new WorkflowSummary(
+        history.getCheckpoint().getAt(),
+        position(),
+        interpreter.tree().forked(),
+        Stream.concat(living.stream(), ended.stream())
+            .map(lifetime -> branchSummary(lifetime, byCall))
+            .sorted(Comparator.comparingInt(WorkflowSummary.BranchSummary::number))
+            .toList(),
+        List.copyOf(entries),
+        staged().stream().limit(MAX_EFFECTS).map(WorkflowSummary.Effect::of).toList(),
+        interpreter.channels().claims().all().stream()
+            .limit(MAX_EFFECTS)
+            .map(Descriptions::claim)
+            .toList());
+  }
+
+  private void run() {
+    journal.beforeEach(this::note);
+    try {
+      begin();
+      var branchScheduler = new BranchScheduler(interpreter, calls, journal);
+      do {
+        followBranches();
+      } while (interpreter.returnedRoot() == null && branchScheduler.next(0));
+      var root = interpreter.returnedRoot();
+      if (root != null) {
+        var _ = interpreter.deltas();
+        ending = Ending.newBuilder().setCommitted(true).setResult(interpreter.result(root)).build();
+      }
+    } catch (JournalEnds | PageCache.PageWanted _) {
+      // What happens next is not history yet.
+    } catch (DamagedCheckpointException e) {
+      ending = new Stop(Stop.HALTED, String.valueOf(e.getMessage())).pause().ending();
+    } catch (Halt halt) {
+      ending = Stop.of(halt).pause().ending();
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      ending = new Stop(Stop.FAILED, e.toString()).pause().ending();
+    }
+    followBranches();
+  }
+
+  private void begin() {
+    if (history.getCheckpoint().getAt() > 0) {
+      Checkpoints.restore(interpreter, history.getCheckpoint().getState());
+    } else {
+      interpreter.tree().fork(null, interpreter.program().root(interpreter));
+    }
+  }
+
+  private void note(Branch branch, Event event) {
+    if (journal.expected() == null) {
+      throw new JournalEnds();
+    }
+    if (event.getRecordedWallMillis() != 0) {
+      wallMillis = event.getRecordedWallMillis();
+    }
+    var wait = branch.waitingFor;
+    if (wait != null && history.getUntil() - position() <= maxEntries) {
+      var outcome = Descriptions.outcome(event, wait, calls);
+      var time = wallMillis == 0 ? null : Instant.ofEpochMilli(wallMillis).toString();
+      entries.add(
+          new WorkflowSummary.Entry(
+              position(), branch.number(), Descriptions.need(branch, wait), outcome, time));
+    }
+  }
+
+  /** Branches that have ended make room for new ones, the earliest first. */
+  private void followBranches() {
+    for (var lives = living.iterator(); lives.hasNext(); ) {
+      var lifetime = lives.next();
+      lifetime.until = position();
+      if (lifetime.branch.outcome != null) {
+        lives.remove();
+        ended.add(lifetime);
+      }
+    }
+    for (; noticed < interpreter.tree().forked(); noticed++) {
+      var born = interpreter.tree().find(noticed);
+      if (born != null && living.size() < MAX_BRANCHES) {
+        living.add(new Lifetime(born, position()));
+      }
+    }
+    while (living.size() + ended.size() > MAX_BRANCHES) {
+      ended.remove();
+    }
+  }
+
+  private WorkflowSummary.BranchSummary branchSummary(
+      Lifetime lifetime, Map<ByteString, Instant> deadlines) {
+    var branch = lifetime.branch;
+    var state =
+        switch (branch.outcome) {
+          case null -> branch.waitingFor == null && ending != null ? "failed" : "waiting";
+          case Reply.Value _ -> "returned";
+          case Reply.Failure _ -> "failed";
+          case Reply.Cancelled _ -> "cancelled";
+        };
+    return new WorkflowSummary.BranchSummary(
+        branch.number(),
+        branch.parentNumber == Branch.NO_PARENT ? null : branch.parentNumber,
+        lifetime.from,
+        lifetime.until,
+        state,
+        branch.waitingFor == null ? null : need(branch, branch.waitingFor, deadlines));
+  }
+
+  private WorkflowSummary.Need need(Branch branch, Wait wait, Map<ByteString, Instant> deadlines) {
+    var call = wait.awaitedCall();
+    var deadline = call == null ? null : deadlines.get(call.getCall());
+    var need = Descriptions.need(branch, wait);
+    boolean open =
+        wait instanceof Wait.Calling
+            && call != null
+            && history.getOpenCallsList().contains(call.getCall());
+    return new WorkflowSummary.Need(
+        need.verb(),
+        need.subject(),
+        need.request(),
+        need.at(),
+        deadline == null ? null : deadline.toString(),
+        open && call != null
+            ? IdempotencyKeys.of(call.getCall()).substring(0, WorkflowSummary.CALL_NAME_CHARS)
+            : null);
+  }
+}

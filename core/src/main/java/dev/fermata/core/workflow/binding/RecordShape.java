@@ -1,0 +1,141 @@
+package dev.fermata.core.workflow.binding;
+
+import static java.util.Comparator.comparing;
+
+import dev.fermata.api.Omittable;
+import dev.fermata.core.tuple.Json;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The components of one record class, looked up once. */
+final class RecordShape {
+  private static final ClassValue<RecordShape> KNOWN =
+      new ClassValue<>() {
+        @Override
+        protected RecordShape computeValue(Class<?> type) {
+          try {
+            return new RecordShape(type);
+          } catch (ReflectiveOperationException e) {
+            throw new IllegalArgumentException(type.getName() + " is not a proper record.", e);
+          }
+        }
+      };
+
+  /**
+   * @param type with the record's own type variables unresolved
+   * @param aliases other names that it is read from, if its own is absent
+   */
+  record Component(
+      Field field, JsonType type, String jsonName, List<String> aliases, boolean omittable) {
+
+    String name(Encoding encoding) {
+      return encoding == Encoding.V0 ? field.getName() : jsonName;
+    }
+
+    /** The name under which these fields hold it, if they do. */
+    @Nullable String nameIn(Map<String, Json> fields, Encoding encoding) {
+      if (fields.containsKey(name(encoding))) {
+        return name(encoding);
+      }
+      return encoding == Encoding.V0
+          ? null
+          : aliases.stream().filter(fields::containsKey).findFirst().orElse(null);
+    }
+
+    /** Reads the field, not the accessor, which could be any code at all. */
+    @Nullable Object of(Record record) {
+      try {
+        return field.get(record);
+      } catch (IllegalAccessException e) {
+        throw new LinkageError("cannot read " + field, e);
+      }
+    }
+  }
+
+  final List<Component> components = new ArrayList<>();
+
+  private final List<Component> byJavaName;
+  private final List<Component> byJsonName;
+  private final Constructor<?> constructor;
+
+  private RecordShape(Class<?> type) throws ReflectiveOperationException {
+    if (!type.isRecord()) {
+      throw new NoSuchMethodException("a canonical constructor");
+    }
+    var annotations = JsonAnnotations.of(type);
+    var jsonNames = new ArrayList<String>();
+    var parameters = new ArrayList<Class<?>>();
+    for (var component : type.getRecordComponents()) {
+      jsonNames.add(annotations.jsonName(component.getName()));
+      parameters.add(component.getType());
+    }
+    for (var component : type.getRecordComponents()) {
+      var field = type.getDeclaredField(component.getName());
+      field.setAccessible(true);
+      // Tuples that were stored in the first encoding have the Java name.
+      var aliases = new ArrayList<>(annotations.aliases(field.getName()));
+      aliases.add(field.getName());
+      aliases.removeAll(jsonNames);
+      components.add(
+          new Component(
+              field,
+              JsonType.of(component.getGenericType()),
+              annotations.jsonName(field.getName()),
+              List.copyOf(aliases),
+              component.isAnnotationPresent(Omittable.class)));
+    }
+    byJavaName = components.stream().sorted(comparing(each -> each.name(Encoding.V0))).toList();
+    byJsonName = components.stream().sorted(comparing(Component::jsonName)).toList();
+    constructor = type.getDeclaredConstructor(parameters.toArray(Class<?>[]::new));
+    constructor.setAccessible(true);
+  }
+
+  static RecordShape of(Class<?> type) {
+    return KNOWN.get(type);
+  }
+
+  /** The components in the order that canonical JSON has them. */
+  List<Component> sorted(Encoding encoding) {
+    return encoding == Encoding.V0 ? byJavaName : byJsonName;
+  }
+
+  /** The component with this name in Java, or else in JSON. */
+  @Nullable Component component(String name) {
+    return components.stream()
+        .filter(each -> each.field().getName().equals(name))
+        .findAny()
+        .or(() -> components.stream().filter(each -> each.jsonName().equals(name)).findAny())
+        .orElse(null);
+  }
+
+  List<String> names(Encoding encoding) {
+    return components.stream().map(each -> each.name(encoding)).toList();
+  }
+
+  /** The names of those fields that no component is read from. */
+  List<String> undeclared(Map<String, Json> fields, Encoding encoding) {
+    var names = new ArrayList<>(fields.keySet());
+    components.forEach(each -> names.remove(each.nameIn(fields, encoding)));
+    return names;
+  }
+
+  Object construct(@Nullable Object[] values) {
+    try {
+      return constructor.newInstance(values);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof Error error && !(error instanceof AssertionError)) {
+        throw error;
+      }
+      var cause = e.getTargetException();
+      throw new TypeMismatch(
+          "is refused: " + (cause.getMessage() == null ? cause : cause.getMessage()));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot call " + constructor, e);
+    }
+  }
+}

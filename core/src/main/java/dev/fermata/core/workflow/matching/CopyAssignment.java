@@ -1,0 +1,100 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares out one channel's copies among the wants of a join. First come, first served would fail
+ * where "any tuple" has taken the only one that a later, pickier want could use. So an earlier want
+ * gives way whenever it has another choice: a maximum flow, by augmenting paths.
+ */
+final class CopyAssignment {
+  /** A want can have a tuple that the next one in the chain gives up. */
+  private record Link(int want, ByteString tuple, @Nullable Link previous) {}
+
+  private final Map<Integer, Candidates> candidates = new HashMap<>();
+  private final Map<ByteString, Long> known = new HashMap<>();
+  private final Map<ByteString, Long> free = new HashMap<>();
+  private final Map<ByteString, Map<Integer, Long>> holders = new HashMap<>();
+
+  /**
+   * Serves one more want.
+   *
+   * @return nothing if it could; or else the wants that together need more than all their
+   *     candidates have
+   */
+  Set<Integer> serve(int want, long copies, Candidates among) {
+    candidates.put(want, among);
+    among.counts().forEach(this::learn);
+    for (var tuple : among.counts().keySet()) {
+      copies -= shift(new Link(want, tuple, null), copies);
+    }
+    while (copies > 0) {
+      var reached = new LinkedHashMap<Integer, @Nullable Link>();
+      var chain = chainFrom(want, reached);
+      if (chain == null) {
+        return reached.keySet();
+      }
+      copies -= shift(chain, copies);
+    }
+    return Set.of();
+  }
+
+  long held(int want, ByteString tuple) {
+    return holders.getOrDefault(tuple, Map.of()).getOrDefault(want, 0L);
+  }
+
+  /** A want that staged copies were enough for has not counted the committed ones. */
+  private void learn(ByteString tuple, long count) {
+    long more = count - known.getOrDefault(tuple, 0L);
+    if (more > 0) {
+      known.put(tuple, count);
+      free.merge(tuple, more, Long::sum);
+    }
+  }
+
+  private @Nullable Link chainFrom(int needy, Map<Integer, @Nullable Link> reached) {
+    var pending = new ArrayDeque<Integer>();
+    reached.put(needy, null);
+    for (Integer want = needy; want != null; want = pending.poll()) {
+      for (var tuple : candidates.getOrDefault(want, new Candidates()).counts().keySet()) {
+        var link = new Link(want, tuple, reached.get(want));
+        if (free.getOrDefault(tuple, 0L) > 0) {
+          return link;
+        }
+        for (var holder : holders.getOrDefault(tuple, Map.of()).entrySet()) {
+          if (holder.getValue() > 0 && !reached.containsKey(holder.getKey())) {
+            reached.put(holder.getKey(), link);
+            pending.add(holder.getKey());
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Moves as many copies along the chain as it can carry, and says how many. */
+  private long shift(Link last, long most) {
+    long copies = Math.min(most, free.getOrDefault(last.tuple(), 0L));
+    for (var link = last; link.previous() != null; link = link.previous()) {
+      copies = Math.min(copies, held(link.want(), link.previous().tuple()));
+    }
+    free.merge(last.tuple(), -copies, Long::sum);
+    for (var link = last; link != null && copies > 0; link = link.previous()) {
+      hold(link.want(), link.tuple(), copies);
+      if (link.previous() != null) {
+        hold(link.want(), link.previous().tuple(), -copies);
+      }
+    }
+    return copies;
+  }
+
+  private void hold(int want, ByteString tuple, long change) {
+    holders.computeIfAbsent(tuple, _ -> new LinkedHashMap<>()).merge(want, change, Long::sum);
+  }
+}

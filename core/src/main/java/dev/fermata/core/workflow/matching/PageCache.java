@@ -1,0 +1,211 @@
+package dev.fermata.core.workflow.matching;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pages of committed tuples that a workflow has fetched, so that a run of matches on one channel is
+ * not a run of hops. None of this is journaled or trusted: what a match makes of it becomes a
+ * claim. It is forgotten whenever the workflow waits, and a rewind starts without it.
+ */
+public final class PageCache {
+  /** Well above what a workflow may claim, so only a match that could not be kept gets here. */
+  private static final int MAX_BYTES = 24 << 20;
+
+  private static final int SAMPLE_COPIES = 100;
+
+  /** A match cannot be decided without the page that {@link #wanted} now asks for. */
+  public static final class PageWanted extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private PageWanted() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** How far the tuples that match one pattern have been fetched. */
+  private static final class Cursor {
+    final List<Row> rows = new ArrayList<>();
+    ByteString next = ByteString.EMPTY;
+    long copies;
+    boolean ended;
+    boolean steered;
+    boolean refusesSteering;
+
+    /** The workflow had taken all of the rows before this one, as of so many returns. */
+    int firstLeft;
+
+    long asOfReturns;
+
+    void add(Found page) {
+      for (var row : page.getRowsList()) {
+        rows.add(row);
+        copies = Math.min(copies + row.getCount(), Long.MAX_VALUE / 2);
+      }
+      next = page.getNext();
+      ended = next.isEmpty();
+      steered |= page.getSteered();
+    }
+  }
+
+  private record Request(Find find, Consumer<Found> then) {}
+
+  private final String workflow;
+  private final Staging staging;
+  private Map<Pattern, Cursor> cursors = new HashMap<>();
+  private Map<Pattern, Long> totals = new HashMap<>();
+  private final Map<Pattern, Found> samples = new HashMap<>(0);
+  private @Nullable Request request;
+  private long bytes;
+
+  PageCache(String workflow, Staging staging) {
+    this.workflow = workflow;
+    this.staging = staging;
+  }
+
+  public @Nullable Find wanted() {
+    return request == null ? null : request.find();
+  }
+
+  public void found(Found found) {
+    if (request != null) {
+      request.then().accept(found);
+      request = null;
+      bytes += found.getSerializedSize();
+    }
+  }
+
+  public void forget() {
+    if (!cursors.isEmpty() || !totals.isEmpty()) {
+      cursors = new HashMap<>();
+      totals = new HashMap<>();
+    }
+    samples.clear();
+    bytes = 0;
+  }
+
+  /**
+   * The malformed tuples among the oldest that match. A count looks no further, so that its cost
+   * does not grow with the channel.
+   */
+  Candidates sample(Want want, Predicate<ByteString> fits) throws PageWanted {
+    var found = new Candidates();
+    var pattern = want.pattern();
+    if (Patterns.isExact(pattern)) {
+      return found;
+    }
+    var page = samples.get(pattern);
+    if (page == null) {
+      throw ask(
+          Find.newBuilder().setPattern(pattern).setCopies(SAMPLE_COPIES).build(),
+          oldest -> samples.put(pattern, oldest));
+    }
+    if (page.getNext().isEmpty()) {
+      totals.putIfAbsent(pattern, page.getRowsList().stream().mapToLong(Row::getCount).sum());
+    }
+    var kept = page.toBuilder().clearRows();
+    for (var row : page.getRowsList()) {
+      long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
+      if (!fits.test(row.getTuple())) {
+        kept.addRows(row);
+        if (left > 0) {
+          found.passOver(row.getTuple(), left);
+        }
+      }
+    }
+    samples.put(pattern, kept.build());
+    bytes -= page.getSerializedSize() - kept.build().getSerializedSize();
+    return found;
+  }
+
+  /** How many copies match, staged effects included. */
+  long count(Pattern pattern) throws PageWanted {
+    var committed = totals.get(pattern);
+    if (committed == null) {
+      throw ask(
+          Find.newBuilder().setPattern(pattern).setCountOnly(true).build(),
+          found -> totals.put(pattern, found.getTotal()));
+    }
+    // Below zero, an earlier claim is already stale, and will be found out.
+    return Math.max(0, Math.addExact(committed, staging.net.of(pattern)));
+  }
+
+  /** At least {@code enough} copies, staged ones first; or else all that there are. */
+  Candidates gather(Want want, long enough, Predicate<ByteString> fits) throws PageWanted {
+    var pattern = want.pattern();
+    var found = staging.net.gatherAdded(pattern, enough);
+    if (found.total() >= enough) {
+      return found;
+    }
+    var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
+    if (cursor.ended || found.total() + cursor.copies >= enough) {
+      scan(cursor, want, enough, fits, found);
+    }
+    if (found.total() >= enough || (cursor.ended && !cursor.steered)) {
+      return found;
+    }
+    if (cursor.ended) { // Steering hid some, and only the whole truth can show an absence.
+      cursor = new Cursor();
+      cursor.refusesSteering = true;
+      cursors.put(pattern, cursor);
+    }
+    throw ask(nextPage(cursor, want, enough - found.total()), cursor::add);
+  }
+
+  private void scan(
+      Cursor cursor, Want want, long enough, Predicate<ByteString> fits, Candidates found) {
+    if (cursor.asOfReturns != staging.returns()) {
+      cursor.asOfReturns = staging.returns();
+      cursor.firstLeft = 0;
+    }
+    for (int i = cursor.firstLeft; i < cursor.rows.size() && found.total() < enough; i++) {
+      var row = cursor.rows.get(i);
+      long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
+      if (left > 0 && !found.counts().containsKey(row.getTuple()) && !fits.test(row.getTuple())) {
+        found.passOver(row.getTuple(), left);
+      } else {
+        found.add(row.getTuple(), left);
+      }
+      if (left <= 0 && i == cursor.firstLeft) {
+        cursor.firstLeft++;
+      }
+    }
+  }
+
+  /** Each page is as large as all before it: few hops for a glutton, no hoarding by a nibbler. */
+  private Find nextPage(Cursor cursor, Want want, long missing) {
+    long copies = Math.max(missing, cursor.copies);
+    boolean steer =
+        want.verb() == Want.Verb.TAKE
+            && !cursor.refusesSteering
+            && !Patterns.isExact(want.pattern());
+    return Find.newBuilder()
+        .setPattern(want.pattern())
+        .setAfter(cursor.next)
+        .setCopies(copies > Limits.MAX_COPIES ? 0 : copies)
+        .setTaker(steer ? workflow : "")
+        .build();
+  }
+
+  private PageWanted ask(Find find, Consumer<Found> then) {
+    if (bytes > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
+              .formatted(find.getPattern().getChannel().getName()));
+    }
+    request = new Request(find, then);
+    return new PageWanted();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.fermata.core.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Position;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The backup's position is 5. */
+class LogTailTest {
+  private static final String START = "home { start { workflow: 'a' } }";
+  private static final String CANCEL = "home { cancel: 'a' }";
+  private static final String COMMIT_AT_4 =
+      "home { decide { decision { position { counter: 4 } } } }";
+  private static final String COMMIT_AT_6 =
+      "home { decide { decision { position { counter: 6 } } } }";
+
+  private final LogTail tail = new LogTail();
+
+  @Test
+  void afterAHigherPositionOnlyLowerOnesAreKept() throws Exception {
+    apply(START, COMMIT_AT_6, START, COMMIT_AT_4);
+    assertKept(START, COMMIT_AT_4);
+  }
+
+  @Test
+  void aBatchOfDecisionsIsSplit() throws Exception {
+    apply(
+        "space { settle { decisions { position { counter: 6 } } decisions { position { counter: 4 } } } }");
+    assertKept("space { settle { decisions { position { counter: 4 } } } }");
+  }
+
+  @Test
+  void aChildGoesWithTheCommitThatPromisedIt() throws Exception {
+    var ofALowerCommit = "home { start { promised_at { counter: 4 } } }";
+    apply(
+        "home { children_started: 'a' }",
+        "home { start { promised_at { counter: 6 } } }",
+        ofALowerCommit);
+    assertKept(ofALowerCommit);
+  }
+
+  @Test
+  void aCancelThatBeatALowerPositionStillDoes() throws Exception {
+    apply(COMMIT_AT_6, CANCEL, COMMIT_AT_4);
+    assertKept(CANCEL, COMMIT_AT_4);
+  }
+
+  @Test
+  void aCancelThatLostToAHigherPositionDoesNotWinWithoutIt() throws Exception {
+    apply(COMMIT_AT_6);
+    var tooLate =
+        TextFormat.parse("status { ending { position { counter: 6 } } }", HomeResponse.class);
+    tail.note(TextFormat.parse(CANCEL, Command.class), tooLate);
+    assertKept();
+  }
+
+  private void apply(String... commands) throws Exception {
+    for (var command : commands) {
+      tail.note(TextFormat.parse(command, Command.class), HomeResponse.getDefaultInstance());
+    }
+  }
+
+  private void assertKept(String... commands) {
+    var printer = TextFormat.printer().emittingSingleLine(true);
+    assertThat(tail.below(Position.newBuilder().setCounter(5).build()))
+        .map(command -> printer.printToString(command).strip().replace('"', '\''))
+        .isEqualTo(List.of(commands));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.fermata.core.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class HostedServerTest {
+  private static final Packet REQUEST = Packet.newBuilder().setId(7).build();
+
+  private final List<Consumer<Response>> served = new ArrayList<>();
+  private final List<String> answered = new ArrayList<>();
+  private final HostedServer hosted =
+      new HostedServer((_, reply) -> served.add(reply), (node, _) -> answered.add(node));
+
+  @Test
+  void aRepeatOfAnOpenRequestCostsNoWork() {
+    hosted.serve("n1", REQUEST);
+    hosted.serve("n1", REQUEST);
+    hosted.serve("n2", REQUEST);
+    answerAll();
+    assertThat(answered).containsExactly("n1", "n2");
+  }
+
+  @Test
+  void aRepeatIsServedIfTheAnswerMayHaveBeenLost() {
+    hosted.serve("n1", REQUEST);
+    answerAll();
+    hosted.serve("n1", REQUEST);
+    answerAll();
+    assertThat(answered).containsExactly("n1", "n1");
+  }
+
+  private void answerAll() {
+    served.forEach(reply -> reply.accept(Response.getDefaultInstance()));
+  }
+}

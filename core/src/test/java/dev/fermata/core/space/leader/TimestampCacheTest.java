@@ -1,0 +1,125 @@
+package dev.fermata.core.space.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
+import dev.fermata.core.space.ChannelPart;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TimestampCacheTest {
+  private static final Position LATE = Messages.position(1_000);
+
+  private final SpaceHarness rig = new SpaceHarness(1, 1);
+  private long attempts;
+
+  @BeforeEach
+  void letTheLeaderFindItsGround() {
+    rig.loop.runFor(10);
+  }
+
+  @Test
+  void aReadIsFeltOnItsOwnChannelAlone() {
+    read("stock/a", false);
+
+    assertThat(grant("stock/a").getFootprint()).isEqualTo(LATE);
+    assertThat(SerialOrder.isBefore(grant("stock/b").getFootprint(), LATE)).isTrue();
+  }
+
+  @Test
+  void aReadOfEveryKeyIsFeltOnKeysThatDidNotExist() {
+    read("stock/a", true);
+
+    assertThat(grant("stock/b").getFootprint()).isEqualTo(LATE);
+  }
+
+  @Test
+  void soIsACheck() {
+    var claim = Messages.atLeast(1, Messages.pattern("stock/a", "{}"));
+    ask(SpaceRequest.newBuilder().setCheck(Check.newBuilder().setPosition(LATE).addClaims(claim)));
+
+    assertThat(grant("stock/a").getFootprint()).isEqualTo(LATE);
+  }
+
+  @Test
+  void soIsACommit() {
+    grant("stock/a");
+    var settle = Messages.settle(Messages.attempt(0, attempts), LATE).getSettle();
+    ask(SpaceRequest.newBuilder().setSettle(settle));
+
+    assertThat(grant("stock/a").getFootprint()).isEqualTo(LATE);
+  }
+
+  /** Or a commit to B could slip in below A's, and what was seen of the two was never so. */
+  @Test
+  void aCheckWithoutAPositionCarriesOneChannelsFootprintToTheOthers() {
+    grant("stock/a");
+    var settle = Messages.settle(Messages.attempt(0, attempts), LATE).getSettle();
+    ask(SpaceRequest.newBuilder().setSettle(settle));
+    var check =
+        Check.newBuilder()
+            .addClaims(Messages.atLeast(1, Messages.pattern("stock/a", "{}")))
+            .addClaims(
+                Messages.atLeast(0, Messages.pattern("stock/b", "{}")).toBuilder().setMax(0));
+    assertThat(ask(SpaceRequest.newBuilder().setCheck(check)).getChecked().getStaleList())
+        .isEmpty();
+
+    assertThat(grant("stock/b").getFootprint()).isEqualTo(LATE);
+  }
+
+  @Test
+  void aNewLeaderAssumesThatEverythingHasBeenRead() {
+    Position before = rig.await(rig::nextPosition);
+    rig.failOver(0);
+    rig.loop.runFor(10);
+
+    assertThat(SerialOrder.isBefore(before, grant("stock/a").getFootprint())).isTrue();
+  }
+
+  @Test
+  void aGroundThatWasFetchedBeforeABackupBeganDoesNotCount() {
+    var asked = new ArrayList<Consumer<Position>>();
+    var timestampCache = new TimestampCache(asked::add);
+    var prepare = Messages.prepare(Messages.attempt(0, 1), putOn("stock/a")).getPrepare();
+    var hold = new Hold(1, prepare, ChannelPart.of(prepare.getPart()));
+    assertThat(timestampCache.under(hold)).isNull();
+
+    timestampCache.blur();
+    asked.get(0).accept(Messages.position(1));
+    assertThat(timestampCache.under(hold)).isNull();
+
+    timestampCache.renew();
+    asked.get(1).accept(LATE);
+    assertThat(timestampCache.under(hold)).isEqualTo(LATE);
+  }
+
+  private void read(String channel, boolean everyKey) {
+    var query =
+        Query.newBuilder().setPattern(Messages.pattern(channel, "{}")).setEveryKey(everyKey);
+    var read = Read.newBuilder().setPosition(LATE).setQuery(query).setLimit(1);
+    ask(SpaceRequest.newBuilder().setRead(read));
+  }
+
+  private SpaceResponse grant(String channel) {
+    var prepare = Messages.prepare(Messages.attempt(0, ++attempts), putOn(channel)).getPrepare();
+    return ask(SpaceRequest.newBuilder().setPrepare(prepare));
+  }
+
+  private static Part putOn(String channel) {
+    return Part.newBuilder().addDeltas(Messages.delta(channel, "{}", 1)).build();
+  }
+
+  private SpaceResponse ask(SpaceRequest.Builder request) {
+    return rig.await(then -> rig.ask(0, request, then));
+  }
+}

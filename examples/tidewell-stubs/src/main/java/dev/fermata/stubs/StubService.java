@@ -1,0 +1,160 @@
+package dev.fermata.stubs;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import dev.fermata.http.Request;
+import dev.fermata.http.Response;
+import dev.fermata.stubs.Behaviour.Delivery;
+import dev.fermata.stubs.ReceivedCall.Disposition;
+import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Where one service takes its requests, on any event loop. */
+final class StubService {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final AsciiString WORKFLOW = AsciiString.cached("fermata-workflow");
+  private static final AsciiString KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString TOKEN = AsciiString.cached("fermata-reply-token");
+
+  private final Service service;
+  private final Manners manners;
+  private final Callbacks callbacks;
+  private final RequestCounts requestCounts;
+  private final StubListener stubListener;
+
+  /** Starts at random, so that the refs of stubs on other machines differ too. */
+  private final AtomicLong refs = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 52));
+
+  private volatile Behaviour behaviour = Behaviour.PROMPT;
+
+  StubService(
+      Service service,
+      Manners manners,
+      Callbacks callbacks,
+      RequestCounts requestCounts,
+      StubListener stubListener) {
+    this.service = service;
+    this.manners = manners;
+    this.callbacks = callbacks;
+    this.requestCounts = requestCounts;
+    this.stubListener = stubListener;
+  }
+
+  void behave(Behaviour next) {
+    behaviour = next;
+  }
+
+  void serve(Request request, byte[] body, EventLoop loop) throws IOException {
+    var now = behaviour;
+    var call = decide(request, body, now);
+    requestCounts.count(call);
+    stubListener.visited(call);
+    if (call.disposition() == Disposition.DEFERRED) {
+      defer(call, now);
+    }
+    if (call.respondedAt() == call.arrivedAt()) {
+      respond(request, call, now);
+    } else {
+      var _ = loop.schedule(() -> respond(request, call, now), now.latencyMillis(), MILLISECONDS);
+    }
+  }
+
+  private ReceivedCall decide(Request request, byte[] body, Behaviour now) throws IOException {
+    long arrivedAt = Clock.LOCAL.now();
+    var asked = JSON.readTree(body);
+    var subject = asked.path(service == Service.AUDITOR ? "round" : "supplier").asText();
+    var disposition = disposition(subject, now);
+    long value = service == Service.SUPPLIER ? price(asked) : happens(now.denialRate()) ? 0 : 1;
+    return new ReceivedCall(
+        service,
+        header(request, WORKFLOW),
+        subject,
+        header(request, KEY),
+        header(request, TOKEN),
+        RequestCounts.digest(body),
+        arrivedAt,
+        disposition == Disposition.DEFERRED ? arrivedAt : arrivedAt + now.latencyMillis() * 1000,
+        disposition,
+        service == Service.AUDITOR
+            ? asked.path("digest").asText()
+            : Long.toString(refs.incrementAndGet(), Character.MAX_RADIX),
+        disposition == Disposition.THROTTLED ? 1_000L * Manners.RETRY_AFTER_SECONDS : value);
+  }
+
+  private Disposition disposition(String subject, Behaviour now) {
+    if (subject.equals(now.silentSupplier())) {
+      return Disposition.IGNORED;
+    }
+    if (subject.equals(manners.downSupplier())) {
+      return Disposition.FAILED;
+    }
+    if (happens(manners.throttleRate())) {
+      return Disposition.THROTTLED;
+    }
+    if (happens(now.dropRate())) {
+      return Disposition.DROPPED;
+    }
+    if (happens(now.failureRate()) || callbacks.isFull()) {
+      return Disposition.FAILED;
+    }
+    return now.delivery() == Delivery.DIRECT ? Disposition.ANSWERED : Disposition.DEFERRED;
+  }
+
+  private void defer(ReceivedCall call, Behaviour now) {
+    var due = service == Service.APPROVER ? Due.of(call.workflow()) : OptionalLong.empty();
+    if (due.isEmpty() && now.delivery() == Delivery.HELD) {
+      callbacks.hold(call, now.termsBytes());
+    } else {
+      double share =
+          now.delivery() == Delivery.SCATTERED ? ThreadLocalRandom.current().nextDouble() : 1;
+      long usual = call.arrivedAt() + Math.round(now.latencyMillis() * 1000 * share);
+      callbacks.postAt(due.orElse(usual), call, now.termsBytes());
+    }
+  }
+
+  private void respond(Request request, ReceivedCall call, Behaviour now) {
+    switch (call.disposition()) {
+      case ANSWERED ->
+          RequestAggregator.respond(
+              request, manners.successStatus(), call.answer(now.termsBytes()));
+      case DEFERRED -> RequestAggregator.respond(request, 202, "");
+      case FAILED -> RequestAggregator.respond(request, manners.failureStatus(), "");
+      case THROTTLED -> {
+        var wait =
+            new Response.Header("retry-after", Integer.toString(Manners.RETRY_AFTER_SECONDS));
+        request.respond(new Response(429, "text/plain", List.of(wait), ByteString.EMPTY));
+      }
+      case DROPPED -> request.hangUp();
+      case IGNORED -> {}
+    }
+  }
+
+  /** Within a tenth of the list value, and drawn anew each time, so that a second fetch shows. */
+  private static long price(JsonNode asked) {
+    long listValue = 0;
+    for (var line : asked.path("lines")) {
+      listValue += line.path("quantity").asLong() * line.path("price").asLong();
+    }
+    return Math.max(1, Math.round(listValue * ThreadLocalRandom.current().nextDouble(0.9, 1.1)));
+  }
+
+  private static boolean happens(double chance) {
+    return ThreadLocalRandom.current().nextDouble() < chance;
+  }
+
+  private static String header(Request request, AsciiString name) throws IOException {
+    var value = request.header(name);
+    if (value == null) {
+      throw new IOException("The header " + name + " is missing.");
+    }
+    return value;
+  }
+}

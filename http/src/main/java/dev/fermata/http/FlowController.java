@@ -1,0 +1,110 @@
+package dev.fermata.http;
+
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+import static io.netty.handler.codec.http2.Http2Exception.streamError;
+
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http2.Http2Exception;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/** Sends bodies as fast as the other end's windows and the socket allow, a frame each in turn. */
+final class FlowController {
+  private final WriteBuffer writeBuffer;
+  private final FrameWriter frames;
+  private final Consumer<Stream> saidAll;
+
+  /** Those whose own window is open, and that wait for the connection's or for the socket. */
+  private final SequencedSet<Stream> waiting = new LinkedHashSet<>();
+
+  private long window = DEFAULT_WINDOW_SIZE;
+  private int initialWindow = DEFAULT_WINDOW_SIZE;
+
+  FlowController(WriteBuffer writeBuffer, FrameWriter frames, Consumer<Stream> saidAll) {
+    this.writeBuffer = writeBuffer;
+    this.frames = frames;
+    this.saidAll = saidAll;
+  }
+
+  void send(Stream stream, ByteString body) {
+    stream.unsent = body;
+    if (waiting.isEmpty() && isClear()) {
+      sendFrame(stream);
+    }
+    enqueue(stream);
+    resume();
+  }
+
+  void drop(Stream stream) {
+    stream.unsent = ByteString.EMPTY;
+    waiting.remove(stream);
+  }
+
+  void widen(int bytes) throws Http2Exception {
+    window += bytes;
+    if (window > Integer.MAX_VALUE) {
+      throw connectionError(FLOW_CONTROL_ERROR, "The connection's window has overflowed.");
+    }
+    resume();
+  }
+
+  void widen(Stream stream, int bytes) throws Http2Exception {
+    stream.credit += bytes;
+    if (windowOf(stream) > Integer.MAX_VALUE) {
+      throw streamError(stream.id, FLOW_CONTROL_ERROR, "The stream's window has overflowed.");
+    }
+    enqueue(stream);
+    resume();
+  }
+
+  void setInitialWindow(int bytes, Iterable<Stream> open) {
+    boolean wider = bytes > initialWindow;
+    initialWindow = bytes;
+    if (wider) {
+      open.forEach(this::enqueue);
+      resume();
+    }
+  }
+
+  void resume() {
+    while (!waiting.isEmpty() && isClear()) {
+      var stream = waiting.removeFirst();
+      sendFrame(stream);
+      enqueue(stream);
+    }
+  }
+
+  private boolean isClear() {
+    return writeBuffer.hasRoom() && window > 0;
+  }
+
+  private long windowOf(Stream stream) {
+    return initialWindow + stream.credit;
+  }
+
+  private void enqueue(Stream stream) {
+    if (!stream.unsent.isEmpty() && windowOf(stream) > 0) {
+      waiting.add(stream);
+    }
+  }
+
+  private void sendFrame(Stream stream) {
+    var body = stream.unsent;
+    int most = Math.min(body.size(), FrameWriter.MAX_PAYLOAD_BYTES);
+    int length = Math.clamp(Math.min(window, windowOf(stream)), 0, most);
+    if (length == 0) {
+      return;
+    }
+    window -= length;
+    stream.credit -= length;
+    boolean last = length == body.size();
+    stream.unsent = last ? ByteString.EMPTY : body.substring(length);
+    frames.data(stream.id, last ? body : body.substring(0, length), last);
+    if (last) {
+      saidAll.accept(stream);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.fermata.http;
+
+/** The numbers in headers, which are digits and nothing else. */
+public final class HeaderNumbers {
+  private static final int MAX_DIGITS = 18;
+
+  private HeaderNumbers() {}
+
+  /** Negative if this is no such number. */
+  public static long parse(CharSequence text) {
+    long number = 0;
+    for (int i = 0; i < text.length(); i++) {
+      int digit = text.charAt(i) - '0';
+      if (digit < 0 || digit > 9 || i == MAX_DIGITS) {
+        return -1;
+      }
+      number = 10 * number + digit;
+    }
+    return text.isEmpty() ? -1 : number;
+  }
+}

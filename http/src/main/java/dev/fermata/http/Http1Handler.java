@@ -1,0 +1,325 @@
+package dev.fermata.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The end of an HTTP/1.1 connection that answers, one request after another. */
+final class Http1Handler extends ChannelInboundHandlerAdapter {
+  private static final HttpDecoderConfig LIMITS =
+      new HttpDecoderConfig().setMaxInitialLineLength(16 << 10).setMaxChunkSize(64 << 10);
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+
+  private final WriteBuffer writeBuffer;
+  private final Connection connection;
+  private final Request.Handler handler;
+  private final boolean mayUpgrade;
+
+  /** What was sent ahead of its turn. Nothing more is read while there is any. */
+  private final Queue<HttpObject> early = new ArrayDeque<>(2);
+
+  private @Nullable Http1Exchange current;
+
+  /** Runs while a request is arriving, from a read that ends inside it until its last byte. */
+  private Deadlines.@Nullable Deadline deadline;
+
+  /** Whether the last part that was decoded ended a request, and more bytes have not come since. */
+  private boolean betweenRequests = true;
+
+  Http1Handler(WriteBuffer writeBuffer, Connection connection, boolean mayUpgrade) {
+    this.writeBuffer = writeBuffer;
+    this.connection = connection;
+    this.handler = connection.handler();
+    this.mayUpgrade = mayUpgrade;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    var decoder =
+        new HttpRequestDecoder(LIMITS) {
+          @Override
+          protected void decode(ChannelHandlerContext in, ByteBuf bytes, List<Object> parts)
+              throws Exception {
+            super.decode(in, bytes, parts);
+            betweenRequests = !parts.isEmpty() && parts.getLast() instanceof LastHttpContent;
+          }
+        };
+    context.pipeline().addBefore(context.name(), null, decoder);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    watchDeadline();
+    context.fireChannelReadComplete();
+  }
+
+  /** A client that waits for its turn, or for a response, is not late. */
+  private void watchDeadline() {
+    boolean awaited = !betweenRequests && early.isEmpty() && (current == null || !current.heardAll);
+    if (!awaited || !writeBuffer.isOpen()) {
+      cancelDeadline();
+    } else if (deadline == null) {
+      deadline = connection.awaitRest(this::timeOut);
+    }
+  }
+
+  private void cancelDeadline() {
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+  }
+
+  private void timeOut() {
+    if (current != null) {
+      current.isLast = true;
+      current.takeBody().timedOut();
+    }
+    writeBuffer.part();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!(message instanceof HttpObject part) || !writeBuffer.isOpen()) {
+      ReferenceCountUtil.release(message);
+    } else if (early.isEmpty() && isListening()) {
+      hear(context, part);
+    } else {
+      early.add(part);
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  /** A client that does not read its answers gets no more. */
+  private boolean isListening() {
+    return current == null ? writeBuffer.hasRoom() : !current.heardAll;
+  }
+
+  private void catchUp(ChannelHandlerContext context) {
+    while (!early.isEmpty() && writeBuffer.isOpen() && isListening()) {
+      hear(context, early.remove());
+    }
+    context.channel().config().setAutoRead(early.isEmpty());
+    watchDeadline();
+  }
+
+  private void catchUpSoon(ChannelHandlerContext context) {
+    if (!early.isEmpty()) {
+      context.executor().execute(() -> catchUp(context));
+    }
+  }
+
+  private void hear(ChannelHandlerContext context, HttpObject part) {
+    try {
+      if (part instanceof HttpRequest head) {
+        current = new Http1Exchange(context, head);
+        current.begin(head);
+      } else if (current != null && part instanceof HttpContent more) {
+        current.hear(more);
+      }
+    } finally {
+      ReferenceCountUtil.release(part);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    catchUpSoon(context);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    early.forEach(ReferenceCountUtil::release);
+    early.clear();
+    cancelDeadline();
+    if (current != null) {
+      current.takeBody().cut();
+    }
+  }
+
+  private final class Http1Exchange implements Request {
+    private final ChannelHandlerContext context;
+    private final String method;
+    private final String target;
+    private final boolean keepsAliveByDefault;
+    private HttpHeaders headers;
+    private Body body = Body.IGNORED;
+    private boolean isLast;
+    private boolean heardAll;
+    private boolean answered;
+
+    /** Where the response goes, if the connection has been upgraded. */
+    private @Nullable Request stream;
+
+    Http1Exchange(ChannelHandlerContext context, HttpRequest head) {
+      this.context = context;
+      this.method = head.method().name();
+      this.target = head.uri();
+      this.keepsAliveByDefault = head.protocolVersion().isKeepAliveDefault();
+      this.headers = head.headers();
+      this.isLast = !HttpUtil.isKeepAlive(head);
+    }
+
+    void begin(HttpRequest head) {
+      if (head.decoderResult().isFailure() || head.protocolVersion().majorVersion() != 1) {
+        isLast = true;
+        handler.refuse(this, statusFor(head.decoderResult().cause()));
+        hangUp();
+        return;
+      }
+      body = handler.begin(this);
+      if (!HttpUtil.is100ContinueExpected(head)) {
+        return;
+      }
+      if (answered) {
+        // There is no telling whether the body will follow.
+        hangUp();
+      } else {
+        writeBuffer.buffer().writeBytes(CONTINUE);
+      }
+    }
+
+    private static int statusFor(@Nullable Throwable fault) {
+      return switch (fault) {
+        case TooLongHttpLineException _ -> 414;
+        case TooLongHttpHeaderException _ -> 431;
+        case null, default -> 400;
+      };
+    }
+
+    void hear(HttpContent more) {
+      if (more.decoderResult().isFailure()) {
+        isLast = true;
+        hangUp();
+        return;
+      }
+      if (deadline != null) {
+        deadline.received(more.content().readableBytes());
+      }
+      body.add(more.content());
+      if (more instanceof LastHttpContent) {
+        end();
+      }
+    }
+
+    private void end() {
+      heardAll = true;
+      cancelDeadline();
+      if (answered) {
+        takeBody().end();
+        finish();
+        return;
+      }
+      var offer = mayUpgrade && !isLast && early.isEmpty() ? Upgrade.offeredIn(headers) : null;
+      if (offer != null) {
+        upgrade(offer);
+      }
+      takeBody().end();
+      headers = EmptyHttpHeaders.INSTANCE;
+    }
+
+    private void upgrade(Http2Settings offer) {
+      Upgrade.accept(writeBuffer);
+      writeBuffer.flush();
+      var session = Http2Handler.of(connection);
+      var pipeline = context.pipeline();
+      pipeline.addAfter(context.name(), null, session);
+      try {
+        stream = session.inherit(method, offer);
+      } catch (Http2Exception fault) {
+        session.onError(session.context(), false, fault);
+      }
+      context.channel().config().setAutoRead(true);
+      betweenRequests = true;
+      // Last, since the decoder hands the session whatever it has left over.
+      pipeline.remove(Http1Handler.this).remove(HttpRequestDecoder.class);
+    }
+
+    Body takeBody() {
+      var taken = body;
+      body = Body.IGNORED;
+      return taken;
+    }
+
+    @Override
+    public void respond(Response response) {
+      answered = true;
+      if (stream != null) {
+        stream.respond(response);
+      } else if (writeBuffer.isOpen()) {
+        writeBuffer.buffer().writeBytes(response.text(connectionHeader()));
+        if (!method.equals("HEAD")) {
+          writeBuffer.add(response.body());
+        }
+        if (heardAll) {
+          finish();
+        }
+      }
+    }
+
+    private String connectionHeader() {
+      if (isLast) {
+        return "connection: close\r\n";
+      }
+      return keepsAliveByDefault ? "" : "connection: keep-alive\r\n";
+    }
+
+    private void finish() {
+      current = null;
+      if (isLast) {
+        writeBuffer.part();
+      } else {
+        catchUpSoon(context);
+        watchDeadline();
+      }
+    }
+
+    @Override
+    public void hangUp() {
+      takeBody().cut();
+      writeBuffer.part();
+    }
+
+    @Override
+    public String method() {
+      return method;
+    }
+
+    @Override
+    public String target() {
+      return target;
+    }
+
+    @Override
+    public @Nullable String header(AsciiString lowerCaseName) {
+      return headers.get(lowerCaseName);
+    }
+
+    @Override
+    public @Nullable String authority() {
+      return header(HttpHeaderNames.HOST);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.fermata.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.util.List;
+
+/** Reads until it knows whether a client begins as HTTP/2 does, and then gets out of the way. */
+final class ProtocolDetector extends ByteToMessageDecoder {
+  private static final ByteBuf WORDS = Http2CodecUtil.connectionPrefaceBuf();
+
+  private final Runnable ifSo;
+  private final Runnable ifNot;
+
+  ProtocolDetector(Runnable ifSo, Runnable ifNot) {
+    this.ifSo = ifSo;
+    this.ifNot = ifNot;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
+    int length = Math.min(bytes.readableBytes(), WORDS.readableBytes());
+    if (!ByteBufUtil.equals(WORDS, 0, bytes, bytes.readerIndex(), length)) {
+      ifNot.run();
+      context.pipeline().remove(this);
+    } else if (length == WORDS.readableBytes()) {
+      ifSo.run();
+      context.pipeline().remove(this);
+    }
+  }
+}

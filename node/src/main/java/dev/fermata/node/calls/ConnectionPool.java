@@ -1,0 +1,188 @@
+package dev.fermata.node.calls;
+
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.IntSupplier;
+
+/**
+ * One lane's connections to one address. The line that was used last is used next, so that the
+ * others fall idle and go.
+ */
+final class ConnectionPool implements Connector.Listener, ServiceConnection.Owner {
+  private static final int MAX_WAITING = 100_000;
+
+  /** More than this at once would overflow the backlog of a small server. */
+  private static final int MAX_CONNECTING = 32;
+
+  private final Target target;
+  private final Connector connector;
+  private final LaneLoop loop;
+  private final IntSupplier spareSockets;
+  private final StreamLimit streamLimit = new StreamLimit();
+  private final Deque<PendingCall> waiting = new ArrayDeque<>();
+
+  /** These go first, since behind a long queue they would turn stale every time. */
+  private final Deque<PendingCall> repeats = new ArrayDeque<>();
+
+  private final Set<ServiceConnection> connections = new HashSet<>();
+  private final SequencedSet<ServiceConnection> withRoom = new LinkedHashSet<>();
+
+  /** Connected, but not yet told by the server that it may send. They count as connecting. */
+  private final Set<ServiceConnection> greeting = new HashSet<>();
+
+  private int dialling;
+  private boolean dispatchIsDue;
+
+  ConnectionPool(Target target, Connector connector, LaneLoop loop, IntSupplier spareSockets) {
+    this.target = target;
+    this.connector = connector;
+    this.loop = loop;
+    this.spareSockets = spareSockets;
+  }
+
+  int sockets() {
+    return connections.size() + dialling;
+  }
+
+  private int backlog() {
+    return waiting.size() + repeats.size();
+  }
+
+  void send(PendingCall pendingCall) {
+    if (backlog() >= MAX_WAITING) {
+      pendingCall.fail("too many calls wait for a connection to " + target.host());
+      return;
+    }
+    (pendingCall.repeat ? repeats : waiting).add(pendingCall);
+    dispatch();
+  }
+
+  private void dispatch() {
+    while (backlog() > 0 && !withRoom.isEmpty()) {
+      var connection = withRoom.getLast();
+      if (connection.isDone(loop.millis())) {
+        hangUp(connection);
+      } else if (connection.hasRoom()) {
+        sendNext(connection);
+      } else {
+        withRoom.remove(connection);
+      }
+    }
+    int connecting = dialling + greeting.size();
+    int wanted = Math.min(backlog(), target.multiplexed() ? 1 : MAX_CONNECTING) - connecting;
+    // Taking no more than it leaves, a service that hangs cannot starve the others of sockets.
+    for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
+      dialling++;
+      connector.dial(target, this);
+    }
+  }
+
+  /**
+   * A stale repeat is dropped only now that a line has room. Until then it keeps the dialling going
+   * and costs no log entries, and if it is decided again it finds a line open.
+   */
+  private void sendNext(ServiceConnection connection) {
+    var pendingCall = (repeats.isEmpty() ? waiting : repeats).remove();
+    if (pendingCall.isStale()) {
+      pendingCall.fail("the repeat waited too long for a connection");
+    } else {
+      pendingCall.leave();
+      connection.send(pendingCall);
+    }
+  }
+
+  /** Not at once: the rest of what a line is reading may show that it is closed. */
+  private void dispatchSoon() {
+    if (backlog() > 0 && !dispatchIsDue) {
+      dispatchIsDue = true;
+      loop.soon(
+          () -> {
+            dispatchIsDue = false;
+            dispatch();
+          });
+    }
+  }
+
+  @Override
+  public void connected(Channel channel, boolean multiplexed) {
+    dialling--;
+    var connection =
+        multiplexed
+            ? new Http2Connection(channel, loop, this, streamLimit)
+            : new Http1Connection(channel, loop, this);
+    connections.add(connection);
+    greeting.add(connection);
+    channel.pipeline().addLast(connection);
+  }
+
+  @Override
+  public void refused(String why) {
+    dialling--;
+    failOne(why);
+  }
+
+  /** Each failure costs one call, so a service that is down empties the queue at its own pace. */
+  private void failOne(String why) {
+    var pendingCall = (waiting.isEmpty() ? repeats : waiting).poll();
+    if (pendingCall != null) {
+      // Netty begins with the name and the number of the system call, which help nobody.
+      pendingCall.fail(
+          "could not connect: " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
+    }
+    dispatchSoon();
+  }
+
+  @Override
+  public void changed(ServiceConnection connection) {
+    greeting.remove(connection);
+    if (connection.hasRoom()) {
+      withRoom.addLast(connection);
+    } else if (connection.isDone(loop.millis())) {
+      hangUp(connection);
+    }
+    dispatchSoon();
+  }
+
+  @Override
+  public void closed(ServiceConnection connection, String why) {
+    connections.remove(connection);
+    withRoom.remove(connection);
+    if (greeting.remove(connection)) {
+      failOne(why);
+    }
+    dispatchSoon();
+  }
+
+  @Override
+  public void offerAgain(PendingCall pendingCall) {
+    waiting.addFirst(pendingCall);
+    dispatchSoon();
+  }
+
+  private void hangUp(ServiceConnection connection) {
+    connection.hangUp();
+    closed(connection, "the server did not greet in HTTP/2");
+  }
+
+  /** Gives up on what is overdue and closes what is idle. Says whether nothing is left. */
+  boolean sweep() {
+    long now = loop.millis();
+    waiting.removeIf(pendingCall -> pendingCall.expire(now));
+    repeats.removeIf(pendingCall -> pendingCall.expire(now));
+    for (var connection : List.copyOf(connections)) {
+      connection.expire(now);
+      if (connection.isDone(now)) {
+        hangUp(connection);
+      }
+    }
+    dispatch();
+    return sockets() == 0 && backlog() == 0;
+  }
+}

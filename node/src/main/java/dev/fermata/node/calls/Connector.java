@@ -1,0 +1,160 @@
+package dev.fermata.node.calls;
+
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
+
+import dev.fermata.http.Netty;
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to services, trusting the certificates that the JDK does. */
+final class Connector {
+  static final int CONNECT_MILLIS = 10_000;
+
+  /**
+   * TCP sends again ever more rarely, so after a long cut a connection stays dead for up to two
+   * minutes more, and takes calls all the while. One that acknowledges nothing this long is closed.
+   */
+  private static final int UNACKNOWLEDGED_MILLIS = 10_000;
+
+  /** Is told how one attempt ended, on the lane's thread. */
+  interface Listener {
+    /** A secure server that was offered HTTP/2 may have chosen HTTP/1.1. */
+    void connected(Channel channel, boolean multiplexed);
+
+    void refused(String why);
+  }
+
+  private record Trust(SslContext serial, SslContext multiplexed) {}
+
+  /** Holds a line's place in the pipeline. A failure meanwhile fails the handshake as well. */
+  @ChannelHandler.Sharable
+  private static final class Quiet extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      var _ = context.close();
+    }
+  }
+
+  private final LaneLoop loop;
+  private final Bootstrap bootstrap;
+  private @Nullable CompletableFuture<Trust> trust;
+
+  Connector(LaneLoop loop) {
+    this.loop = loop;
+    this.bootstrap =
+        Netty.client(loop.thread())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .handler(new Quiet());
+    if (Netty.usesEpoll(loop.thread())) {
+      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+    }
+  }
+
+  void dial(Target target, Listener listener) {
+    if (!target.secure()) {
+      connect(target, null, listener);
+      return;
+    }
+    var _ =
+        trust()
+            .whenCompleteAsync(
+                (loaded, failure) -> {
+                  if (failure != null) {
+                    listener.refused(String.valueOf(failure.getMessage()));
+                  } else {
+                    var tls = target.multiplexed() ? loaded.multiplexed() : loaded.serial();
+                    connect(target, tls, listener);
+                  }
+                },
+                loop);
+  }
+
+  private void connect(Target target, @Nullable SslContext tls, Listener listener) {
+    var attempt =
+        bootstrap.connect(InetSocketAddress.createUnresolved(target.host(), target.port()));
+    var _ =
+        attempt.addListener(
+            done -> {
+              if (!done.isSuccess()) {
+                // A socket that could not even be made fails on another thread.
+                loop.execute(() -> listener.refused(String.valueOf(done.cause().getMessage())));
+              } else if (tls == null) {
+                loop.run(() -> handOver(attempt.channel(), target.multiplexed(), listener));
+              } else {
+                loop.run(() -> shakeHands(attempt.channel(), target, tls, listener));
+              }
+            });
+  }
+
+  private void shakeHands(Channel channel, Target target, SslContext tls, Listener listener) {
+    var handler = tls.newHandler(channel.alloc(), target.host(), target.port());
+    channel.pipeline().addFirst(handler);
+    var shaken = handler.handshakeFuture();
+    Runnable tell =
+        () -> {
+          if (shaken.isSuccess()) {
+            handOver(channel, HTTP_2.equals(handler.applicationProtocol()), listener);
+          } else {
+            listener.refused(String.valueOf(shaken.cause().getMessage()));
+          }
+        };
+    var _ = shaken.addListener(_ -> loop.run(tell));
+  }
+
+  private static void handOver(Channel channel, boolean multiplexed, Listener listener) {
+    if (channel.isActive()) {
+      channel.pipeline().remove(Quiet.class);
+      listener.connected(channel, multiplexed);
+    } else {
+      listener.refused("the connection was closed");
+    }
+  }
+
+  /** Reading the JDK's certificates takes too long for a lane, and most nodes never need them. */
+  private CompletableFuture<Trust> trust() {
+    if (trust == null || trust.isCompletedExceptionally()) {
+      trust =
+          CompletableFuture.supplyAsync(
+              () -> new Trust(offering(List.of(HTTP_1_1)), offering(List.of(HTTP_2, HTTP_1_1))));
+    }
+    return trust;
+  }
+
+  private static SslContext offering(List<String> protocols) {
+    try {
+      return SslContextBuilder.forClient()
+          .sslProvider(SslProvider.JDK)
+          .endpointIdentificationAlgorithm("HTTPS")
+          .applicationProtocolConfig(
+              new ApplicationProtocolConfig(
+                  Protocol.ALPN,
+                  SelectorFailureBehavior.NO_ADVERTISE,
+                  SelectedListenerFailureBehavior.ACCEPT,
+                  protocols))
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalStateException("TLS cannot be set up: " + e.getMessage(), e);
+    }
+  }
+}

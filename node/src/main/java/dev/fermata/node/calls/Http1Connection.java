@@ -1,0 +1,148 @@
+package dev.fermata.node.calls;
+
+import dev.fermata.node.loop.LaneLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A line that speaks HTTP/1.1, and so carries one call at a time. */
+final class Http1Connection extends ServiceConnection {
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,6})");
+
+  private @Nullable PendingCall pendingCall;
+  private int status;
+  private long trustedIdleMillis = -1;
+  private boolean spent;
+
+  Http1Connection(Channel channel, LaneLoop loop, Owner keeper) {
+    super(channel, loop, keeper);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    var decoder =
+        new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)) {
+          @Override
+          protected boolean isContentAlwaysEmpty(HttpMessage response) {
+            return (pendingCall != null && pendingCall.isHead())
+                || super.isContentAlwaysEmpty(response);
+          }
+        };
+    context.pipeline().addBefore(context.name(), null, decoder);
+    trustFor(TRUSTED_IDLE_MILLIS);
+  }
+
+  @Override
+  boolean hasRoom() {
+    return isIdle() && !isSpent();
+  }
+
+  @Override
+  boolean isSpent() {
+    return spent || !writeBuffer.isOpen();
+  }
+
+  @Override
+  boolean isIdle() {
+    return pendingCall == null;
+  }
+
+  @Override
+  void send(PendingCall next) {
+    pendingCall = next;
+    writeBuffer.buffer().writeBytes(next.requestHeaders.text(next));
+    writeBuffer.add(next.post.body());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      if (pendingCall != null
+          && message instanceof HttpObject part
+          && part.decoderResult().isSuccess()) {
+        read(pendingCall, part);
+      } else {
+        breakOff("the response was not HTTP");
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void read(PendingCall current, HttpObject part) {
+    if (part instanceof HttpResponse response) {
+      status = response.status().code();
+      current.begin(status, response.headers());
+      heed(response);
+    }
+    if (HttpStatusClass.INFORMATIONAL.contains(status)) {
+      return;
+    }
+    if (part instanceof HttpContent more && !current.take(more.content())) {
+      breakOff("the answer was too large");
+    } else if (part instanceof LastHttpContent) {
+      pendingCall = null;
+      current.answered(status);
+      trustFor(trustedIdleMillis);
+    }
+  }
+
+  /** Takes note of how long the server means to keep the connection. */
+  private void heed(HttpResponse response) {
+    spent |=
+        response.protocolVersion().equals(HttpVersion.HTTP_1_0) || !HttpUtil.isKeepAlive(response);
+    if (trustedIdleMillis < 0) {
+      var timeout = TIMEOUT.matcher(response.headers().get("keep-alive", ""));
+      trustedIdleMillis =
+          timeout.find()
+              ? Math.min(Long.parseLong(timeout.group(1)) * 1000 / 2, MAX_IDLE_MILLIS)
+              : TRUSTED_IDLE_MILLIS;
+    }
+  }
+
+  @Override
+  void expire(long nowMillis) {
+    if (pendingCall != null && pendingCall.expire(nowMillis)) {
+      breakOff("the call was given up");
+    }
+  }
+
+  @Override
+  void hangUp() {
+    writeBuffer.hangUp();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    breakOff(String.valueOf(failure.getMessage()));
+    super.exceptionCaught(context, failure);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    breakOff("the connection was closed");
+    super.channelInactive(context);
+  }
+
+  private void breakOff(String why) {
+    spent = true;
+    if (pendingCall != null) {
+      pendingCall.fail(why);
+      pendingCall = null;
+    }
+    hangUp();
+  }
+}

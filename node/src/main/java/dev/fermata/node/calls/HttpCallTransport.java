@@ -1,0 +1,129 @@
+package dev.fermata.node.calls;
+
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.node.loop.LaneLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one lane's outside calls, on that lane's thread. Each service has a pool of its own, but
+ * those that speak HTTP/2 at one address share one, and so a turn's calls to them share a write.
+ */
+public final class HttpCallTransport implements CallTransport {
+  private static final long SWEEP_MILLIS = 250;
+
+  private record Service(String name, String baseUrl) {}
+
+  /** Whose pool it is: a target without its path, and the service unless it is shared. */
+  private record Owner(Target origin, String service) {}
+
+  private record Route(
+      RequestHeaders requestHeaders, ConnectionPool pool, @Nullable OAuthClient client) {}
+
+  private final Connector connector;
+  private final LaneLoop loop;
+  private final ServiceHeaders headers;
+  private final int maxSockets;
+  private final Map<Service, Route> routes = new HashMap<>();
+  private final Map<Owner, ConnectionPool> pools = new HashMap<>();
+  private final Map<OAuthClient, AccessTokens> tokens = new HashMap<>();
+
+  /**
+   * Opens nothing until the first call.
+   *
+   * @param maxSockets for all services together; calls beyond that wait for a connection
+   */
+  public HttpCallTransport(LaneLoop loop, ServiceHeaders headers, int maxSockets) {
+    this.connector = new Connector(loop);
+    this.loop = loop;
+    this.headers = headers;
+    this.maxSockets = maxSockets;
+  }
+
+  @Override
+  public void send(Post post, Consumer<Result> then) {
+    enqueue(post, false, then);
+  }
+
+  @Override
+  public void repeat(Post post, Consumer<Result> then) {
+    enqueue(post, true, then);
+  }
+
+  private void enqueue(Post post, boolean repeat, Consumer<Result> then) {
+    Route route;
+    try {
+      route = routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
+    } catch (IllegalArgumentException badUrl) {
+      loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()), true)));
+      return;
+    }
+    var client = route.client();
+    if (client == null) {
+      route.pool().send(new PendingCall(post, repeat, route.requestHeaders(), loop, then));
+      return;
+    }
+    var source =
+        tokens.computeIfAbsent(client, _ -> new AccessTokens(client, loop, this::askForToken));
+    source.authorize(
+        token -> {
+          // The pool may have been closed as idle while the token was being fetched.
+          var open =
+              routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
+          var pendingCall =
+              new PendingCall(
+                  post,
+                  repeat,
+                  open.requestHeaders(),
+                  loop,
+                  result -> source.observe(token, result, then));
+          pendingCall.accessToken = token;
+          open.pool().send(pendingCall);
+        },
+        why -> loop.soon(() -> then.accept(new Broken("no access token: " + why, true))));
+  }
+
+  private void askForToken(Post post, Consumer<Result> then) {
+    var target = Target.parse(post.baseUrl());
+    var pool = pools.computeIfAbsent(new Owner(target.origin(), ""), this::open);
+    pool.send(new PendingCall(post, false, new RequestHeaders(target, List.of()), loop, then));
+  }
+
+  private Route wayTo(Service service) {
+    var target = Target.parse(service.baseUrl());
+    var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name());
+    var pool = pools.computeIfAbsent(owner, this::open);
+    return new Route(
+        new RequestHeaders(target, headers.of(target)), pool, headers.clientOf(target));
+  }
+
+  private ConnectionPool open(Owner owner) {
+    var pool = new ConnectionPool(owner.origin(), connector, loop, this::spareSockets);
+    sweepLater(owner, pool);
+    return pool;
+  }
+
+  private void sweepLater(Owner owner, ConnectionPool pool) {
+    loop.after(
+        SWEEP_MILLIS,
+        () -> {
+          if (pool.sweep()) {
+            pools.remove(owner);
+            routes.values().removeIf(route -> route.pool() == pool);
+          } else {
+            sweepLater(owner, pool);
+          }
+        });
+  }
+
+  private int spareSockets() {
+    int spare = maxSockets;
+    for (var pool : pools.values()) {
+      spare -= pool.sockets();
+    }
+    return spare;
+  }
+}

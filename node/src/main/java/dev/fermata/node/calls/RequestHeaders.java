@@ -1,0 +1,134 @@
+package dev.fermata.node.calls;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.fermata.core.port.CallTransport.Post;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** What comes before the body in the requests to one service, in both versions of HTTP. */
+final class RequestHeaders {
+  /** A header's name, as HTTP/1.1 servers are used to it and as HTTP/2 requires it. */
+  private record Name(String spelled, AsciiString lowerCase) {
+    Name(String spelled) {
+      this(spelled, AsciiString.of(spelled.toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  private static final Name KEY = new Name("Idempotency-Key");
+  private static final Name WORKFLOW = new Name("Fermata-Workflow");
+  private static final Name TOKEN = new Name("Fermata-Reply-Token");
+  private static final Name TRACE = new Name("traceparent");
+  private static final Name TYPE = new Name("Content-Type");
+  private static final Name LENGTH = new Name("Content-Length");
+  private static final Name AUTHORIZATION = new Name("Authorization");
+  private static final Set<String> BODILESS = Set.of("GET", "HEAD", "DELETE");
+
+  final Target target;
+  private final AsciiString scheme;
+  private final AsciiString authority;
+  private final List<ServiceHeaders.Header> credentials;
+
+  /** Most services have one operation. */
+  private String lastTarget = "";
+
+  private AsciiString lastPath;
+
+  RequestHeaders(Target target, List<ServiceHeaders.Header> credentials) {
+    this.target = target;
+    this.scheme = (target.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
+    this.authority = AsciiString.of(target.authority());
+    this.credentials = credentials;
+    this.lastPath = AsciiString.of(target.pathOf(lastTarget));
+  }
+
+  /** Credentials stay out of HPACK's table for secrecy, and the rest since they would churn it. */
+  static boolean isUnindexed(CharSequence name, CharSequence value) {
+    return !PseudoHeaderName.hasPseudoHeaderFormat(name)
+        && !AsciiString.contentEquals(CONTENT_TYPE, name);
+  }
+
+  /** For HTTP/1.1. */
+  byte[] text(PendingCall pendingCall) {
+    var text = new StringBuilder(320).append(pendingCall.post.method()).append(' ');
+    text.append(pathOf(pendingCall.post).toString())
+        .append(" HTTP/1.1\r\nHost: ")
+        .append(authority.toString());
+    forEachHeader(
+        pendingCall,
+        (name, value) -> text.append("\r\n").append(name.spelled).append(": ").append(value));
+    return text.append("\r\n\r\n").toString().getBytes(US_ASCII);
+  }
+
+  /** For HTTP/2. */
+  Http2Headers fields(PendingCall pendingCall) {
+    var fields = new ArrayList<AsciiString>(16);
+    forEachHeader(
+        pendingCall,
+        (name, value) -> {
+          fields.add(name.lowerCase);
+          fields.add(new AsciiString(value.getBytes(US_ASCII), false));
+        });
+    return ReadOnlyHttp2Headers.clientHeaders(
+        false,
+        HttpMethod.valueOf(pendingCall.post.method()).asciiName(),
+        pathOf(pendingCall.post),
+        scheme,
+        authority,
+        fields.toArray(AsciiString[]::new));
+  }
+
+  /** A header that the node adds as a credential replaces the call's own of that name. */
+  private void forEachHeader(PendingCall pendingCall, BiConsumer<Name, String> add) {
+    var post = pendingCall.post;
+    boolean typed = false;
+    for (var header : post.http().getHeadersList()) {
+      typed |= CONTENT_TYPE.contentEquals(header.getName());
+      if (!isCredential(header.getName(), pendingCall)) {
+        add.accept(new Name(header.getName()), header.getValue());
+      }
+    }
+    credentials.forEach(header -> add.accept(new Name(header.name()), header.value()));
+    if (pendingCall.accessToken != null) {
+      add.accept(AUTHORIZATION, "Bearer " + pendingCall.accessToken);
+    }
+    if (!post.trace().isEmpty()) {
+      add.accept(TRACE, Target.printable(post.trace()));
+    }
+    // A request for an access token is no call, and has none of these.
+    if (!post.idempotencyKey().isEmpty()) {
+      add.accept(KEY, post.idempotencyKey());
+      add.accept(WORKFLOW, Target.printable(post.workflow()));
+      add.accept(TOKEN, post.replyToken());
+    }
+    if (!typed && !post.body().isEmpty()) {
+      add.accept(TYPE, "application/json");
+    }
+    if (!post.body().isEmpty() || !BODILESS.contains(post.method())) {
+      add.accept(LENGTH, Integer.toString(post.body().size()));
+    }
+  }
+
+  private boolean isCredential(String name, PendingCall pendingCall) {
+    return (pendingCall.accessToken != null && name.equals("authorization"))
+        || credentials.stream().anyMatch(header -> header.name().equalsIgnoreCase(name));
+  }
+
+  private AsciiString pathOf(Post post) {
+    if (!post.target().equals(lastTarget)) {
+      lastTarget = post.target();
+      lastPath = AsciiString.of(target.pathOf(lastTarget));
+    }
+    return lastPath;
+  }
+}

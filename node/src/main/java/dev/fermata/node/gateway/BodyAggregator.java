@@ -1,0 +1,95 @@
+package dev.fermata.node.gateway;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.http.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Gathers the bodies of one lane's requests, within a bound for each and a bound for all. Room is
+ * made by refusing those that have stalled longest, so that they cannot starve the rest.
+ */
+final class BodyAggregator {
+  private static final long MAX_GATHERED_BYTES = 128 << 20;
+
+  /** Most clients read no response until they have sent all, so a refused body is heard out. */
+  private static final long MAX_DISCARDED_BYTES = 256 << 20;
+
+  /** The one that grew last comes last. */
+  private final SequencedSet<Body> unfinished = new LinkedHashSet<>();
+
+  private long gatheredBytes;
+
+  Request.Body gather(Request request, Route route, Exchange exchange) {
+    return new Body(request, route, exchange);
+  }
+
+  private final class Body implements Request.Body {
+    private final Request request;
+    private final Route route;
+    private final Exchange exchange;
+    private ByteString bytes = ByteString.EMPTY;
+    private long length;
+    private boolean dropped;
+
+    Body(Request request, Route route, Exchange exchange) {
+      this.request = request;
+      this.route = route;
+      this.exchange = exchange;
+    }
+
+    @Override
+    public void add(ByteBuf chunk) {
+      length += chunk.readableBytes();
+      if (length > MAX_DISCARDED_BYTES) {
+        end();
+        request.hangUp();
+      } else if (length > route.maxBodyBytes()) {
+        drop();
+      } else if (!dropped) {
+        gatheredBytes += chunk.readableBytes();
+        bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+        unfinished.addLast(this);
+        while (gatheredBytes > MAX_GATHERED_BYTES) {
+          unfinished.getFirst().drop();
+        }
+      }
+    }
+
+    @Override
+    public void end() {
+      if (length > route.maxBodyBytes()) {
+        int mebibytes = route.maxBodyBytes() >> 20;
+        exchange.refuse(new Problem(413, "The body may have " + mebibytes + " MiB at most."));
+      } else if (dropped) {
+        exchange.refuse(new Problem(429, "This node is receiving too much at once."));
+      } else {
+        var whole = bytes;
+        drop();
+        exchange.handle(whole, route.handler());
+      }
+    }
+
+    @Override
+    public void cut() {
+      drop();
+      exchange.refuse(new Problem(400, "The body did not arrive whole."));
+    }
+
+    @Override
+    public void timedOut() {
+      drop();
+      exchange.refuse(new Problem(408, "The rest of the body did not arrive in time."));
+    }
+
+    private void drop() {
+      dropped = true;
+      unfinished.remove(this);
+      gatheredBytes -= bytes.size();
+      bytes = ByteString.EMPTY;
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.fermata.node.gateway;
+
+import static dev.fermata.node.security.Role.ANYONE;
+import static dev.fermata.node.security.Role.READ;
+import static dev.fermata.node.security.Role.SUBMIT;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.Retries;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What clients and services ask: workflows, transactions, reads and replies. */
+final class ClientRoutes {
+  private static final int USUAL_ROWS = 1_000;
+  private static final int MAX_ROWS = 10_000;
+  private static final AsciiString TRACE = AsciiString.cached("traceparent");
+  private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
+  private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
+
+  private final ClientService clientService;
+
+  ClientRoutes(ClientService clientService) {
+    this.clientService = clientService;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route(ANYONE, POST, "/v1/replies/{token}", this::reply),
+        new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
+        new Route(READ, GET, "/v1/workflows/{id}", this::status),
+        new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
+        new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
+        new Route(READ, POST, "/v1/reads", this::read),
+        new Route(READ, GET, "/v1/placement", this::placement));
+  }
+
+  private void start(Exchange exchange) {
+    var form = JsonBody.ofBody(exchange.body(), List.of("type", "input"));
+    var trace = Parameters.trace(exchange.header(TRACE));
+    var input = form.value("input").withScale();
+    clientService.start(
+        exchange.subject(), form.text("type"), input, trace, withStatus(exchange, 202));
+  }
+
+  private void status(Exchange exchange) {
+    long waitMillis = Parameters.waitMillis(exchange.parameter("wait"));
+    clientService.status(exchange.subject(), waitMillis, withStatus(exchange, 200));
+  }
+
+  private void cancel(Exchange exchange) {
+    clientService.cancel(exchange.subject(), withStatus(exchange, 200));
+  }
+
+  private void transact(Exchange exchange) {
+    clientService.transact(
+        exchange.subject(), Json.parse(exchange.body()).withScale(), withStatus(exchange, 200));
+  }
+
+  static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
+    return exchange.whenDone(status -> exchange.answer(code, Documents.status(status)));
+  }
+
+  private void reply(Exchange exchange) {
+    int status = Parameters.replyStatus(exchange.parameter("status"));
+    var format = exchange.parameter("format");
+    if (format != null && !format.equals("text")) {
+      throw new IllegalArgumentException("'format' must be text, or be left out for JSON.");
+    }
+    boolean empty = status == 204 && exchange.body().isEmpty();
+    if (Retries.isSuccess(status) && format == null && !empty) {
+      // The first answer stands, so a garbled one must be turned away while it can be put right.
+      var _ = Json.parse(exchange.body());
+    }
+    clientService.reply(exchange.subject(), status, exchange.body(), withReceipt(exchange));
+  }
+
+  static Consumer<Outcome<Receipt>> withReceipt(Exchange exchange) {
+    return exchange.whenDone(receipt -> exchange.answer(200, acknowledgement(receipt)));
+  }
+
+  private static ByteString acknowledgement(Receipt receipt) {
+    return receipt == Receipt.REPEATED ? REPEAT : NO_REPEAT;
+  }
+
+  private void read(Exchange exchange) {
+    var form = JsonBody.ofBody(exchange.body(), List.of("queries", "limit", "after"));
+    clientService.read(
+        form.items("queries").stream().map(ClientRoutes::query).toList(),
+        form.count("limit", USUAL_ROWS, MAX_ROWS),
+        form.optionalText("after"),
+        exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading))));
+  }
+
+  private static Query query(Json value) {
+    var form = JsonBody.of("A query", value, List.of("channel", "key", "match"));
+    var channel = Limits.channel(form.text("channel"), form.has("key") ? form.text("key") : "");
+    var pattern =
+        form.has("match") ? Patterns.ofMatch(channel, form.value("match")) : Patterns.any(channel);
+    return Query.newBuilder().setPattern(pattern).setEveryKey(!form.has("key")).build();
+  }
+
+  private void placement(Exchange exchange) {
+    var key = exchange.parameter("key");
+    var workflow = exchange.parameter("workflow");
+    var subject = key == null ? workflow : key;
+    if (subject == null || (key != null && workflow != null)) {
+      throw new IllegalArgumentException("Give either ?key=KEY or ?workflow=ID.");
+    }
+    Consumer<Integer> answer =
+        shard -> exchange.answer(200, Documents.object(j -> j.writeNumberField("shard", shard)));
+    exchange.whenDone(answer).accept(clientService.shardOf(subject));
+  }
+}

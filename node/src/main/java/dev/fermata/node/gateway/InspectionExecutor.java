@@ -1,0 +1,53 @@
+package dev.fermata.node.gateway;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One thread for a whole node, on which answers for people are put together. However many look, and
+ * whatever a program does when it is run again, they take neither a lane nor a helper from the
+ * work.
+ */
+final class InspectionExecutor {
+  private static final int MAX_WAITING = 32;
+  private static final Executor THREAD =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          1,
+          MINUTES,
+          new ArrayBlockingQueue<>(MAX_WAITING),
+          Thread.ofPlatform().daemon().name("back-room").factory());
+
+  private final Executor lane;
+
+  InspectionExecutor(Executor lane) {
+    this.lane = lane;
+  }
+
+  /** Does the work there, and answers on the lane. */
+  <T> void prepare(Exchange exchange, Supplier<T> work, Consumer<T> answer) {
+    try {
+      var _ =
+          CompletableFuture.supplyAsync(work, THREAD)
+              .whenCompleteAsync(
+                  (result, failure) -> {
+                    if (failure == null) {
+                      answer.accept(result);
+                    } else {
+                      exchange.apologise(failure);
+                    }
+                  },
+                  lane);
+    } catch (RejectedExecutionException _) {
+      exchange.refuse(new Problem(429, "Too many are looking at once. Ask again shortly."));
+    }
+  }
+}

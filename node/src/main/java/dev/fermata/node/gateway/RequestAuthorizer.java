@@ -1,0 +1,82 @@
+package dev.fermata.node.gateway;
+
+import dev.fermata.http.Request;
+import dev.fermata.node.security.Role;
+import dev.fermata.node.security.Tokens;
+import dev.fermata.node.security.Tokens.Verdict;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.NetUtil;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request away at the door, before any of its body is kept. */
+final class RequestAuthorizer {
+  private static final String BEARER = "Bearer ";
+
+  /** A name, an IPv4 address or an IPv6 address in brackets, and perhaps a port. */
+  private static final Pattern AUTHORITY =
+      Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?");
+
+  private RequestAuthorizer() {}
+
+  /** Null if the request may go on to a route that needs this role. */
+  static @Nullable Problem objection(AccessMode accessMode, Request request, Role needed) {
+    if (isCrossSite(request)) {
+      return new Problem(403, "Pages of other sites may not use this cluster.");
+    }
+    return switch (accessMode) {
+      case AccessMode.Open _ -> null;
+      case AccessMode.Loopback(var host) ->
+          isRebound(request, host)
+              ? new Problem(403, "A node on loopback answers only to its address or its --host.")
+              : null;
+      case AccessMode.Locked(var security) ->
+          needed == Role.ANYONE ? null : tokenObjection(request, security.tokens(), needed);
+    };
+  }
+
+  /** A browser names the page's origin in every request that could change something. */
+  private static boolean isCrossSite(Request request) {
+    var origin = request.header(HttpHeaderNames.ORIGIN);
+    return origin != null && !origin.endsWith("://" + request.authority());
+  }
+
+  /** A site that points its own name at loopback shares an origin with the node. */
+  private static boolean isRebound(Request request, String ownHost) {
+    var named = request.authority();
+    if (named == null) {
+      return false;
+    }
+    var authority = AUTHORITY.matcher(named);
+    if (!authority.matches()) {
+      // Browsers take names, such as those with a comma, that do not parse here.
+      return true;
+    }
+    var host = authority.group(1);
+    return !host.equalsIgnoreCase(ownHost) && couldBeASite(host);
+  }
+
+  private static boolean couldBeASite(String host) {
+    return host.contains(".")
+        && !host.toLowerCase(Locale.ROOT).endsWith(".localhost")
+        && !NetUtil.isValidIpV4Address(host)
+        && !NetUtil.isValidIpV6Address(host);
+  }
+
+  private static @Nullable Problem tokenObjection(Request request, Tokens tokens, Role needed) {
+    var header = request.header(HttpHeaderNames.AUTHORIZATION);
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      return new Problem(
+          401, "This needs a token of the role " + needed + ", which 'fermata token' makes.");
+    }
+    return switch (tokens.check(header.substring(BEARER.length()).strip(), Instant.now())) {
+      case Verdict.Invalid(var why) -> new Problem(401, why);
+      case Verdict.Valid(var role) ->
+          role.includes(needed)
+              ? null
+              : new Problem(403, "This needs the role %s, not %s.".formatted(needed, role));
+    };
+  }
+}

@@ -1,0 +1,72 @@
+package dev.fermata.node.process;
+
+import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.gateway.AccessMode;
+import dev.fermata.node.security.Security;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** What a node is told about security on its command line. */
+final class SecurityOptions {
+  private static final Duration NOTICE = Duration.ofDays(30);
+
+  @Option(
+      names = "--security",
+      paramLabel = "DIR",
+      description = "Its host's folder from 'fermata certify'. Turns on TLS and tokens.")
+  private @Nullable Path folder;
+
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback with no security: whoever can connect can run code.")
+  private boolean insecure;
+
+  @Option(
+      names = "--service-headers",
+      paramLabel = "FILE",
+      description =
+          "Credentials for outside services, as lines of 'BASE_URL NAME: VALUE' or 'BASE_URL oauth"
+              + " TOKEN_URL client_id=ID client_secret=SECRET'.")
+  private @Nullable Path serviceHeaders;
+
+  String scheme() {
+    return folder == null ? "http" : "https";
+  }
+
+  /** The door of a node that listens on this address. It is never left open by oversight. */
+  AccessMode accessMode(InetAddress own, String host) {
+    if (folder != null) {
+      if (insecure) {
+        throw new IllegalArgumentException("Give either --security or --insecure, not both.");
+      }
+      return new AccessMode.Locked(load(folder, host));
+    }
+    if (!insecure && !own.isLoopbackAddress()) {
+      throw new IllegalStateException(
+          own.getHostAddress()
+              + " is beyond loopback, and whoever can reach an open node can run code on it. Give"
+              + " --security DIR, which 'fermata certify' makes, or else --insecure.");
+    }
+    return insecure ? new AccessMode.Open() : new AccessMode.Loopback(host);
+  }
+
+  ServiceHeaders serviceHeaders() throws IOException {
+    return serviceHeaders == null ? ServiceHeaders.NONE : ServiceHeaders.read(serviceHeaders);
+  }
+
+  private static Security load(Path folder, String host) {
+    var security = Security.load(folder);
+    security.requireFor(host);
+    if (security.expiry().isBefore(Instant.now().plus(NOTICE))) {
+      LoggerFactory.getLogger(SecurityOptions.class)
+          .warn("The certificate expires at {}. Run 'fermata certify' again.", security.expiry());
+    }
+    return security;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.fermata.node.process;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.turbo.TurboFilter;
+import ch.qos.logback.core.spi.FilterReply;
+import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+
+/** Where the prelude is played: on a thread that nobody waits for, and whose logs nobody reads. */
+final class WarmupThread extends TurboFilter {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmupThread.class);
+
+  private final Thread player = Thread.currentThread();
+
+  private WarmupThread() {}
+
+  /** Returns at once. Unlike any other thread's, this one's failure does not halt the node. */
+  static Thread play(Runnable prelude) {
+    return Thread.ofPlatform()
+        .name("prelude")
+        .daemon()
+        .uncaughtExceptionHandler(WarmupThread::excuse)
+        .start(() -> perform(prelude));
+  }
+
+  private static void perform(Runnable prelude) {
+    var filters = ((LoggerContext) LoggerFactory.getILoggerFactory()).getTurboFilterList();
+    var mute = new WarmupThread();
+    filters.add(mute);
+    try {
+      prelude.run();
+    } finally {
+      filters.remove(mute);
+    }
+    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    LOG.info("The prelude is over, after {} ms of CPU", NANOSECONDS.toMillis(cpuNanos));
+  }
+
+  private static void excuse(Thread player, Throwable failure) {
+    LOG.warn(
+        "The prelude has failed. It touches nothing real, so this node goes on, and may only be"
+            + " slower in its first trouble. Please report this.",
+        failure);
+  }
+
+  @Override
+  public FilterReply decide(
+      Marker marker,
+      ch.qos.logback.classic.Logger logger,
+      Level level,
+      @Nullable String format,
+      Object[] arguments,
+      @Nullable Throwable thrown) {
+    return Thread.currentThread().equals(player) ? FilterReply.DENY : FilterReply.NEUTRAL;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fermata.node.storage;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes folders in the background, at a limited rate: a file system that tells its disk of freed
+ * blocks holds up every sync meanwhile. The queue has one entry for each folder that is on disk.
+ */
+final class BackgroundDeleter implements AutoCloseable {
+  private static final long BYTES_PER_SECOND = 256 << 20;
+
+  private final Path folder;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("trash").daemon().factory());
+
+  BackgroundDeleter(Path folder) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    try (var left = Files.list(folder)) {
+      left.forEach(old -> thread.execute(() -> delete(old)));
+    }
+  }
+
+  /** When this returns, the folder is durably gone from where it was. */
+  void add(Path doomed) {
+    try {
+      Path moved = Files.move(doomed, folder.resolve(UUID.randomUUID().toString()));
+      RecordFiles.sync(doomed.resolveSibling("."), READ);
+      thread.execute(() -> delete(moved));
+    } catch (IOException e) {
+      throw DiskFailure.halt(doomed, e);
+    }
+  }
+
+  private static void delete(Path doomed) {
+    try (var files = Files.list(doomed)) {
+      for (Path file : files.toList()) {
+        long bytes = Files.size(file);
+        Files.delete(file);
+        LockSupport.parkNanos(bytes / 1024 * SECONDS.toNanos(1) / (BYTES_PER_SECOND / 1024));
+      }
+      Files.delete(doomed);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(BackgroundDeleter.class)
+          .warn("Cannot delete {}: {}. The next start will try again.", doomed, e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    thread.close();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.fermata.node.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * Opens a database whatever has happened to its files. One that cannot be opened is set aside, and
+ * its replicas find it empty and are refilled. RocksDB's own repair is never used, since it keeps
+ * some writes and drops others.
+ */
+final class DatabaseRecovery {
+  static final String SET_ASIDE = ".damaged";
+
+  private DatabaseRecovery() {}
+
+  static RocksDB open(Path folder, Options options, DamageReports damageReports)
+      throws IOException {
+    try {
+      String why = "its file CURRENT is missing";
+      if (Files.exists(folder.resolve("CURRENT")) || !holdsData(folder)) {
+        try {
+          return RocksDB.open(options, folder.toString());
+        } catch (RocksDBException e) {
+          if (!isDamage(e)) {
+            throw e;
+          }
+          why = String.valueOf(e.getMessage());
+        }
+      }
+      damageReports.report(folder, "%s, so it was moved to %s".formatted(why, setAside(folder)));
+      return RocksDB.open(options, folder.toString());
+    } catch (RocksDBException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** As opposed to a full disk, a lack of rights, or a newer format: those leave the data good. */
+  static boolean isDamage(RocksDBException e) {
+    Status status = e.getStatus();
+    String message = String.valueOf(e.getMessage());
+    return status != null
+        && (status.getCode() == Status.Code.Corruption
+            || status.getCode() == Status.Code.NotFound
+            || message.contains("No such file or directory")
+            || message.contains("While pread"));
+  }
+
+  private static boolean holdsData(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return false;
+    }
+    try (var files = Files.list(folder)) {
+      return files.map(Path::toString).anyMatch(f -> f.endsWith(".sst") || f.endsWith(".log"));
+    }
+  }
+
+  /** Only the latest of the log, and of each group, is kept, or damage would fill the disk. */
+  static Path setAside(Path folder) throws IOException {
+    String owner = folder.getFileName().toString().replaceFirst("-.*", "");
+    Path aside = folder.resolveSibling(owner + SET_ASIDE);
+    delete(aside);
+    return Files.move(folder, aside);
+  }
+
+  static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (var files = Files.walk(folder)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.fermata.node.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.fermata.core.schema.Hello;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.NotSslRecordException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** Meets a stranger at the peer port, who is told nothing and gets no further without a hello. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do about a failed close.
+final class InboundHandshake extends ByteToMessageDecoder {
+  private static final long SECONDS_TO_SAY_HELLO = 5;
+
+  /** Takes over the connection of a node that has been admitted under a name. */
+  interface Listener {
+    void showIn(Channel channel, String name, Hello hello);
+  }
+
+  private final Directory directory;
+  private final Sockets sockets;
+  private final Listener listener;
+
+  InboundHandshake(Directory directory, Sockets sockets, Listener listener) {
+    this.directory = directory;
+    this.sockets = sockets;
+    this.listener = listener;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Runnable giveUp =
+        () -> {
+          if (!context.isRemoved()) {
+            context.close();
+          }
+        };
+    context.executor().schedule(giveUp, SECONDS_TO_SAY_HELLO, SECONDS);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    try {
+      var frame = Frame.read(in, Frame.MAX_HELLO_BYTES);
+      if (frame == null) {
+        return;
+      }
+      if (frame.kind() != Frame.Kind.HELLO || in.isReadable()) {
+        throw new ProtocolException("it did not say hello and wait for the answer");
+      }
+      var hello = Hello.parseFrom(frame.body());
+      var name = directory.admit(hello);
+      context.pipeline().remove(this);
+      listener.showIn(context.channel(), name, hello);
+    } catch (IOException refusal) {
+      sockets.complainOf(context.channel().remoteAddress(), refusal);
+      in.skipBytes(in.readableBytes());
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (failure.getCause() instanceof SSLException refusal) {
+      // Netty's own message for plain text is a dump of all that was sent.
+      var why =
+          refusal instanceof NotSslRecordException
+              ? new SSLException("it does not speak TLS")
+              : refusal;
+      sockets.complainOf(context.channel().remoteAddress(), why);
+    }
+    context.close();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.fermata.node.transport;
+
+import dev.fermata.core.port.Network.Receiver;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.node.loop.LaneLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Carries packets from one lane to another of the same node, as they are. The other lane takes all
+ * that have gathered whenever it is free, and need not wait for this one's turn to end.
+ */
+final class LaneMailbox {
+  /** Beyond this the other lane is stuck, and packets are lost as they would be on any network. */
+  private static final int MAX_UNDELIVERED = 1_000_000;
+
+  private record Delivery(String node, Packet packet) {}
+
+  private final LaneLoop to;
+  private final Supplier<Receiver> receiver;
+  private List<Delivery> bag = new ArrayList<>();
+
+  LaneMailbox(LaneLoop to, Supplier<Receiver> receiver) {
+    this.to = to;
+    this.receiver = receiver;
+  }
+
+  /** Takes a packet that came from the given node, which may be this one. */
+  void carry(String node, Packet packet) {
+    if (isFirstInBag(new Delivery(node, packet))) {
+      to.execute(this::deliver);
+    }
+  }
+
+  private synchronized boolean isFirstInBag(Delivery delivery) {
+    return bag.size() < MAX_UNDELIVERED && bag.add(delivery) && bag.size() == 1;
+  }
+
+  private synchronized List<Delivery> emptyBag() {
+    var deliveries = bag;
+    bag = new ArrayList<>();
+    return deliveries;
+  }
+
+  private void deliver() {
+    var lane = receiver.get();
+    for (var delivery : emptyBag()) {
+      lane.receive(delivery.node(), delivery.packet());
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package dev.fermata.node.calls;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.CallTransport.Broken;
+import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.port.CallTransport.Responded;
+import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.schema.HttpOptions;
+import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.loop.Threads;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.PfxOptions;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpCallTransportTest {
+  private static final int MAX_SOCKETS = 40;
+  private static final ByteString BODY = ByteString.copyFromUtf8("{\"n\":1}");
+  private static final Responded ECHO = new Responded(200, BODY);
+
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Threads threads = new Threads(1, failures::add);
+  private final LaneLoop loop = threads.loops().getFirst();
+  private final HttpCallTransport outside =
+      new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS);
+
+  private final Vertx service = Vertx.vertx();
+  private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
+  private final int port =
+      service
+          .createHttpServer()
+          .connectionHandler(connection -> connection.closeHandler(_ -> hungUp.complete(true)))
+          .exceptionHandler(_ -> {})
+          .requestHandler(request -> request.body().onSuccess(body -> serve(request, body)))
+          .listen(0, "127.0.0.1")
+          .await()
+          .actualPort();
+
+  private void serve(HttpServerRequest request, Buffer body) {
+    seen.add(request);
+    var response = request.response();
+    switch (request.path().substring("/base/".length())) {
+      case "echo" -> response.end(body);
+      case "sized" ->
+          response.putHeader("content-length", "100").putHeader("set-cookie", "a=b").end();
+      case "last" -> response.putHeader("connection", "close").end(body);
+      case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
+      case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
+      case "drop" -> request.connection().shutdown(0, SECONDS);
+      case "cut" ->
+          response
+              .putHeader("content-length", "100")
+              .write("half")
+              .onComplete(_ -> request.connection().shutdown(0, SECONDS));
+      default -> {}
+    }
+  }
+
+  @AfterEach
+  void close() {
+    assertThat(failures).isEmpty();
+    threads.close();
+    service.close().await();
+  }
+
+  private CompletableFuture<Result> call(String name, String url, String operation, long patience) {
+    var post = new Post(name, url, operation, "pö-1", "key", "token", "", BODY, patience);
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, once -> assertThat(result.complete(once)).isTrue()));
+    return result;
+  }
+
+  private Result call(String scheme, String operation) {
+    return call("service", url(scheme), operation, 0).join();
+  }
+
+  private String url(String scheme) {
+    return scheme + "://127.0.0.1:" + port + "/base/";
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void postsWithTheContractsHeadersAndKeepsTheConnection(String scheme) {
+    assertThat(List.of(call(scheme, "echo"), call(scheme, "echo"))).containsOnly(ECHO);
+    var request = seen.getFirst();
+    assertThat(request.getHeader("Idempotency-Key")).isEqualTo("key");
+    assertThat(request.getHeader("Fermata-Workflow")).isEqualTo("p%C3%B6-1");
+    assertThat(request.getHeader("Fermata-Reply-Token")).isEqualTo("token");
+    assertThat(request.authority().port()).isEqualTo(port);
+    assertThat(request.version() == HttpVersion.HTTP_2).isEqualTo(scheme.equals("h2c"));
+    assertThat(seen.getLast().connection()).isSameAs(request.connection());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aBrokenConnectionIsNoAnswerAndIsNotTriedAgain(String scheme) {
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(call(scheme, "drop")).isInstanceOf(Broken.class);
+    assertThat(call(scheme, "cut")).isInstanceOf(Broken.class);
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(seen).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aHeadGetsNoBodyAndLeavesItsConnectionUsable(String scheme) {
+    var http =
+        HttpOptions.newBuilder().setMethod("HEAD").setTarget("sized?a=1").setReadsHeaders(true);
+    http.addHeadersBuilder().setName("x-own").setValue("1");
+    var post =
+        new Post(
+            "service",
+            url(scheme),
+            "",
+            "po",
+            "key",
+            "token",
+            "",
+            ByteString.EMPTY,
+            0,
+            http.build());
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, result::complete));
+
+    assertThat(((Responded) result.join()).headers())
+        .extracting(it -> it.getName())
+        .containsExactly("content-length");
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(seen.getFirst().query()).isEqualTo("a=1");
+    assertThat(seen.getFirst().getHeader("x-own")).isEqualTo("1");
+    assertThat(seen.getFirst().getHeader("content-type")).isNull();
+    assertThat(seen.getLast().connection()).isSameAs(seen.getFirst().connection());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void onlyACallThatGotNoConnectionIsUnsent(String scheme) {
+    assertThat(((Broken) call("dead", scheme + "://127.0.0.1:1", "echo", 0).join()).unsent())
+        .isTrue();
+    assertThat(((Broken) call(scheme, "drop")).unsent()).isFalse();
+  }
+
+  @Test
+  void aSecureServiceIsCalledOnlyIfItsCertificateIsItsOwn(@TempDir Path dir) throws Exception {
+    var keys = dir.resolve("keys.p12").toString();
+    var keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    var command =
+        new ArrayList<>(List.of(keytool, "-genkeypair", "-keyalg", "EC", "-keystore", keys));
+    command.addAll(
+        List.of("-storepass", "secret", "-dname", "CN=localhost", "-ext", "san=dns:localhost"));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    var options =
+        new HttpServerOptions()
+            .setSsl(true)
+            .setUseAlpn(true)
+            .setKeyCertOptions(new PfxOptions().setPath(keys).setPassword("secret"));
+    int secure =
+        service
+            .createHttpServer(options)
+            .exceptionHandler(_ -> {})
+            .requestHandler(request -> request.body().onSuccess(body -> serve(request, body)))
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+    System.setProperty("javax.net.ssl.trustStore", keys);
+    System.setProperty("javax.net.ssl.trustStorePassword", "secret");
+    try {
+      for (var scheme : List.of("https", "h2")) {
+        var url = scheme + "://%s:" + secure + "/base";
+        assertThat(call("own", url.formatted("localhost"), "echo", 0).join()).isEqualTo(ECHO);
+        assertThat(call("other", url.formatted("127.0.0.1"), "echo", 0).join())
+            .isInstanceOf(Broken.class);
+      }
+    } finally {
+      System.clearProperty("javax.net.ssl.trustStore");
+      System.clearProperty("javax.net.ssl.trustStorePassword");
+    }
+  }
+
+  @Test
+  void servicesAtOneAddressShareAConnectionButNotTheirCredentials(@TempDir Path dir)
+      throws IOException {
+    var file = Files.writeString(dir.resolve("headers"), url("h2c") + " Api-Key: secret");
+    var guarded = new HttpCallTransport(loop, ServiceHeaders.read(file), MAX_SOCKETS);
+    var root = url("h2c").replace("/base/", "");
+    for (var post :
+        List.of(
+            new Post("inner", url("h2c"), "echo", "po", "key", "token", "", BODY, 0),
+            new Post("outer", root, "base/echo", "po", "key", "token", "", BODY, 0))) {
+      var result = new CompletableFuture<Result>();
+      loop.execute(() -> guarded.send(post, result::complete));
+      assertThat(result.join()).isEqualTo(ECHO);
+    }
+    assertThat(seen).extracting(each -> each.getHeader("api-key")).containsExactly("secret", null);
+    assertThat(seen.getLast().connection()).isSameAs(seen.getFirst().connection());
+  }
+
+  @Test
+  void aRedirectIsAnAnswer() {
+    assertThat(((Responded) call("http", "redirect")).status()).isEqualTo(307);
+    assertThat(seen).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void anOversizedAnswerIsAFailure(String scheme) {
+    assertThat(((Responded) call(scheme, "huge")).status()).isEqualTo(502);
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+  }
+
+  @Test
+  void noCallIsLostToAServerThatClosesAfterEachAnswer() {
+    var calls = Stream.generate(() -> call("service", url("http"), "last", 0)).limit(300).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  @Test
+  void anIdleConnectionIsClosedFromThisEnd() {
+    call("http", "echo");
+    assertThat(hungUp.join()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void patienceRunsOut(String scheme) {
+    assertThat(call("service", url(scheme), "hang", 50).join()).isInstanceOf(Broken.class);
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+  }
+
+  @Test
+  void aServiceThatHangsLeavesSocketsForTheOthers() {
+    for (int i = 0; i < 2 * MAX_SOCKETS; i++) {
+      call("hanging", url("http"), "hang", 0);
+    }
+    var calls = Stream.generate(() -> call("service", url("http"), "echo", 0)).limit(300).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  @Test
+  void everyCallToAServiceThatIsDownEnds() throws IOException {
+    String url;
+    try (var gone = new ServerSocket(0)) {
+      url = "http://127.0.0.1:" + gone.getLocalPort();
+    }
+    var calls = Stream.generate(() -> call("down", url, "echo", 0)).limit(100).toList();
+    assertThat(calls).extracting(CompletableFuture::join).hasOnlyElementsOfType(Broken.class);
+    assertThat(call("odd", "ftp://nowhere", "echo", 0).join()).isInstanceOf(Broken.class);
+  }
+}

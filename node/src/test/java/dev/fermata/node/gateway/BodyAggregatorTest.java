@@ -1,0 +1,92 @@
+package dev.fermata.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.http.Request;
+import dev.fermata.http.Response;
+import dev.fermata.node.security.Role;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BodyAggregatorTest {
+  private static final int MEBIBYTE = 1 << 20;
+  private static final int HANDLED = 404;
+  private static final Route ROUTE =
+      new Route(Role.ADMIN, HttpMethod.POST, "/", it -> it.refuse(new Problem(HANDLED, "")));
+
+  private final BodyAggregator bodyAggregator = new BodyAggregator();
+
+  @Test
+  void bodiesThatNeverEndLeaveRoomForOthers() {
+    var stalled = stall(200);
+
+    assertThat(new Upload().add(MEBIBYTE).end()).isEqualTo(HANDLED);
+    assertThat(stalled).extracting(Upload::end).startsWith(429).endsWith(HANDLED);
+  }
+
+  @Test
+  void noMoreThanTheBoundIsKept() {
+    assertThat(stall(200)).filteredOn(upload -> upload.end() == HANDLED).hasSize(128);
+  }
+
+  @Test
+  void aSlowBodyOutlastsThoseThatHaveStalled() {
+    var slow = new Upload();
+    for (int i = 0; i < 5; i++) {
+      slow.add(1_000);
+      stall(100);
+    }
+    assertThat(slow.end()).isEqualTo(HANDLED);
+  }
+
+  private List<Upload> stall(int uploads) {
+    return Stream.generate(() -> new Upload().add(MEBIBYTE)).limit(uploads).toList();
+  }
+
+  private final class Upload implements Request {
+    private final Body body = bodyAggregator.gather(this, ROUTE, new Exchange(this, _ -> {}));
+    private int status;
+
+    Upload add(int bytes) {
+      body.add(Unpooled.wrappedBuffer(new byte[bytes]));
+      return this;
+    }
+
+    int end() {
+      body.end();
+      return status;
+    }
+
+    @Override
+    public void respond(Response response) {
+      status = response.status();
+    }
+
+    @Override
+    public String method() {
+      return "POST";
+    }
+
+    @Override
+    public String target() {
+      return "/";
+    }
+
+    @Override
+    public String header(AsciiString name) {
+      return null;
+    }
+
+    @Override
+    public String authority() {
+      return null;
+    }
+
+    @Override
+    public void hangUp() {}
+  }
+}

@@ -1,0 +1,42 @@
+package dev.fermata.node.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BatchWindowTest {
+  private final BatchWindow batchWindow = new BatchWindow();
+
+  private long after(int looks, double use) {
+    for (int look = 0; look < looks; look++) {
+      batchWindow.see(use);
+    }
+    return batchWindow.turnNanos();
+  }
+
+  @Test
+  void aNodeWithTimeToSpareNeverRestsNotEvenAfterOneBurst() {
+    assertThat(after(50, 0.05)).isZero();
+    assertThat(after(13, 0.8)).isZero();
+  }
+
+  @Test
+  void restsGrowWithTheLoadUpToALimitAndEndWithIt() {
+    long some = after(50, 0.43);
+    long most = after(50, 0.6);
+    assertThat(some).isPositive().isLessThan(most);
+    assertThat(after(50, 1)).isEqualTo(most);
+    assertThat(after(10, 0)).isZero();
+  }
+
+  @Test
+  void spareCoresShortenTheRestsButNotTheLeisure() {
+    var roomy = new BatchWindow(4);
+    for (int look = 0; look < 50; look++) {
+      roomy.see(1);
+    }
+
+    assertThat(roomy.turnNanos()).isEqualTo(after(50, 1) / 2);
+    assertThat(roomy.leisureMillis()).isEqualTo(batchWindow.leisureMillis()).isPositive();
+  }
+}

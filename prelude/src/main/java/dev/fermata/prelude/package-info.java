@@ -1,6 +1,0 @@
-/**
- * What a node plays to itself at its start, so that its first real trouble finds the code loaded
- * and compiled. Start at {@link dev.fermata.prelude.Prelude}. It runs the real core and replicas on
- * the ports of {@code memory}, and knows nothing of threads, disks or sockets.
- */
-package dev.fermata.prelude;

@@ -1,2 +1,0 @@
-/** The story that {@code ./fermata demo} tells. Builds on {@code driver} and {@code checker}. */
-package dev.fermata.proving.demo;

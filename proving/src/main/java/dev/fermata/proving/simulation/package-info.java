@@ -1,6 +1,0 @@
-/**
- * The whole system on one thread, in virtual time: real lanes, replicas and programs in a made-up
- * {@code world}, under a {@code load} and a {@code storm} that a seed decides. Start at {@link
- * dev.fermata.proving.simulation.Simulation}.
- */
-package dev.fermata.proving.simulation;

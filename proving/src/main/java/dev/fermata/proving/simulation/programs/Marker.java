@@ -1,4 +1,0 @@
-package dev.fermata.proving.simulation.programs;
-
-/** Does nothing. Packed with a program, it makes another version that behaves the same. */
-public record Marker() {}

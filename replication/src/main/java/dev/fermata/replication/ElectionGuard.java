@@ -1,0 +1,307 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.schema.Candidacy;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.Vote;
+import dev.fermata.replication.store.DurableLog;
+import dev.fermata.replication.store.LogEnds;
+import dev.fermata.replication.store.StateStore;
+import dev.fermata.replication.store.Tombstones;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Guards votes and pre-votes. A candidate's are held back from MicroRaft until they may count. */
+final class ElectionGuard {
+  /** A lost message must not cost a whole round, since the rounds grow ever longer. */
+  private static final long REPEAT_MILLIS = 75;
+
+  private final Guard guard;
+  private final Host host;
+  private final DurableLog log;
+  private final Engine engine;
+  private final Map<String, Envelope> granted = new LinkedHashMap<>();
+  private final Set<String> unanswered = new LinkedHashSet<>();
+  private final Set<String> grantingNonVoters = new LinkedHashSet<>();
+  private @Nullable RaftMessage campaign;
+  private long askedAt;
+
+  /** The start that this replica last voted for. It alone may be given that vote again. */
+  private long askerOfVote;
+
+  /** The commit index at which an operator has vouched for this disk, if any has. */
+  private long vouchedAt;
+
+  private long campaignRound;
+  private long standsFrom;
+  private boolean refused;
+  private boolean yielding;
+
+  ElectionGuard(Guard guard) {
+    this.guard = guard;
+    host = guard.host;
+    log = guard.log;
+    engine = guard.engine;
+  }
+
+  void holdBack(long millis) {
+    standsFrom = host.now() + millis;
+  }
+
+  void vouch() {
+    vouchedAt = engine.commit();
+  }
+
+  private boolean isVouchedFor() {
+    return vouchedAt == engine.commit() || (vouchedAt > 0 && !host.enforces(Rule.VOUCH_IS_SPENT));
+  }
+
+  /** Sends the library's request for a vote or a pre-vote. All voters get the same object. */
+  void ask(String voter, RaftMessage request) {
+    if (request != campaign) {
+      begin(request);
+      nonVotersToHear().forEach(other -> ask(other, request));
+    }
+    if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
+      return;
+    }
+    var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
+    if (predatesFarewell(candidacy.build())) {
+      return;
+    }
+    unanswered.add(voter);
+    askedAt = host.now();
+    var envelope = guard.post.envelope(request.getTerm()).setFences(log.fences());
+    if (request instanceof VoteRequest vote) {
+      envelope.setVoteRequest(candidacy.setSticky(vote.isSticky()));
+    } else {
+      envelope.setPreVoteRequest(candidacy);
+    }
+    guard.post.sendWhenDurable(voter, envelope);
+  }
+
+  /** A pre-vote binds nobody, so slow answers to the last round may as well count in the next. */
+  private void begin(RaftMessage request) {
+    boolean again =
+        request instanceof PreVoteRequest
+            && campaign instanceof PreVoteRequest last
+            && last.getTerm() == request.getTerm();
+    campaignRound = again ? Math.min(campaignRound, guard.post.round()) : guard.post.round();
+    campaign = request;
+    granted.clear();
+    grantingNonVoters.clear();
+    unanswered.clear();
+    refused = false;
+    if (request instanceof VoteRequest
+        && !log.isProven()
+        && host.enforces(Rule.CANDIDATE_TAKES_AN_INCARNATION)) {
+      guard.incarnations.renew(request.getTerm());
+    }
+  }
+
+  /** All whose votes make an election unanimous, this replica included. */
+  Stream<String> electorate() {
+    return Stream.concat(engine.voters().stream(), nonVotersToHear());
+  }
+
+  private Stream<String> nonVotersToHear() {
+    return Stream.concat(learnersToHear().stream(), leavers().stream());
+  }
+
+  /** A learner that was promoted unknown to this replica refuses, and stands itself. */
+  private List<String> learnersToHear() {
+    return mayMissAQuorum() && host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEARNERS)
+        ? engine.members().getLearnersList()
+        : List.of();
+  }
+
+  /** Voters that must still be heard, since their removal is not known to be committed. */
+  List<String> leavers() {
+    if (engine.members().getIndex() <= engine.commit()
+        || !mayMissAQuorum()
+        || !host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEAVERS)) {
+      return List.of();
+    }
+    return guard.owner.applied().getMembers().getVotersList().stream()
+        .filter(voter -> !engine.isMember(voter))
+        .toList();
+  }
+
+  /** With one voter more, an even group has quorums that share only damaged disks with it. */
+  private boolean mayMissAQuorum() {
+    return engine.voters().size() % 2 == 0 && !isVouchedFor();
+  }
+
+  void tick() {
+    var request = campaign;
+    if (request == null) {
+      return;
+    }
+    int from = request.getTerm() - (request instanceof PreVoteRequest ? 1 : 0);
+    if (engine.leader() != null || from != log.term()) {
+      campaign = null;
+    } else if (host.now() - askedAt >= REPEAT_MILLIS && log.isTermDurable()) {
+      List.copyOf(unanswered).forEach(voter -> ask(voter, request));
+    }
+  }
+
+  void onRequest(String candidate, Envelope request) {
+    boolean binding = request.hasVoteRequest();
+    int term = request.getTerm();
+    boolean voted = binding && term == log.term() && !log.vote().isEmpty();
+    if (voted && request.getStart() != askerOfVote && host.enforces(Rule.VOTE_ONCE)) {
+      return;
+    }
+    Candidacy candidacy = binding ? request.getVoteRequest() : request.getPreVoteRequest();
+    if (predatesFarewell(candidacy)) {
+      return;
+    }
+    if (!binding && campaign instanceof PreVoteRequest && engine.leader() == null) {
+      meetRival(candidate, candidacy);
+    }
+    yielding = yieldsTo(candidacy);
+    if (yielding) {
+      candidacy = candidacy.toBuilder().setLast(log.last()).setLastTerm(log.lastTerm()).build();
+    }
+    engine.deliver(
+        binding
+            ? RaftMessages.voteRequest(candidate, term, candidacy)
+            : RaftMessages.preVoteRequest(candidate, term, candidacy));
+    yielding = false;
+  }
+
+  private boolean predatesFarewell(Candidacy candidate) {
+    return Tombstones.forbid(log.farewell(), candidate) && host.enforces(Rule.RETURNER_REMEMBERS);
+  }
+
+  /** Followers miss a dead leader at nearly the same time. This spares them a split vote. */
+  private void meetRival(String rival, Candidacy candidacy) {
+    if (LogEnds.isBehind(candidacy, log.lastTerm(), log.last())) {
+      if (refused) {
+        engine.retryElection();
+      }
+    } else if (rival.compareTo(host.self) < 0) {
+      campaignRound = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * A learner is asked when the candidate's log has its promotion. If the learner's own log is
+   * better it votes all the same, but as an unproven replica, and never against a known commit.
+   */
+  private boolean yieldsTo(Candidacy candidate) {
+    Point applied = guard.owner.applied();
+    return !engine.isVoter()
+        && LogEnds.isBehind(candidate, log.lastTerm(), log.last())
+        && !LogEnds.isBehind(candidate, applied.getTerm(), applied.getIndex())
+        && host.enforces(Rule.LEARNER_YIELDS);
+  }
+
+  /** Sends the library's answer to a request. */
+  void answer(String candidate, Envelope request, RaftMessage answer) {
+    var envelope = guard.post.answer(request, answer.getTerm()).setFences(log.fences());
+    if (yielding && log.isProven()) {
+      envelope.setStanding(Standing.UNPROVEN);
+    }
+    if (answer instanceof VoteResponse vote) {
+      askerOfVote = vote.isGranted() ? request.getStart() : askerOfVote;
+      envelope.setVote(Vote.newBuilder().setGranted(vote.isGranted()));
+    } else {
+      envelope.setPreVote(Vote.newBuilder().setGranted(((PreVoteResponse) answer).isGranted()));
+    }
+    guard.post.sendWhenDurable(candidate, envelope);
+  }
+
+  void onVote(String voter, Envelope vote) {
+    if (vote.getAnswersRound() > campaignRound) {
+      unanswered.remove(voter);
+    }
+    if (vote.getVote().getGranted() || vote.getPreVote().getGranted()) {
+      onGranted(voter, vote);
+    } else if (vote.hasVote()) {
+      deliver(voter, vote, false);
+    } else if (vote.getTerm() > log.term() + 1 && host.enforces(Rule.LEARN_TERM_FROM_PRE_VOTE)) {
+      // A request for a vote from an empty log is refused, but its term is taken.
+      engine.deliver(
+          RaftMessages.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
+    } else {
+      refused = true;
+    }
+  }
+
+  private void onGranted(String voter, Envelope vote) {
+    if (vote.getAnswersStart() != guard.post.start
+        || vote.getAnswersRound() <= campaignRound
+        || engine.leader() != null
+        || !(engine.isMember(voter) || leavers().contains(voter))) {
+      return;
+    }
+    if (engine.voters().contains(voter)) {
+      granted.put(voter, vote);
+    } else {
+      grantingNonVoters.add(voter);
+    }
+    if (isProvenMajority() || (isUnanimous() && !isMostlyLost())) {
+      new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
+    }
+  }
+
+  private void deliver(String voter, Envelope vote, boolean isGranted) {
+    engine.deliver(
+        vote.hasVote()
+            ? RaftMessages.vote(voter, vote.getTerm(), isGranted)
+            : RaftMessages.preVote(voter, vote.getTerm(), isGranted));
+  }
+
+  private boolean isProvenMajority() {
+    return !host.enforces(Rule.UNPROVEN_VOTES_NEED_UNANIMITY)
+        || (log.isProven() && count(Standing.PROVEN) >= engine.majority());
+  }
+
+  private boolean isUnanimous() {
+    return missingVoters().isEmpty();
+  }
+
+  /**
+   * Then a commit may have been on lost disks alone. The exception is a founder that knows of no
+   * commit, whose fellows missed the founding and have never held anything.
+   */
+  boolean isMostlyLost() {
+    boolean founder = log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
+    return count(Standing.LOST) >= engine.majority()
+        && !founder
+        && !isVouchedFor()
+        && host.enforces(Rule.LOST_MAJORITY_WAITS);
+  }
+
+  private long count(Standing standing) {
+    long others = granted.values().stream().filter(vote -> vote.getStanding() == standing).count();
+    return others + (log.standing() == standing ? 1 : 0);
+  }
+
+  /** Those that a unanimous vote needs, and that have not granted the latest request. */
+  List<String> missingVoters() {
+    return electorate()
+        .filter(voter -> !voter.equals(host.self) && !granted.containsKey(voter))
+        .filter(other -> !grantingNonVoters.contains(other))
+        .toList();
+  }
+
+  /** The votes of the election just won, if every voter gave one; otherwise none. */
+  Map<String, Envelope> unanimousVoters() {
+    return isUnanimous() && !engine.isLoneVoter() ? granted : Map.of();
+  }
+}

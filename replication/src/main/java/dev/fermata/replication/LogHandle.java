@@ -1,0 +1,185 @@
+package dev.fermata.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.StateMachine;
+import dev.fermata.core.port.Store;
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.schema.LogHead;
+import dev.fermata.replication.schema.StateHead;
+import dev.fermata.replication.store.Recovery;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log port of one group. It exists before its {@link Replica}, because the machine is built at
+ * once but must not be called from inside {@code open}.
+ */
+final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
+  private final Host host;
+  private final int group;
+  private final Parser<C> commands;
+  private final BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines;
+  private final StateHead opened;
+  private final Recovery recovery;
+  private final Consumer<LogHead> erase;
+  private @Nullable Replica<C, R> replica;
+  private boolean retired;
+
+  LogHandle(
+      Host host,
+      int group,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines,
+      StateHead opened,
+      Recovery recovery,
+      Consumer<LogHead> erase) {
+    this.host = host;
+    this.group = group;
+    this.commands = commands;
+    this.machines = machines;
+    this.opened = opened;
+    this.recovery = recovery;
+    this.erase = erase;
+  }
+
+  void start() {
+    Applier<C, R> applier = applierOn(opened);
+    host.loop.soon(
+        () -> {
+          if (!retired) {
+            applier.store.sweep();
+            replica = new Replica<>(host, group, recovery, applier, this::applierOn);
+            // The machine may have retired its group while the log was replayed.
+            if (retired) {
+              replica.close();
+            } else {
+              replica.start();
+            }
+          }
+        });
+  }
+
+  private Applier<C, R> applierOn(StateHead head) {
+    return new Applier<>(host, group, head, commands, store -> machines.apply(this, store));
+  }
+
+  /** Null until it has started, and once it has retired. */
+  @Nullable Replica<C, R> running() {
+    return retired ? null : replica;
+  }
+
+  private @Nullable ProposalBatcher<C, R> batcher() {
+    return replica == null ? null : replica.batcher();
+  }
+
+  @Override
+  public void propose(C command, Consumer<R> applied) {
+    requireNonNull(batcher(), "only a leader may propose").propose(command, applied);
+  }
+
+  @Override
+  public void confirm(Runnable confirmed) {
+    requireNonNull(batcher(), "only a leader may confirm").confirm(confirmed);
+  }
+
+  @Override
+  public long backlogBytes() {
+    ProposalBatcher<C, R> batcher = batcher();
+    return batcher == null ? 0 : batcher.backlogBytes();
+  }
+
+  @Override
+  public boolean wasHandedTheLead() {
+    ProposalBatcher<C, R> batcher = batcher();
+    return batcher != null && batcher.leadership.wasHandedOver();
+  }
+
+  @Override
+  public long replicationLag() {
+    ProposalBatcher<C, R> batcher = batcher();
+    return batcher == null ? 0 : batcher.leadership.replicationLag();
+  }
+
+  @Override
+  public long quietMillis() {
+    return replica == null ? 0 : replica.quietMillis();
+  }
+
+  @Override
+  public @Nullable String leader() {
+    return replica == null ? null : replica.leader();
+  }
+
+  @Override
+  public Report report() {
+    if (replica != null && !retired) {
+      return replica.report();
+    }
+    var applied = opened.getApplied();
+    return new Report(
+        applied.getTerm(),
+        null,
+        List.copyOf(applied.getMembers().getVotersList()),
+        List.copyOf(applied.getMembers().getLearnersList()),
+        false,
+        applied.getIndex(),
+        retired ? "it has retired" : "reading its log",
+        "",
+        Map.of());
+  }
+
+  @Override
+  public @Nullable LastEntry lastEntry() {
+    return replica == null || retired ? null : replica.lastEntry();
+  }
+
+  @Override
+  public void moveTo(List<String> voters) {
+    reshape(membershipChanger -> membershipChanger.moveTo(voters));
+  }
+
+  @Override
+  public void dropAbsent(String voter) {
+    reshape(membershipChanger -> membershipChanger.dropAbsent(voter));
+  }
+
+  @Override
+  public void handOver(String node) {
+    reshape(membershipChanger -> membershipChanger.handOver(node));
+  }
+
+  private void reshape(Consumer<MembershipChanger> request) {
+    ProposalBatcher<C, R> batcher = batcher();
+    if (batcher != null) {
+      batcher.reshape(request);
+    }
+  }
+
+  @Override
+  public void vouch() {
+    host.loop.soon(
+        () -> {
+          if (replica != null && !retired) {
+            replica.vouch();
+          }
+        });
+  }
+
+  @Override
+  public void retire() {
+    if (!retired) {
+      retired = true;
+      if (replica != null) {
+        replica.close();
+      }
+      erase.accept(replica == null ? recovery.remains() : replica.remains());
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.Members;
+import dev.fermata.replication.schema.Point;
+
+/** A {@link Point} that is cheap to move along the log. */
+record LogPosition(long index, int term, Members members) {
+  static LogPosition of(Point point) {
+    return new LogPosition(point.getIndex(), point.getTerm(), point.getMembers());
+  }
+
+  LogPosition after(Entry entry) {
+    return new LogPosition(
+        index + 1, entry.getTerm(), entry.hasMembers() ? entry.getMembers() : members);
+  }
+
+  Point point() {
+    return Point.newBuilder().setIndex(index).setTerm(term).setMembers(members).build();
+  }
+}

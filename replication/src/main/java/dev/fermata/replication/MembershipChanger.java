@@ -1,0 +1,267 @@
+package dev.fermata.replication;
+
+import static io.microraft.MembershipChangeMode.ADD_LEARNER;
+import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
+
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
+import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.schema.Candidacy;
+import dev.fermata.replication.store.DurableLog;
+import io.microraft.MembershipChangeMode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes who is in a group and who leads it. A newcomer is a learner until it is proven, and a
+ * leader never removes itself: it hands over, and its successor removes it.
+ */
+final class MembershipChanger {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
+
+  /** MicroRaft's own limit. */
+  private static final int MAX_LEARNERS = 2;
+
+  /** A replica that lacks no more entries than this has caught up. */
+  private static final int NEAR_ENTRIES = 64;
+
+  /** How long a hand-over may hold up new entries. */
+  private static final long HAND_OVER_MILLIS = 400;
+
+  private static final long GONE_MILLIS = 2 * Host.TIMEOUT_MILLIS;
+
+  /** A group that has dropped a voter survives one loss fewer, so a mere restart must not do it. */
+  private static final long VOTER_GONE_MILLIS = 8_000;
+
+  private record Step(String member, MembershipChangeMode mode) {}
+
+  private final Guard guard;
+  private final Leadership leadership;
+  private final Host host;
+  private final Engine engine;
+  private List<String> target = List.of();
+  private long plannedAt;
+  private @Nullable String absent;
+  private @Nullable String heir;
+  private boolean heirTold;
+  private long handOverUntil;
+
+  MembershipChanger(Guard guard, Leadership leadership) {
+    this.guard = guard;
+    this.leadership = leadership;
+    host = guard.host;
+    engine = guard.engine;
+  }
+
+  void moveTo(List<String> voters) {
+    target = List.copyOf(voters);
+    absent = null;
+  }
+
+  /** Where disks are trusted, a reboot needs no such help, and the voter may as well stay. */
+  void dropAbsent(String voter) {
+    if (host.settings.trustDiskAfterMillis() == 0) {
+      absent = voter;
+    }
+  }
+
+  void handOver(String node) {
+    if (heir == null && !node.equals(host.self) && engine.voters().contains(node) && isFit(node)) {
+      heir = node;
+      heirTold = false;
+      handOverUntil = host.now() + HAND_OVER_MILLIS;
+    }
+  }
+
+  boolean isIdle() {
+    return heir == null && target.isEmpty();
+  }
+
+  boolean isHandingOver() {
+    return heir != null;
+  }
+
+  /** Called while all of the log is committed. Says whether new commands must wait. */
+  boolean act() {
+    if (heir != null) {
+      return continueHandOver(leadership.follower(heir));
+    }
+    if (target.isEmpty() || plannedAt == host.now()) {
+      return false;
+    }
+    plannedAt = host.now();
+    Optional<Step> step =
+        dropLearner()
+            .or(this::promote)
+            .or(this::recruit)
+            .or(this::dropVoter)
+            .or(this::dropAbsentVoter);
+    if (step.isPresent()) {
+      take(step.get());
+    } else if (engine.voters().containsAll(target) && !target.contains(host.self)) {
+      target.forEach(this::handOver);
+    } else if (engine.voters().containsAll(target) && target.containsAll(engine.voters())) {
+      target = List.of();
+    }
+    return step.isPresent();
+  }
+
+  /** The library's own transfer is not used: it polls slowly, and a change of members wedges it. */
+  private boolean continueHandOver(FollowerProgress successor) {
+    DurableLog log = guard.log;
+    if (host.now() >= handOverUntil) {
+      heir = null;
+    } else if (!heirTold && successor.provenIndex == log.last()) {
+      heirTold = true;
+      var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
+      leadership.send(successor, leadership.envelopeFor(successor).setTakeOver(candidacy), false);
+    }
+    return heir != null;
+  }
+
+  private void take(Step step) {
+    if (step.mode != ADD_OR_PROMOTE_TO_FOLLOWER) {
+      leadership.forget(step.member);
+    }
+    if (step.mode == ADD_LEARNER) {
+      leadership.follower(step.member);
+    }
+    engine.changeMembers(step.member, step.mode);
+    LOG.info(
+        "Group {}: the voters become {}, and the learners {}",
+        guard.group,
+        engine.voters(),
+        learners());
+  }
+
+  private Optional<Step> dropLearner() {
+    return learners().stream()
+        .filter(learner -> !target.contains(learner) || isInTheWay(learner))
+        .findFirst()
+        .map(learner -> new Step(learner, REMOVE_MEMBER));
+  }
+
+  /** A silent learner holds up admissions, and the unanimous vote that two voters may need. */
+  private boolean isInTheWay(String learner) {
+    return (isGone(learner) && someVoterWaits())
+        || (isLongGone(learner) && engine.voters().size() == 2);
+  }
+
+  private Optional<Step> promote() {
+    return learners().stream()
+        .filter(learner -> isFit(learner) && mayGrow())
+        .findFirst()
+        .map(learner -> new Step(learner, ADD_OR_PROMOTE_TO_FOLLOWER));
+  }
+
+  /** Five must survive two old disks, so none of them may still reckon with three. */
+  private boolean mayGrow() {
+    return engine.voters().size() != 4
+        || !host.enforces(Rule.FIFTH_VOTER_WAITS_FOR_ALL)
+        || othersWhoStay().allMatch(voter -> voter.heldIndex >= engine.members().getIndex());
+  }
+
+  /** Only a node that answers is added, since a silent member keeps all others from admission. */
+  private Optional<Step> recruit() {
+    for (String node : target) {
+      if (!engine.isMember(node) && learners().size() < MAX_LEARNERS) {
+        FollowerProgress recruit = leadership.follower(node);
+        if (recruit.isUp(host.now())) {
+          return Optional.of(new Step(node, ADD_LEARNER));
+        }
+        leadership.pingIfQuiet(recruit);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A voter leaves after its replacement has been promoted. One that is gone must leave before, as
+   * nobody is admitted without its answer; but not until someone is ready to be, and all who stay
+   * are there to hear it.
+   */
+  private Optional<Step> dropVoter() {
+    boolean replaced = engine.voters().containsAll(target);
+    boolean inTheWay =
+        someVoterWaits() || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
+    return engine.voters().stream()
+        .filter(voter -> !target.contains(voter) && !voter.equals(host.self))
+        .filter(voter -> replaced || (inTheWay && isLongGone(voter) && allWhoStayAreUp()))
+        .filter(this::keepsMajorityWithout)
+        .findFirst()
+        .map(voter -> new Step(voter, REMOVE_MEMBER));
+  }
+
+  private Optional<Step> dropAbsentVoter() {
+    String voter = absent;
+    if (voter == null
+        || target.size() != 3
+        || engine.voters().size() != 3
+        || !engine.voters().contains(voter)
+        || voter.equals(host.self)
+        || !isGone(voter)
+        || !keepsMajorityWithout(voter)) {
+      return Optional.empty();
+    }
+    LOG.warn(
+        "Group {}: dropping {}, which has stayed away, so that either other voter can reboot. It"
+            + " is taken back when it returns",
+        guard.group,
+        voter);
+    host.count(ReplicaEvent.ABSENT_VOTER_DROPPED);
+    return Optional.of(new Step(voter, REMOVE_MEMBER));
+  }
+
+  private boolean allWhoStayAreUp() {
+    return othersWhoStay().allMatch(voter -> voter.isUp(host.now()));
+  }
+
+  private Stream<FollowerProgress> othersWhoStay() {
+    return engine.voters().stream()
+        .filter(voter -> target.contains(voter) && !voter.equals(host.self))
+        .map(leadership::follower);
+  }
+
+  private boolean keepsMajorityWithout(String leaver) {
+    long fit =
+        engine.voters().stream()
+            .filter(voter -> !voter.equals(leaver) && (voter.equals(host.self) || isFit(voter)))
+            .count();
+    return fit > (engine.voters().size() - 1) / 2;
+  }
+
+  private boolean someVoterWaits() {
+    return engine.voters().stream()
+        .filter(voter -> !voter.equals(host.self))
+        .map(leadership::follower)
+        .anyMatch(voter -> voter.isUp(host.now()) && !voter.proven);
+  }
+
+  private List<String> learners() {
+    return engine.members().getLearnersList();
+  }
+
+  private boolean isFit(String node) {
+    FollowerProgress follower = leadership.follower(node);
+    return isNear(node) && follower.proven && !follower.repairing;
+  }
+
+  private boolean isNear(String node) {
+    FollowerProgress follower = leadership.follower(node);
+    long needed = Math.max(leadership.firstIndex, engine.commit() - NEAR_ENTRIES);
+    return follower.isUp(host.now()) && follower.heldIndex >= needed;
+  }
+
+  private boolean isGone(String node) {
+    return leadership.follower(node).silentMillis(host.now()) >= GONE_MILLIS;
+  }
+
+  private boolean isLongGone(String node) {
+    return leadership.follower(node).silentMillis(host.now()) >= VOTER_GONE_MILLIS;
+  }
+}

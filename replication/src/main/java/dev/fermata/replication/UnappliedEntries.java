@@ -1,0 +1,189 @@
+package dev.fermata.replication;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.store.Diffs;
+import dev.fermata.replication.store.DurableLog;
+import java.util.ArrayDeque;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed entries that a follower's state lacks. They wait for the leader's next diff, which
+ * makes applying them needless. They are applied after all if the replica may soon lead, if no diff
+ * comes, or to reach the index at which one begins.
+ *
+ * <p>A diff fits only the state that was saved at its very beginning. A later one may hold what the
+ * leader made and dropped again between two saves, and no diff would ever delete that.
+ */
+final class UnappliedEntries {
+  /** A leader saves well before it has applied this much. */
+  private static final long MAX_BYTES = 2 * Applier.SAVE_BYTES;
+
+  /**
+   * Entries wait for a diff as long as this many saves should take. A leader that is overloaded
+   * saves late, and applying would then add to the load.
+   */
+  private static final int SAVES_OF_TIMEOUT = 12;
+
+  private static final int MAX_DIFFS = 6;
+
+  /** Entries are applied in this share of a batch at a time, with the loop's other work between. */
+  private static final int SLICES_IN_A_BATCH = 8;
+
+  private final Host host;
+  private final Applier<?, ?> applier;
+  private final DurableLog log;
+  private final Runnable resume;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final TreeMap<Long, Diffs.Unpacked> diffsByFrom = new TreeMap<>();
+  private int unpacking;
+  private long bytes;
+  private long waitingSince;
+  private long overdueIndex;
+  private boolean resting;
+
+  /** {@code resume} leads to {@link #work} again, unless the replica has stopped. */
+  UnappliedEntries(Host host, Applier<?, ?> applier, DurableLog log, Runnable resume) {
+    this.host = host;
+    this.applier = applier;
+    this.log = log;
+    this.resume = resume;
+  }
+
+  /** The last committed entry that it was given, or that the state has. */
+  long last() {
+    return applier.index() + entries.size();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Whether the machine can be given the next entry at once. */
+  boolean isPaid() {
+    return entries.isEmpty() && !applier.isTaking();
+  }
+
+  void add(Entry entry) {
+    if (!applier.savesAlike) {
+      applier.apply(entry);
+      return;
+    }
+    if (entries.isEmpty()) {
+      waitingSince = host.now();
+    }
+    entries.add(entry);
+    bytes += entry.getSerializedSize();
+  }
+
+  void onDiff(ByteString sealed) {
+    if (applier.savesAlike && unpacking < MAX_DIFFS) {
+      unpacking++;
+      host.loop.offload(() -> Diffs.unpack(sealed, applier.store::placeOf), this::onUnpacked);
+    }
+  }
+
+  private void onUnpacked(Diffs.@Nullable Unpacked diff) {
+    unpacking--;
+    if (diff != null) {
+      diffsByFrom.put(diff.from(), diff);
+      if (diffsByFrom.size() > MAX_DIFFS) {
+        diffsByFrom.pollFirstEntry();
+      }
+      resume.run();
+    }
+  }
+
+  /** Takes the next step, if any is due. {@code urgent} says that no diff is to be waited for. */
+  void work(boolean urgent) {
+    if (urgent) {
+      diffsByFrom.clear();
+    }
+    if (entries.isEmpty() || applier.isTaking()) {
+      return;
+    }
+    while (bytes > MAX_BYTES) {
+      applier.apply(remove());
+    }
+    if (host.now() - waitingSince > SAVES_OF_TIMEOUT * host.settings.saveMillis()) {
+      waitingSince = host.now();
+      overdueIndex = last();
+    }
+    Diffs.Unpacked diff = nextDiff();
+    if (diff == null) {
+      applyUpTo(urgent ? last() : overdueIndex);
+    } else {
+      advanceBy(diff);
+    }
+  }
+
+  /** The first that the state has not overshot, once all that it stands for is committed here. */
+  private Diffs.@Nullable Unpacked nextDiff() {
+    while (!diffsByFrom.isEmpty()) {
+      Diffs.Unpacked diff = diffsByFrom.firstEntry().getValue();
+      if (diff.from() >= applier.index()) {
+        return diff.to() <= last() ? diff : null;
+      }
+      diffsByFrom.pollFirstEntry();
+    }
+    return null;
+  }
+
+  private void advanceBy(Diffs.Unpacked diff) {
+    applyUpTo(diff.from());
+    if (applier.index() < diff.from() || applier.store.isSaving()) {
+      return;
+    }
+    if (applier.hasUnsaved()) {
+      applier.save(log, null, resume);
+      return;
+    }
+    diffsByFrom.remove(diff.from());
+    long count = diff.to() - applier.index();
+    LogPosition end = placeAfter(count);
+    // Only an operator who has vouched for the wrong disk can make the terms differ.
+    if (end.term() == diff.toTerm()) {
+      for (long i = 0; i < count; i++) {
+        remove();
+      }
+      waitingSince = host.now();
+      applier.take(diff, end, log, resume);
+    }
+  }
+
+  private LogPosition placeAfter(long count) {
+    LogPosition place = applier.place();
+    var next = entries.iterator();
+    for (long i = 0; i < count; i++) {
+      place = place.after(next.next());
+    }
+    return place;
+  }
+
+  private void applyUpTo(long index) {
+    if (resting) {
+      return;
+    }
+    long enough = bytes - host.settings.batchBytes() / SLICES_IN_A_BATCH;
+    while (applier.index() < index && bytes > enough) {
+      applier.apply(remove());
+    }
+    if (applier.index() < index) {
+      resting = true;
+      host.loop.after(0, this::carryOn);
+    }
+  }
+
+  private void carryOn() {
+    resting = false;
+    resume.run();
+  }
+
+  private Entry remove() {
+    Entry entry = entries.remove();
+    bytes -= entry.getSerializedSize();
+    return entry;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.StopToken;
+import java.util.List;
+
+/** Says why a running replica cannot serve yet, in words for an operator. */
+final class WaitReason {
+  private WaitReason() {}
+
+  /** Empty if it can. {@code damage} is what its recovery found. */
+  static String reason(Guard guard, String damage) {
+    Engine engine = guard.engine;
+    String leader = engine.leader();
+    if (guard.log.isProven()) {
+      if (leader == null) {
+        return election(guard);
+      }
+      return guard.toldNonVoter ? "catching up with %s, to become a voter".formatted(leader) : "";
+    }
+    StopToken token = guard.log.ownToken();
+    if (token != null) {
+      return "it stopped while a voter was down; waiting for %s, which holds its token, or for all"
+              .formatted(token.getNode())
+          + " the other replicas";
+    }
+    String doubt = doubt(guard.log.standing(), damage);
+    if (leader != null) {
+      return "%s; catching up with %s, which must also hear from every other member"
+          .formatted(doubt, leader);
+    }
+    if (engine.isLoneVoter() && guard.log.standing() == Standing.LOST) {
+      return doubt
+          + ", and there is no other replica; restore its data folder, or vouch for it to go on with what it has";
+    }
+    return doubt + "; " + election(guard);
+  }
+
+  private static String doubt(Standing standing, String damage) {
+    if (!damage.isEmpty()) {
+      return damage;
+    }
+    return standing == Standing.LOST
+        ? "its disk has lost data"
+        : "its machine has restarted, so its disk may be an old copy";
+  }
+
+  private static String election(Guard guard) {
+    if (!guard.engine.isVoter()) {
+      return "waiting to hear from a leader";
+    }
+    if (guard.elections.isMostlyLost()) {
+      return "most replicas have lost data; restore their disks, or vouch for the best one left";
+    }
+    if (guard.engine.voters().size() == 2 && !guard.elections.missingVoters().isEmpty()) {
+      return "the group has dropped a voter that stayed away, and needs both of %s. If one is gone for good, start a blank node under its id"
+          .formatted(String.join(" and ", guard.engine.voters()));
+    }
+    List<String> missing = guard.elections.missingVoters();
+    return "waiting for a leader, which takes a majority of proven replicas or all of them"
+        + (missing.isEmpty() ? "" : "; no vote yet from " + String.join(", ", missing));
+  }
+}

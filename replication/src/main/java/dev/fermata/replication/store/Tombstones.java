@@ -1,0 +1,35 @@
+package dev.fermata.replication.store;
+
+import dev.fermata.replication.schema.Candidacy;
+import dev.fermata.replication.schema.LogHead;
+import dev.fermata.replication.schema.LogHeadOrBuilder;
+
+/**
+ * All that a replica keeps when it leaves its group: where its log ended, and its fences. If it is
+ * taken back, a member that slept through its absence still counts it as a voter. Its empty disk
+ * would then be one loss more than the group had reckoned with, so it votes as if it still had that
+ * log.
+ */
+public final class Tombstones {
+  private Tombstones() {}
+
+  /** The head that takes the place of an erased log. */
+  static LogHead after(LogHeadOrBuilder head) {
+    var end = Candidacy.newBuilder().setLast(head.getLast()).setLastTerm(head.getLastTerm());
+    boolean refilled = !forbid(head.getFarewell(), end.build());
+    return LogHead.newBuilder()
+        .setFarewell(refilled ? end.build() : head.getFarewell())
+        .setFences(head.getFences())
+        .build();
+  }
+
+  /** Whether this is such a head. Every write of a log has a mark. */
+  static boolean isAllThatIsLeft(LogHead head) {
+    return head.hasFarewell() && !head.hasMark();
+  }
+
+  /** Whether the erased log would have refused this one. */
+  public static boolean forbid(Candidacy farewell, Candidacy candidate) {
+    return LogEnds.isBehind(candidate, farewell.getLastTerm(), farewell.getLast());
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fermata.verification.chaos;
+
+import dev.fermata.verification.driver.Await;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.history.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Somebody who can reach the power switches and cables of real machines. They end the run by moving
+ * an account of their faults into place: history events, one a line.
+ */
+public record ExternalFaults(Path account) implements FaultSource {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
+  @Override
+  public void harass(Context context) throws IOException {
+    System.out.println("Under load. Cause the faults, undo them, then create " + account + ".");
+    while (Files.notExists(account)) {
+      Await.sleep(BETWEEN_LOOKS);
+    }
+    for (var line : Files.readAllLines(account)) {
+      context.rig().driver().record(Json.parse(line, Event.class));
+    }
+  }
+}

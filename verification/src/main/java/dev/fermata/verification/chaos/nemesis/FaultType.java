@@ -1,0 +1,60 @@
+package dev.fermata.verification.chaos.nemesis;
+
+import static dev.fermata.verification.history.Event.Fault.Kind.CRASH;
+import static dev.fermata.verification.history.Event.Fault.Kind.FREEZE;
+
+import dev.fermata.verification.history.Event.Fault;
+import java.io.IOException;
+import java.util.Locale;
+
+/** Every fault that the nemesis knows. */
+public enum FaultType {
+  KILL(CRASH, Need.NOTHING, Crashes::kill),
+  STOP(CRASH, Need.NOTHING, Crashes::stop),
+  PAUSE(FREEZE, Need.NOTHING, Crashes::freeze),
+  SUCCESSOR(CRASH, Need.NOTHING, Crashes::killSuccessorToo),
+  MAJORITY(FREEZE, Need.NOTHING, Crashes::takeMajority),
+  REBOOT(CRASH, Need.NOTHING, Crashes::rebootAll),
+  ISOLATE(FREEZE, Need.FIREWALL, Partitions::isolate),
+  ONE_WAY(FREEZE, Need.FIREWALL, Partitions::oneWay),
+  PARTIAL(FREEZE, Need.FIREWALL, Partitions::partial),
+  SPLIT(FREEZE, Need.FIREWALL, Partitions::split),
+  STRAND(FREEZE, Need.FIREWALL, Partitions::strandLeader),
+  WIPE(CRASH, Need.NOTHING, Disks::wipe),
+  ROLL_BACK(CRASH, Need.NOTHING, Disks::rollBack),
+  FULL_DISK(CRASH, Need.MOUNTS, Disks::fill),
+  EMPTY_TRAP(FREEZE, Need.FIREWALL, Disks::trapWithEmptyDisk),
+  OLD_TRAP(FREEZE, Need.FIREWALL, Disks::trapWithOldDisk),
+  ADD(CRASH, Need.NOTHING, Moves::add),
+  DRAIN(CRASH, Need.NOTHING, Moves::drain),
+  OUTSTAY(CRASH, Need.NOTHING, Moves::outstay),
+  RESHARD(CRASH, Need.NOTHING, Moves::reshard);
+
+  enum Need {
+    NOTHING,
+    MOUNTS,
+    FIREWALL
+  }
+
+  interface Action {
+    String deal(ClusterUnderTest clusterUnderTest) throws IOException;
+  }
+
+  final Fault.Kind kind;
+  final Need need;
+
+  @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.
+  final Action action;
+
+  FaultType(Fault.Kind kind, Need need, Action action) {
+    this.kind = kind;
+    this.need = need;
+    this.action = action;
+  }
+
+  /** Its name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,33 @@
+package dev.fermata.verification.chaos.nemesis;
+
+import dev.fermata.verification.driver.Layout.Group;
+import java.util.Comparator;
+import java.util.List;
+
+/** A node that is worth hitting, and why. */
+record Target(String node, String role) {
+
+  static Target in(ClusterUnderTest clusterUnderTest) {
+    var layout = clusterUnderTest.layout();
+    var busiest = layout.shards().stream().max(Comparator.comparingLong(Group::committing));
+    var worker = clusterUnderTest.context.latestWorker().get();
+    var targets =
+        List.of(
+            leaderOf(layout.sequencer()),
+            leaderOf(clusterUnderTest.any(layout.shards())),
+            new Target(leaderOf(busiest.orElseThrow()).node(), "the busiest coordinator"),
+            new Target(worker, "a worker"));
+    return clusterUnderTest.any(
+        targets.stream().filter(t -> clusterUnderTest.nodes().contains(t.node())).toList());
+  }
+
+  static Target leaderOf(Group group) {
+    return new Target(
+        group.leader().orElseThrow(), "the leader of " + ClusterUnderTest.name(group));
+  }
+
+  @Override
+  public String toString() {
+    return node + " (" + role + ")";
+  }
+}

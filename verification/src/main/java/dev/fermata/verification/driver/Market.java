@@ -1,0 +1,163 @@
+package dev.fermata.verification.driver;
+
+import dev.fermata.stubs.Due;
+import dev.fermata.verification.driver.Purchase.Line;
+import dev.fermata.verification.history.Event.Query;
+import dev.fermata.verification.history.Event.Submission;
+import dev.fermata.verification.history.Event.Window;
+import dev.fermata.verification.history.Json;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Skewed items and buyers, and open-loop trade among them. Its keys and ids begin with its name, so
+ * that many markets can share a cluster. One thread at a time may draw from it.
+ */
+public final class Market {
+  /** Stock and escrow that no run can use up. */
+  public static final long PLENTY = 1_000_000_000_000L;
+
+  private static final int MAX_UNITS = 5;
+  private static final int LOWEST_PRICE = 100;
+  private static final int HIGHEST_PRICE = 5000;
+
+  private final Driver driver;
+  private final String name;
+  private final Traffic traffic;
+  private final SplittableRandom random;
+  private final Zipf items;
+  private final Zipf buyers;
+  private final SeededChannels seededChannels;
+
+  /** Tells this driver's orders from those of others in the same market. */
+  private final String trader;
+
+  private volatile BiConsumer<Purchase, Status> onCommit = (_, _) -> {};
+  private long orders;
+
+  private Market(Driver driver, String name, Traffic traffic, long seed) {
+    this.driver = driver;
+    this.name = name;
+    this.traffic = traffic;
+    this.random = new SplittableRandom(seed);
+    this.items = new Zipf(traffic.keys(), traffic.itemSkew());
+    this.buyers = new Zipf(traffic.keys(), traffic.buyerSkew());
+    this.seededChannels = new SeededChannels(driver, name);
+    this.trader = Integer.toString(random.nextInt(Integer.MAX_VALUE), Character.MAX_RADIX);
+  }
+
+  /** Opens a market in which nothing runs out. */
+  public static Market open(Driver driver, String name, Traffic traffic, long seed) {
+    return open(driver, name, traffic, seed, PLENTY, PLENTY);
+  }
+
+  /** Stocks each item and funds each buyer, unless a driver of the same market has done so. */
+  public static Market open(
+      Driver driver, String name, Traffic traffic, long seed, long units, long cents) {
+    var market = new Market(driver, name, traffic, seed);
+    market.seededChannels.stock(
+        IntStream.range(0, traffic.keys()).mapToObj(market::item).toList(), units);
+    market.seededChannels.fund(
+        IntStream.range(0, traffic.keys()).mapToObj(market::buyer).toList(), cents);
+    return market;
+  }
+
+  /** Trades in a market that is open already, or in a system that keeps no books. */
+  public static Market enter(Driver driver, String name, Traffic traffic, long seed) {
+    return new Market(driver, name, traffic, seed);
+  }
+
+  public SeededChannels seededChannels() {
+    return seededChannels;
+  }
+
+  /** Says what follows each traded purchase that commits. It runs on an event loop. */
+  public void onCommit(BiConsumer<Purchase, Status> next) {
+    onCommit = next;
+  }
+
+  public String nextId() {
+    return name + "-" + trader + "-" + orders++;
+  }
+
+  public String nextBuyer() {
+    return buyer(buyers.draw(random));
+  }
+
+  public Purchase nextPurchase() {
+    var lines =
+        IntStream.generate(() -> items.draw(random))
+            .distinct()
+            .limit(random.nextInt(traffic.maxLines()) + 1)
+            .mapToObj(
+                rank ->
+                    new Line(
+                        item(rank),
+                        random.nextInt(MAX_UNITS) + 1,
+                        random.nextInt(LOWEST_PRICE, HIGHEST_PRICE)))
+            .toList();
+    int suppliers = random.nextInt(traffic.fewestSuppliers(), traffic.maxSuppliers() + 1);
+    return Purchase.of(nextBuyer(), lines, Purchase.suppliers(suppliers, traffic.onceSuppliers()));
+  }
+
+  /** Trades in the background; a purchase that is refused is not tried again. */
+  public CompletableFuture<Void> trade(double rate, Window time) {
+    return trade(rate, time, 0, UnaryOperator.identity());
+  }
+
+  /**
+   * Trades in the background, at Poisson arrivals that wait for nothing. Each request is recorded
+   * as begun when it was due, so a driver that falls behind shows as latency, and hides none.
+   * Completing the future ends the trading early.
+   */
+  public CompletableFuture<Void> trade(
+      double rate, Window time, int retries, UnaryOperator<Purchase> vary) {
+    var done = new CompletableFuture<Void>();
+    double meanGapMicros = 1e6 / (rate * (1 + traffic.reads()));
+    return done.completeAsync(
+        () -> {
+          double at = time.beganAt() + random.nextExponential() * meanGapMicros;
+          while (at < time.endedAt() && !done.isDone()) {
+            driver.clock().sleepUntil((long) at);
+            Await.require("the cluster to finish what it has", () -> !driver.isFull());
+            arrive((long) at, retries, vary);
+            at += random.nextExponential() * meanGapMicros;
+          }
+          return null;
+        },
+        task -> Thread.ofPlatform().daemon().name("market").start(task));
+  }
+
+  private void arrive(long at, int retries, UnaryOperator<Purchase> vary) {
+    if (random.nextDouble(1 + traffic.reads()) < 1) {
+      var id = Due.stamp(nextId(), at + traffic.approvalMillis() * 1000);
+      var purchase = vary.apply(nextPurchase());
+      var input = Json.write(purchase);
+      var _ =
+          driver
+              .offer(new Submission(id, Purchase.TYPE, input, at), retries)
+              .thenAccept(
+                  ended ->
+                      ended
+                          .filter(Status::isCommitted)
+                          .ifPresent(order -> onCommit.accept(purchase, order)));
+    } else {
+      var stock = Query.all("stock", item(items.draw(random)));
+      var _ = driver.read(List.of(stock, Query.all("escrow", nextBuyer())), at);
+    }
+  }
+
+  /** The item of this rank; 0 is the hottest. */
+  public String item(int rank) {
+    return name + "-i" + rank;
+  }
+
+  /** The buyer of this rank; 0 is the busiest. */
+  public String buyer(int rank) {
+    return name + "-b" + rank;
+  }
+}

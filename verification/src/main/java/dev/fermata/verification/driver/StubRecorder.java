@@ -1,0 +1,35 @@
+package dev.fermata.verification.driver;
+
+import dev.fermata.stubs.ReceivedCall;
+import dev.fermata.stubs.StubListener;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.history.Event.Call;
+import dev.fermata.verification.history.Event.Handling;
+import dev.fermata.verification.history.Event.Reply;
+import java.util.function.Consumer;
+
+/** Writes what the stubs witness into a history. */
+public record StubRecorder(Consumer<Event> history) implements StubListener {
+
+  @Override
+  public void visited(ReceivedCall call) {
+    history.accept(
+        new Call(
+            call.workflow(),
+            call.service().operation(),
+            call.subject(),
+            call.key(),
+            call.token(),
+            call.bodyDigest(),
+            call.arrivedAt(),
+            call.respondedAt(),
+            Handling.valueOf(call.disposition().name()),
+            call.ref(),
+            call.value()));
+  }
+
+  @Override
+  public void replied(ReceivedCall call, long sentAt, long endedAt, boolean recorded) {
+    history.accept(new Reply(call.workflow(), call.key(), call.ref(), sentAt, endedAt, recorded));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.fermata.verification.simulation;
+
+import dev.fermata.core.lane.ClusterOverview;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.Census;
+import dev.fermata.verification.simulation.world.Check;
+import dev.fermata.verification.simulation.world.SimulatedCluster;
+import dev.fermata.verification.simulation.world.WatchedMachine;
+import dev.fermata.verification.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Looks over a cluster that should have come to rest. */
+final class FinalStateCheck {
+  private static final long TIMEOUT_MILLIS = 120_000;
+  private static final long ROUND_MILLIS = 250;
+
+  private final World world;
+  private final SimulatedCluster fleet;
+
+  FinalStateCheck(SimulatedCluster fleet) {
+    this.world = fleet.world;
+    this.fleet = fleet;
+  }
+
+  /**
+   * Waits until nothing is left, and then compares the replicas.
+   *
+   * @param thorough also waits out the half minute for which workers may cache a workflow
+   */
+  void hold(boolean thorough) {
+    long deadline = world.scheduler.millis() + TIMEOUT_MILLIS;
+    for (var left = leftovers(thorough);
+        !left.isEmpty() && !world.hasFailed();
+        left = leftovers(thorough)) {
+      if (world.scheduler.millis() > deadline) {
+        world.fail(Check.NOTHING_LEFT, String.join("; ", left));
+      }
+      world.runUntil(() -> false, ROUND_MILLIS);
+    }
+    for (int group = 0; group <= fleet.shape.finalShards() && !world.hasFailed(); group++) {
+      compareReplicas(group);
+    }
+  }
+
+  /** Why groups are not serving, in the replicas' own words. */
+  List<String> troubles() {
+    var troubles = new ArrayList<String>();
+    var view = fleet.view();
+    for (int group = 0; group < view.getGroupsCount(); group++) {
+      var info = view.getGroups(group);
+      if (info.getMoving()) {
+        troubles.add(
+            "group %d is moving from %s to %s"
+                .formatted(group, info.getReplicasList(), info.getWantedList()));
+      }
+      for (var computer : fleet.replicasOf(group)) {
+        var trouble =
+            computer.disk.hasRot(group)
+                ? "its state is damaged"
+                : computer
+                    .resident(group)
+                    .map(FinalStateCheck::troubleWith)
+                    .orElse("it is not running");
+        if (!trouble.isEmpty()) {
+          troubles.add("group %d on %s: %s".formatted(group, computer, trouble));
+        }
+      }
+    }
+    return troubles;
+  }
+
+  private static String troubleWith(WatchedMachine<?, ?> watchedMachine) {
+    var report = watchedMachine.report();
+    return report.waitingFor().isEmpty() && watchedMachine.isCurrent() ? "" : report.toString();
+  }
+
+  private List<String> leftovers(boolean thorough) {
+    var left = new ArrayList<>(censuses());
+    left.addAll(troubles());
+    for (var computer : fleet.all()) {
+      for (var lane : computer.lanes()) {
+        for (int shard = 0; shard < fleet.shape.finalShards(); shard++) {
+          int open = lane.router().openRequests(Groups.ofShard(shard));
+          if (open > 0) {
+            left.add("%s has %d requests open with shard %d".formatted(computer, open, shard));
+          }
+        }
+        if (lane.scheduler().waiting() > 0) {
+          left.add("%s has %d tasks queued".formatted(computer, lane.scheduler().waiting()));
+        }
+        if (thorough && lane.workflowsInMemory() > 0) {
+          left.add("%s still holds %d workflows".formatted(computer, lane.workflowsInMemory()));
+        }
+      }
+    }
+    return left;
+  }
+
+  private List<String> censuses() {
+    var answer = new ArrayList<ClusterOverview>();
+    fleet.all().getFirst().visit(lane -> lane.admin().cluster(answer::add));
+    world.runUntil(() -> !answer.isEmpty(), TIMEOUT_MILLIS);
+    if (answer.isEmpty() || answer.getFirst().shards().isEmpty()) {
+      return List.of(fleet.all().getFirst() + " knows of no cluster");
+    }
+    return answer.getFirst().shards().stream()
+        .filter(shard -> shard.leader() == null || !isIdle(shard.census()))
+        .map(shard -> shard.toString().replace('\n', ' '))
+        .toList();
+  }
+
+  private static boolean isIdle(Census census) {
+    return census.getCommitting() == 0
+        && census.getActive() == 0
+        && census.getHolds() == 0
+        && census.getServicesList().stream()
+            .allMatch(
+                it -> it.getInFlight() + it.getWaiting() + it.getPending() + it.getFailed() == 0);
+  }
+
+  private void compareReplicas(int group) {
+    var replicas = new ArrayList<WatchedMachine<?, ?>>();
+    fleet.replicasOf(group).forEach(c -> replicas.add(c.resident(group).orElseThrow()));
+    replicas.getFirst().witness().ifPresent(replicas::add);
+    var contents = replicas.stream().map(Contents::of).toList();
+    for (int i = 1; i < replicas.size(); i++) {
+      var differences = contents.getFirst().differences(contents.get(i));
+      if (!differences.isEmpty()) {
+        world.fail(
+            Check.ONE_STATE,
+            "in group %d, %s and %s differ under %s"
+                .formatted(group, replicas.getFirst(), replicas.get(i), differences));
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.fermata.verification.simulation;
+
+import dev.fermata.verification.simulation.faults.Fault;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Many seeds, on many cores, and their totals. */
+public final class SeedRunner {
+  private final List<Report> failed = new ArrayList<>();
+  private final Map<Fault, Long> hits = new EnumMap<>(Fault.class);
+  private final Map<CoveragePoint, Long> paths = new EnumMap<>(CoveragePoint.class);
+  private final Consumer<Report> onFailure;
+  private long seeds;
+  private long commits;
+  private long simulatedMillis;
+
+  private SeedRunner(Consumer<Report> onFailure) {
+    this.onFailure = onFailure;
+  }
+
+  /** Runs {@code count} seeds from {@code first} on, or fewer once so many have failed. */
+  public static SeedRunner run(
+      long first, long count, int threads, int maxFailures, Consumer<Report> onFailure) {
+    var seedRunner = new SeedRunner(onFailure);
+    var next = new AtomicLong(first);
+    Runnable work =
+        () -> {
+          for (long seed = next.getAndIncrement();
+              seed < first + count && seedRunner.failed().size() < maxFailures;
+              seed = next.getAndIncrement()) {
+            seedRunner.add(Simulation.run(seed));
+          }
+        };
+    try (var pool = Executors.newFixedThreadPool(threads)) {
+      var tasks = Stream.generate(() -> CompletableFuture.runAsync(work, pool)).limit(threads);
+      tasks.toList().forEach(CompletableFuture::join);
+    }
+    return seedRunner;
+  }
+
+  public synchronized List<Report> failed() {
+    return List.copyOf(failed);
+  }
+
+  /** The faults that never hit, and the paths that no seed took. */
+  public synchronized List<Enum<?>> missed() {
+    return Stream.<Enum<?>>concat(Stream.of(Fault.values()), Stream.of(CoveragePoint.values()))
+        .filter(wanted -> !hits.containsKey(wanted) && !paths.containsKey(wanted))
+        .toList();
+  }
+
+  @Override
+  public synchronized String toString() {
+    return """
+        %,d seeds, of which %,d failed: %,d commits in %,.1f simulated hours.
+        Faults that hit: %s
+        Paths taken: %s
+        Never seen: %s\
+        """
+        .formatted(seeds, failed.size(), commits, simulatedMillis / 3.6e6, hits, paths, missed());
+  }
+
+  private synchronized void add(Report report) {
+    seeds++;
+    commits += report.commits();
+    simulatedMillis += report.simulatedMillis();
+    report.hits().forEach((fault, count) -> hits.merge(fault, count, Long::sum));
+    report.paths().forEach((path, count) -> paths.merge(path, count, Long::sum));
+    if (!report.passed()) {
+      failed.add(report);
+      onFailure.accept(report);
+    }
+  }
+}

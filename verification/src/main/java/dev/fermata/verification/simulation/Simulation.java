@@ -1,0 +1,199 @@
+package dev.fermata.verification.simulation;
+
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.verification.checker.Checker;
+import dev.fermata.verification.checker.Limits;
+import dev.fermata.verification.history.History;
+import dev.fermata.verification.simulation.faults.FaultInjector;
+import dev.fermata.verification.simulation.load.BackupClient;
+import dev.fermata.verification.simulation.load.ClientLoad;
+import dev.fermata.verification.simulation.load.LargeChannel;
+import dev.fermata.verification.simulation.load.Models;
+import dev.fermata.verification.simulation.load.Services;
+import dev.fermata.verification.simulation.world.Check;
+import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.ClusterShape;
+import dev.fermata.verification.simulation.world.Computer;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.LogWatch;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.SimulatedCluster;
+import dev.fermata.verification.simulation.world.World;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a cluster is founded, works through a storm, heals, and is judged. */
+public final class Simulation {
+  private static final long TIMEOUT_MILLIS = 180_000;
+  private static final int MIN_COMMITS = 15;
+  private static final int RESHARD_POLL_MILLIS = 500;
+  private static final int WAITS_SHOWN = 8;
+
+  private final World world;
+  private final History history;
+  private final SeededRandom random;
+  private final SimulatedCluster fleet;
+  private final Clients clients;
+  private final ClientLoad clientLoad;
+  private final LargeChannel largeChannel;
+  private final FaultInjector injector;
+  private final FinalStateCheck finalStateCheck;
+  private final Services services;
+  private final BackupClient backup;
+
+  private Simulation(World world, ClusterShape shape) {
+    this.services = new Services(world);
+    this.world = world;
+    this.history = world.history();
+    this.random = SeededRandom.of(world);
+    this.fleet = new SimulatedCluster(world, shape, services::seenFrom);
+    this.clients = new Clients(fleet);
+    this.clientLoad = new ClientLoad(fleet, clients, services);
+    this.injector = new FaultInjector(fleet, clients);
+    this.finalStateCheck = new FinalStateCheck(fleet);
+    this.largeChannel = new LargeChannel(fleet, clients);
+    this.backup = new BackupClient(fleet, clients);
+  }
+
+  public static Report run(long seed) {
+    return run(seed, null);
+  }
+
+  /** Runs a seed, and tells the trace of every fault, request, command and event. */
+  public static Report run(long seed, @Nullable Consumer<String> trace) {
+    var world = new World(seed, trace);
+    var simulation = new Simulation(world, ClusterShape.draw(SeededRandom.of(world)));
+    LogWatch.over(world, simulation::live);
+    return simulation.judge(seed);
+  }
+
+  private void live() {
+    finish(() -> fleet.found(clients, null));
+    finish(this::open);
+    finish(largeChannel::fill);
+    finish(this::work);
+    finish(clientLoad::tail);
+    finish(clientLoad::audit);
+    if (!world.hasFailed()) {
+      finalStateCheck.hold(random.chance(0.05));
+    }
+    if (!world.hasFailed() && fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
+      restore();
+    }
+  }
+
+  /** The cluster is lost. Another is restored from its backup, perhaps in a storm, and goes on. */
+  private void restore() {
+    fleet.all().forEach(Computer::retire);
+    world.beginAnotherHistory();
+    var origin = backup.manifest().getOrigin();
+    var restored = new SimulatedCluster(world, fleet.shape, services::seenFrom);
+    var newClients = new Clients(restored);
+    services.moveTo(newClients);
+    var newInquest = new FinalStateCheck(restored);
+    Consumer<Runnable> finish = phase -> finish(phase, newClients, newInquest);
+    finish.accept(() -> restored.found(newClients, origin));
+    finish.accept(
+        () -> {
+          backup.restoreThrough(newClients);
+          if (random.chance(0.4)) {
+            weather(new FaultInjector(restored, newClients), random.between(200, 2_000));
+          }
+        });
+    var moved = clientLoad.movedTo(restored, newClients);
+    finish.accept(() -> {});
+    finish.accept(moved::audit);
+    if (!world.hasFailed()) {
+      newInquest.hold(false);
+    }
+    if (!world.hasFailed()) {
+      new RestoreCheck(world, SerialOrder.text(origin.getPosition()))
+          .judge(history, clientLoad.outcomes(), moved.outcomes());
+    }
+  }
+
+  /** Some clusters have their first faults before their first election. */
+  private void open() {
+    clientLoad.open();
+    if (random.chance(0.15)) {
+      weather(injector, random.between(200, 2_000));
+    }
+  }
+
+  private void work() {
+    int millis = random.between(3_000, 10_000);
+    clientLoad.flowFor(millis);
+    largeChannel.useWithin(millis);
+    if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
+      backup.backUpAfter(random.between(0, millis));
+    }
+    if (fleet.shape.theme() == ClusterShape.Theme.RESHARDING) {
+      clients.later("the resharding", random.between(0, millis / 2), this::reshard);
+    }
+    weather(injector, millis);
+  }
+
+  /** Asks until it is done. It is refused while too few nodes are up. */
+  private void reshard() {
+    int shards = fleet.shape.finalShards();
+    clients.<Integer>insist(
+        "the resharding",
+        (lane, then) -> lane.admin().reshard(shards, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Integer>(var serving) && serving == shards) {
+            world.reach(CoveragePoint.RESHARDED);
+          } else {
+            clients.later("the resharding", RESHARD_POLL_MILLIS, this::reshard);
+          }
+        });
+  }
+
+  private void weather(FaultInjector injector, int millis) {
+    injector.begin();
+    world.runUntil(() -> false, millis);
+    injector.end();
+  }
+
+  /** Begins something, and lets time pass until no client waits any more. */
+  private void finish(Runnable phase) {
+    finish(phase, clients, finalStateCheck);
+  }
+
+  private void finish(Runnable phase, Clients clients, FinalStateCheck finalStateCheck) {
+    if (world.hasFailed()) {
+      return;
+    }
+    phase.run();
+    if (!world.runUntil(clients::areContent, TIMEOUT_MILLIS)) {
+      var waits = clients.unanswered().stream().limit(WAITS_SHOWN).toList();
+      world.fail(
+          Check.FINISHES,
+          "clients still wait for %s. %s".formatted(waits, finalStateCheck.troubles()));
+    }
+  }
+
+  private Report judge(long seed) {
+    if (!world.hasFailed() && injector.hits().isEmpty()) {
+      world.fail(Check.FAULTS_HIT, "no fault met any work");
+    }
+    var failures = new ArrayList<>(world.failures());
+    long commits = 0;
+    // A run that was cut short has stories without an end, which would only bury the cause.
+    if (failures.isEmpty()) {
+      var verdict = Checker.check(history, Limits.atLeast(MIN_COMMITS), Models.byType());
+      verdict.violations().forEach(violation -> failures.add(violation.toString()));
+      commits = verdict.commits();
+    }
+    return new Report(
+        seed,
+        fleet.shape,
+        failures,
+        world.digest(),
+        world.scheduler.millis(),
+        commits,
+        injector.hits(),
+        world.counts());
+  }
+}

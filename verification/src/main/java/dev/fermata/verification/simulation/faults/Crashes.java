@@ -1,0 +1,109 @@
+package dev.fermata.verification.simulation.faults;
+
+import dev.fermata.memory.MemoryLoop;
+import dev.fermata.verification.simulation.world.Computer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Faults of processes and machines. Each returns whether it could strike. */
+final class Crashes {
+  private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
+  private static final long OVERLOADED_LAG_MILLIS = 5_000;
+
+  private static final long ZOMBIE_MILLIS = 600;
+
+  private Crashes() {}
+
+  static boolean stop(ActiveFault active, List<Computer> victims, Consumer<Computer> how) {
+    boolean anyUp = victims.stream().anyMatch(Computer::isUp);
+    for (var victim : victims) {
+      how.accept(victim);
+      active.atEnd(victim::start);
+      if (victims.size() > 1) {
+        active.midway(victim::start);
+      }
+    }
+    return anyUp;
+  }
+
+  static boolean outage(ActiveFault active) {
+    int group = active.random.between(0, active.fleet.lastGroup());
+    var replicas = active.random.shuffled(active.fleet.replicasOf(group));
+    return stop(active, replicas.subList(0, replicas.size() / 2 + 1), Computer::crash);
+  }
+
+  /**
+   * A process that has begun to stop never leads again, so it is ended at the latest with the blow.
+   */
+  static boolean restart(ActiveFault active) {
+    var victim = active.victim;
+    var loops = victim.loops();
+    Runnable exit =
+        () -> {
+          if (victim.loops().equals(loops)) {
+            victim.crash();
+          }
+        };
+    victim.visit(
+        lane -> lane.admin().handOverLeads(() -> active.fleet.world.scheduler.after(0, exit)));
+    active.atEnd(exit);
+    active.atEnd(victim::start);
+    return victim.isUp();
+  }
+
+  static boolean pause(ActiveFault active, List<MemoryLoop> loops) {
+    for (var loop : loops) {
+      loop.pause();
+      active.atEnd(loop::resume);
+    }
+    return !loops.isEmpty();
+  }
+
+  /** It counts time in its own ticks, so it wakes sure of its office for one more timeout. */
+  static boolean zombie(ActiveFault active) {
+    int group = active.random.between(0, active.fleet.lastGroup());
+    var leaders = active.fleet.leadersOf(group);
+    if (leaders.isEmpty()) {
+      return false;
+    }
+    var loops = leaders.getFirst().loops();
+    Partitions.cut(active, Partitions.replication(leaders.getFirst(), group));
+    long asleepMillis = Math.max(active.millis / 2, active.millis - ZOMBIE_MILLIS);
+    active.atEnd(
+        active.fleet.world.scheduler.after(asleepMillis, () -> loops.forEach(MemoryLoop::resume))
+            ::cancel);
+    return pause(active, loops);
+  }
+
+  static boolean stall(ActiveFault active) {
+    return active.victim.isUp()
+        && pause(active, List.of(active.random.pick(active.victim.loops())));
+  }
+
+  static boolean throttle(ActiveFault active) {
+    var loops = active.victim.loops();
+    var scheduler = active.fleet.world.scheduler;
+    for (long at = 0; at < active.millis; at += 100) {
+      active.atEnd(scheduler.after(at, () -> loops.forEach(MemoryLoop::pause))::cancel);
+      active.atEnd(scheduler.after(at + 80, () -> loops.forEach(MemoryLoop::resume))::cancel);
+    }
+    active.atEnd(() -> loops.forEach(MemoryLoop::resume));
+    return !loops.isEmpty();
+  }
+
+  static boolean overload(ActiveFault active) {
+    for (var loop : active.victim.loops()) {
+      loop.setLagMillis(OVERLOADED_LAG_MILLIS);
+      active.atEnd(() -> loop.setLagMillis(0));
+    }
+    return active.victim.isUp();
+  }
+
+  /** The clock stays wrong. */
+  static boolean jumpClock(ActiveFault active) {
+    long millis = active.random.scale(10, YEAR_MILLIS);
+    active.victim.jumpWallClock(active.random.chance(0.5) ? millis : -millis);
+    return true;
+  }
+}

@@ -1,0 +1,235 @@
+package dev.fermata.verification.simulation.faults;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Log;
+import dev.fermata.verification.simulation.world.Computer;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.SimulatedCluster;
+import dev.fermata.verification.simulation.world.WatchedMachine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Faults of disks. Data is lost on no more machines at a time than a minority of a shard, which is
+ * as far as the promise goes.
+ */
+final class Disks {
+  private static final long ROUND_MILLIS = 100;
+  private static final int ROUNDS_BETWEEN_BACKUPS = 15;
+  private static final double SCRUBS_IN_A_ROUND = 0.03;
+
+  private final SimulatedCluster fleet;
+  private final SeededRandom random;
+  private final Map<Computer, List<Computer.Backup>> backups = new HashMap<>();
+
+  /** Machines whose data is gone, and has not been made up for. */
+  private final Set<Computer> bereft = new LinkedHashSet<>();
+
+  /** Nodes whose loss is not over, however well they look. */
+  private final List<Computer> keptLost = new ArrayList<>();
+
+  /** Nodes that may be on a machine which does not know yet that it has been replaced. */
+  private final Set<Computer> relocated = new HashSet<>();
+
+  private final boolean compactionsMeetRot;
+  private long rounds;
+
+  Disks(SimulatedCluster fleet) {
+    this.fleet = fleet;
+    this.random = SeededRandom.of(fleet.world);
+    this.compactionsMeetRot = random.chance(0.5);
+  }
+
+  /** Takes backups now and then, and notices who has recovered. */
+  void attend() {
+    if (backups.isEmpty()) {
+      backUp();
+      fleet.world.scheduler.newLoop().every(ROUND_MILLIS, this::round);
+    }
+  }
+
+  /** Whether a machine may lose its data now. If so, it is taken to have. */
+  boolean bereave(Computer victim) {
+    if (victim.info.getStorage()
+        && (bereft.contains(victim) || bereft.size() < fleet.shape.minority())) {
+      bereft.add(victim);
+    }
+    return !victim.info.getStorage() || bereft.contains(victim);
+  }
+
+  /** Like {@link #bereave}, for a node that is to run on another machine. */
+  boolean changeMachine(Computer victim) {
+    if (victim.isRetired() || !bereave(victim)) {
+      return false;
+    }
+    relocated.add(victim);
+    return true;
+  }
+
+  /** The node counts as having lost its data until the result is run. */
+  Runnable keepLost(Computer node) {
+    keptLost.add(node);
+    return () -> keptLost.remove(node);
+  }
+
+  boolean isHonest(Computer computer) {
+    return !bereft.contains(computer);
+  }
+
+  boolean slow(ActiveFault active) {
+    active.victim.slowDisk(active.random.scale(Math.min(20, active.millis), active.millis));
+    active.atEnd(active.victim::mendDisk);
+    return true;
+  }
+
+  /** The process ends at its next sync. If it makes none, it is ended with the blow. */
+  boolean failSyncs(ActiveFault active) {
+    active.victim.disk.failSyncs();
+    active.atEnd(active.victim::crash);
+    active.atEnd(active.victim::start);
+    return true;
+  }
+
+  boolean wipe(ActiveFault active) {
+    return damage(active, active.victim, () -> active.victim.restore(Computer.Backup.EMPTY));
+  }
+
+  boolean rollBack(ActiveFault active) {
+    return damage(active, active.victim, () -> active.victim.restore(oldFolder(active.victim)));
+  }
+
+  boolean corrupt(ActiveFault active) {
+    return damage(active, active.victim, active.victim.disk::corruptLog);
+  }
+
+  boolean rotState(ActiveFault active) {
+    return !active.victim.isRetired() && bereave(active.victim) && active.victim.disk.rotState();
+  }
+
+  /** The restart at the end shows whether the replicas have made up for the loss. */
+  boolean rotLog(ActiveFault active) {
+    var victim = active.victim;
+    if (victim.isRetired() || !bereave(victim)) {
+      return false;
+    }
+    for (long records = random.scale(1, 30); records > 0; records--) {
+      victim.disk.rotLog();
+    }
+    Runnable release = keepLost(victim);
+    active.atEnd(victim::crash);
+    active.atEnd(victim::start);
+    active.atEnd(release);
+    return true;
+  }
+
+  /** Entries commit on a bare majority, of which all but the leader then forget them. */
+  boolean trap(ActiveFault active) {
+    int group = active.random.between(0, fleet.lastGroup());
+    var leaders = fleet.leadersOf(group);
+    var followers = active.random.shuffled(fleet.replicasOf(group));
+    followers.removeIf(follower -> leaders.contains(follower) || follower.isRetired());
+    if (leaders.isEmpty() || followers.size() < 2 || fleet.shape.minority() == 0) {
+      return false;
+    }
+    var lag = new ActiveFault(fleet, random, active.victim, active.millis);
+    int laggards = followers.size() / 2;
+    followers
+        .subList(0, laggards)
+        .forEach(slow -> Partitions.cut(lag, Partitions.replication(slow, group)));
+    var forgetful = followers.subList(laggards, followers.size());
+    var folders = forgetful.stream().map(Computer::backUp).toList();
+    active.atEnd(lag::end);
+    active.midway(
+        () -> {
+          lag.end();
+          Partitions.isolate(active, leaders);
+          for (int i = 0; i < forgetful.size(); i++) {
+            var victim = forgetful.get(i);
+            var folder = random.chance(0.7) ? folders.get(i) : Computer.Backup.EMPTY;
+            damage(active, victim, () -> victim.restore(folder));
+            victim.start();
+          }
+        });
+    return true;
+  }
+
+  /** After a power cut no mark is left to give an old disk away. */
+  private boolean damage(ActiveFault active, Computer victim, Runnable damage) {
+    if (victim.isRetired() || !bereave(victim)) {
+      return false;
+    }
+    Crashes.stop(
+        active, List.of(victim), random.chance(0.5) ? Computer::crash : Computer::cutPower);
+    damage.run();
+    return true;
+  }
+
+  /**
+   * A copy that was made while the node ran may have its log and its state from different times.
+   */
+  private Computer.Backup oldFolder(Computer victim) {
+    var known = backups.getOrDefault(victim, List.of(Computer.Backup.EMPTY));
+    var backup = random.pick(known);
+    var state = random.chance(0.25) ? random.pick(known) : backup;
+    return new Computer.Backup(backup.disk().withStateOf(state.disk()), backup.records());
+  }
+
+  private void round() {
+    if (++rounds % ROUNDS_BETWEEN_BACKUPS == 0) {
+      backUp();
+    }
+    for (var computer : List.copyOf(bereft)) {
+      if (computer.disk.hasRot() && random.chance(SCRUBS_IN_A_ROUND)) {
+        computer.disk.scrub(compactionsMeetRot && random.chance(0.5));
+      }
+      if (!keptLost.contains(computer) && isMadeUpFor(computer)) {
+        relocated.remove(computer);
+        bereft.remove(computer);
+        fleet.world.reach(
+            computer.isRetired() ? CoveragePoint.NODE_REPLACED : CoveragePoint.DISK_RECOVERED);
+      }
+    }
+  }
+
+  private void backUp() {
+    fleet.all().forEach(c -> backups.computeIfAbsent(c, _ -> new ArrayList<>()).add(c.backUp()));
+  }
+
+  /**
+   * The control group must have noticed a lost machine: until then it may still be given replicas.
+   */
+  private boolean isMadeUpFor(Computer computer) {
+    var view = fleet.view();
+    var groups = Views.groupsOn(view, computer.id);
+    if (computer.isRetired()) {
+      return groups.isEmpty() && !Views.isUp(view, computer.id);
+    }
+    return computer.view().getVersion() == view.getVersion()
+        && computer.disk.isSynced()
+        && !computer.disk.hasRot()
+        && groups.stream()
+            .allMatch(g -> computer.resident(g).filter(r -> r.report().proven()).isPresent())
+        && (!relocated.contains(computer) || groups.stream().allMatch(g -> isLatest(computer, g)));
+  }
+
+  /** Whether all the other replicas are there to say that they know no later incarnation of it. */
+  private boolean isLatest(Computer computer, int group) {
+    Function<Computer, Optional<Long>> known =
+        node ->
+            node.resident(group)
+                .map(WatchedMachine::report)
+                .filter(Log.Report::proven)
+                .map(report -> report.incarnations().getOrDefault(computer.id, 0L));
+    long own = known.apply(computer).orElse(0L);
+    return fleet.replicasOf(group).stream()
+        .allMatch(node -> known.apply(node).filter(latest -> latest <= own).isPresent());
+  }
+}

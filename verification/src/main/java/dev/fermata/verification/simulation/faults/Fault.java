@@ -1,0 +1,62 @@
+package dev.fermata.verification.simulation.faults;
+
+/** All that a storm can do. */
+public enum Fault {
+  CRASH,
+  POWER_CUT,
+  /** Every machine loses its power at the same instant. */
+  BLACKOUT,
+  /** A majority of some group crashes. */
+  OUTAGE,
+  /** It hands over its leads, stops and starts again. */
+  RESTART,
+  PAUSE,
+  /** One lane of the process stands still. */
+  STALL,
+  /** The process runs for a fifth of the time. */
+  THROTTLE,
+  OVERLOAD,
+  CLOCK_JUMP,
+  ISOLATION,
+  SPLIT,
+  ONE_WAY,
+  /** Some links are cut, so that nodes disagree about who is there. */
+  PARTIAL,
+  /** One link breaks, in one direction or both, and never heals. */
+  HOLE,
+  /** A leader loses touch with its followers, but with nobody else. */
+  MUTINY,
+  /** A leader sleeps through its replacement, and wakes where its followers cannot tell it. */
+  ZOMBIE,
+  LOSS,
+  /** All that one node sends arrives late, but in order. */
+  DELAY,
+  DUPLICATION,
+  REORDERING,
+  RESET,
+  SLOW_DISK,
+  FAILED_SYNC,
+  WIPE,
+  ROLLBACK,
+  CORRUPTION,
+  /** Values of one replica's state become unreadable, and nothing shows it until later. */
+  STATE_ROT,
+  /** Records of a running node's log are lost. */
+  LOG_ROT,
+  /** One follower lags, the others forget, and then the leader is cut off. */
+  TRAP,
+  /** A node moves to a new machine, or back to one that it had left with its marks. */
+  RELOCATION,
+  /** A node runs on two machines, which then divide the other nodes between them. */
+  TWIN,
+  /** One node is down, and another stops cleanly and returns in a new container. */
+  NEW_CONTAINER,
+  /** The same, but a copy of the stopped disk is also started, on another machine. */
+  STOPPED_TWIN,
+  /** One node stays away until it is dropped, and then another loses its power. */
+  ABSENCE,
+  ADDITION,
+  DRAIN,
+  /** A machine is lost for good, and another is bought. */
+  REPLACEMENT
+}

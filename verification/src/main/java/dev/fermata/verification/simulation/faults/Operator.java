@@ -1,0 +1,125 @@
+package dev.fermata.verification.simulation.faults;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.Computer;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Adds, drains and replaces machines, and does what the runbook says once one is lost for good. */
+final class Operator {
+  private static final int MAX_PURCHASES = 3;
+  private static final long POLL_MILLIS = 300;
+
+  /** How long a cluster that has lost a machine is left to itself, once all else is well again. */
+  private static final long VOUCH_AFTER_MILLIS = 30_000;
+
+  private final SimulatedCluster fleet;
+  private final Clients clients;
+  private final Disks disks;
+  private final Set<Computer> draining = new HashSet<>();
+  private final List<Computer> lost = new ArrayList<>();
+  private int purchases;
+
+  Operator(SimulatedCluster fleet, Clients clients, Disks disks) {
+    this.fleet = fleet;
+    this.clients = clients;
+    this.disks = disks;
+  }
+
+  boolean add(boolean storage) {
+    if (purchases == MAX_PURCHASES) {
+      return false;
+    }
+    purchases++;
+    fleet.buy(storage).start();
+    return true;
+  }
+
+  boolean drain(Computer victim) {
+    if (!isMember(victim) || !add(true)) {
+      return false;
+    }
+    draining.add(victim);
+    pollDrain(victim);
+    return true;
+  }
+
+  boolean replace(Computer victim) {
+    if (purchases == MAX_PURCHASES || !isMember(victim) || !disks.bereave(victim)) {
+      return false;
+    }
+    add(victim.info.getStorage());
+    lost.add(victim);
+    victim.retire();
+    return true;
+  }
+
+  /**
+   * A replica whose machine has restarted waits to hear from every other, which is for ever if one
+   * is gone and the rest are too few to replace it. Only then does the operator vouch for disks.
+   */
+  void afterStorm() {
+    fleet.world.scheduler.after(VOUCH_AFTER_MILLIS, this::vouchIfStuck);
+  }
+
+  private void vouchIfStuck() {
+    if (lost.stream().allMatch(gone -> Views.groupsOn(fleet.view(), gone.id).isEmpty())) {
+      return;
+    }
+    var needed = lost.stream().filter(this::isOneOfTwoVoters).toList();
+    if (!needed.isEmpty()) {
+      fleet.world.tell(() -> "the operator starts blank nodes under the ids " + needed);
+      lost.removeAll(needed);
+      needed.forEach(Computer::revive);
+      afterStorm();
+      return;
+    }
+    fleet.world.tell(() -> "the operator vouches");
+    fleet.world.reach(CoveragePoint.VOUCH);
+    fleet.all().stream()
+        .filter(disks::isHonest)
+        .forEach(computer -> computer.visit(lane -> lane.admin().vouch(_ -> {})));
+  }
+
+  /** A group that had dropped an absent voter cannot go on without either of the other two. */
+  private boolean isOneOfTwoVoters(Computer gone) {
+    return Views.groupsOn(fleet.view(), gone.id).stream()
+        .flatMap(group -> fleet.all().stream().flatMap(node -> node.resident(group).stream()))
+        .map(watchedMachine -> watchedMachine.report().waitingFor())
+        .anyMatch(reason -> reason.contains("start a blank node") && reason.contains(gone.id));
+  }
+
+  /** New machines need a member among their seeds, so only members are ever taken away. */
+  private boolean isMember(Computer computer) {
+    return !draining.contains(computer) && Views.node(fleet.view(), computer.id).isPresent();
+  }
+
+  private void pollDrain(Computer victim) {
+    clients.<Integer>insist(
+        "the draining of " + victim,
+        (lane, then) -> lane.admin().drain(victim.id, true, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Integer>(var left) && left == 0) {
+            switchOff(victim);
+          } else {
+            clients.later("the draining of " + victim, POLL_MILLIS, () -> pollDrain(victim));
+          }
+        });
+  }
+
+  /** It may still be running workflows, so to them this is a crash. */
+  private void switchOff(Computer victim) {
+    long now = fleet.world.micros();
+    victim.retire();
+    fleet.world.record(
+        new Event.Fault(Event.Fault.Kind.CRASH, victim + " is switched off", now, now));
+    fleet.world.reach(CoveragePoint.NODE_DRAINED);
+  }
+}

@@ -1,0 +1,275 @@
+package dev.fermata.verification.simulation.load;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.examples.classics.probes.Conflicts;
+import dev.fermata.examples.classics.probes.Histories;
+import dev.fermata.examples.classics.probes.Waiting;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.history.Json;
+import dev.fermata.verification.simulation.programs.Accounts;
+import dev.fermata.verification.simulation.programs.Counters;
+import dev.fermata.verification.simulation.programs.Marker;
+import dev.fermata.verification.simulation.programs.Queues;
+import dev.fermata.verification.simulation.programs.Rooms;
+import dev.fermata.verification.simulation.programs.Rota;
+import dev.fermata.verification.simulation.programs.SideEffects;
+import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.ClusterShape;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.SimulatedCluster;
+import dev.fermata.verification.simulation.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A run's clients: workflows in bursts, cancels at awkward times, and readers at every node. */
+public final class ClientLoad {
+  private static final long POLL_MILLIS = 200;
+  private static final int WORKFLOWS_AFTERWARDS = 10;
+  private static final ByteString TIDEWELL =
+      Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class));
+  private static final ByteString CLASSICS = Program.pack(List.of(Conflicts.class, Waiting.class));
+  private static final ByteString MORE_CLASSICS =
+      Program.pack(List.of(Conflicts.class, Waiting.class, Histories.class));
+  private static final List<Class<?>> TRIAL_CLASSES =
+      List.of(
+          Accounts.class, Counters.class, SideEffects.class, Queues.class, Rooms.class, Rota.class);
+  private static final ByteString TRIALS = Program.pack(TRIAL_CLASSES);
+
+  // These behave as those above, but one more class makes them other programs.
+  private static final ByteString NEXT_TIDEWELL =
+      Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class, Marker.class));
+  private static final ByteString NEXT_TRIALS =
+      Program.pack(Stream.concat(TRIAL_CLASSES.stream(), Stream.of(Marker.class)).toList());
+
+  private static final Map<String, String> SERVICES =
+      Stream.of("supplier", "credit", "approver", "auditor", "oracle")
+          .collect(Collectors.toMap(name -> name, name -> "http://" + name));
+
+  private final World world;
+  private final SimulatedCluster fleet;
+  private final Clients clients;
+  private final Services services;
+  private final SeededRandom random;
+  private final InputGenerator inputs;
+  private final Repairs repairs;
+  private final double cancelRate;
+  private final Map<String, Integer> limits;
+  private final List<Submission> orders = new ArrayList<>();
+  private final List<Submission> children = new ArrayList<>();
+
+  public ClientLoad(SimulatedCluster fleet, Clients clients, Services services) {
+    this(
+        fleet,
+        clients,
+        services,
+        new InputGenerator(SeededRandom.of(fleet.world), !fleet.shape.checkpointsAlways()));
+  }
+
+  private ClientLoad(
+      SimulatedCluster fleet, Clients clients, Services services, InputGenerator inputs) {
+    this.world = fleet.world;
+    this.fleet = fleet;
+    this.clients = clients;
+    this.services = services;
+    this.random = SeededRandom.of(world);
+    this.inputs = inputs;
+    this.limits = random.chance(0.3) ? new TreeMap<>(Map.of("supplier", 6, "oracle", 6)) : Map.of();
+    this.cancelRate = random.pick(List.of(0.0, 0.05, 0.2));
+    this.repairs = new Repairs(world, clients);
+    services.replyThrough(clients);
+  }
+
+  /** Deploys the programs, and fills the space. */
+  public void open() {
+    List.of(TIDEWELL, CLASSICS).forEach(this::deploy);
+    deploy(TRIALS, Map.of("oracle", "http://oracle"));
+    repairs.open();
+    for (var key : inputs.keys) {
+      fleet
+          .shape
+          .fixedShardOf(key)
+          .ifPresent(shard -> world.record(new Event.Placement(false, key, shard)));
+    }
+    place(inputs.opening());
+  }
+
+  /**
+   * Spreads bursts of workflows, reads and perhaps a new version of a program over the time to
+   * come.
+   */
+  public void flowFor(int millis) {
+    if (random.chance(0.2)) {
+      clients.later("a deploy", random.between(0, millis), () -> deploy(MORE_CLASSICS));
+    }
+    clients.later(
+        "the archive's address",
+        random.between(0, millis),
+        () -> deploy(TRIALS, Map.of("archive", "http://archive")));
+    repairs.deployWithin(millis);
+    for (var jar : random.some(List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL))) {
+      clients.later("a deploy", random.between(0, millis), () -> repairs.rollOut(jar));
+    }
+    int largestBurst = (int) random.scale(1, 30);
+    for (int left = random.between(40, 100); left > 0; ) {
+      int at = random.between(0, millis);
+      for (int burst = random.between(1, largestBurst); burst > 0; burst--, left--) {
+        clients.later("a workflow", at + random.between(0, 5), this::arrive);
+      }
+      clients.later("a read", at + random.between(0, 60), this::look);
+      clients.later("a read", random.between(0, millis), this::look);
+    }
+  }
+
+  /** Shows that new work commits, whatever the storm has left behind. */
+  public void tail() {
+    for (int n = 0; n < WORKFLOWS_AFTERWARDS; n++) {
+      place(inputs.certainty());
+    }
+  }
+
+  /** Sends every start again, which must change nothing, and reads all that there is. */
+  public void audit() {
+    if (!isPurging()) {
+      orders.forEach(Submission::submit);
+    }
+    new SnapshotRead(world, clients, inputs.everything(), random.between(20, 500)).insist();
+  }
+
+  /** The same clients at a restored cluster. They submit all that they ever had once more. */
+  public ClientLoad movedTo(SimulatedCluster restored, Clients newClients) {
+    var moved = new ClientLoad(restored, newClients, services, inputs);
+    for (var order : orders) {
+      moved.place(order.submission);
+      order.cancelledAt().ifPresent(at -> world.record(new Event.Cancellation(order.id, at)));
+    }
+    // The backup may predate this address.
+    moved.deploy(TRIALS, Map.of("archive", "http://archive"));
+    services.repeatReplies();
+    return moved;
+  }
+
+  /** The outcome that each workflow and child was first seen with. */
+  public Map<Event.Submission, Event.Outcome> outcomes() {
+    var outcomes = new LinkedHashMap<Event.Submission, Event.Outcome>();
+    for (var order : Stream.concat(orders.stream(), children.stream()).toList()) {
+      outcomes.put(order.submission, Objects.requireNonNull(order.outcome()));
+    }
+    return outcomes;
+  }
+
+  /** Whether a backup above this outcome's position is sure to hold it. */
+  public static boolean isExactInBackups(Event.Submission submission, Event.Outcome outcome) {
+    return outcome.committed() && InputGenerator.alwaysChangesTuples(submission.type());
+  }
+
+  private void deploy(ByteString jar) {
+    deploy(jar, SERVICES);
+  }
+
+  private void deploy(ByteString jar, Map<String, String> addresses) {
+    clients.<Admin.Deployed>demand(
+        "a deploy",
+        (lane, then) ->
+            lane.admin().deploy(jar, new ServiceSettings(addresses, limits, limits.keySet()), then),
+        _ -> {});
+  }
+
+  private void arrive() {
+    var items = inputs.next();
+    var order = place(items.getFirst());
+    repairs.perhapsMeddle(order);
+    if (random.chance(cancelRate)) {
+      clients.later("a cancel", random.scale(2, 500), order::cancel);
+    }
+    for (var item : items.subList(1, items.size())) {
+      clients.later("a job", random.scale(1, 4_000), () -> place(item));
+    }
+  }
+
+  private Submission place(InputGenerator.Item item) {
+    return place("w" + orders.size(), item);
+  }
+
+  private Submission place(String name, InputGenerator.Item item) {
+    var input = Json.canonical(Json.write(item.input()));
+    return place(new Event.Submission(name, item.type(), input, world.micros()));
+  }
+
+  private Submission place(Event.Submission submission) {
+    var order = new Submission(fleet, clients, random, submission, this::onEnded);
+    order.whenPaused(paused -> repairs.onPaused(order, paused));
+    orders.add(order);
+    order.submit();
+    return order;
+  }
+
+  /**
+   * A late cancel would rightly end the new workflow, so such an id is left alone. So is the first,
+   * which may end before the deploys do.
+   */
+  private void perhapsReuse(Submission purged) {
+    if (!purged.equals(orders.getFirst())
+        && purged.cancelledAt().isEmpty()
+        && purged.id.equals(purged.submission.workflow())
+        && random.chance(0.3)) {
+      world.reach(CoveragePoint.ID_REUSED);
+      fleet.purges.reuse(purged.id);
+      place(purged.id + "'", inputs.certainty());
+    }
+  }
+
+  /** A read straight after an ack is the one most likely to miss it. */
+  private void onEnded(Submission order, Event.Outcome outcome) {
+    var submission = order.submission;
+    repairs.onEnded(order);
+    if (isPurging()) {
+      services.onReleased(order.id);
+    }
+    if (isPurging() && submission.type().equals("promise")) {
+      order.release(() -> {}); // It stays for as long as a call of its is undelivered.
+    } else if (isPurging()) {
+      order.release(() -> order.awaitPurge(() -> perhapsReuse(order)));
+    }
+    if (random.chance(0.5)) {
+      look();
+    }
+    if (outcome.result() != null && submission.type().equals("promise")) {
+      var key = Json.parse(submission.input(), SideEffects.Promise.class).key();
+      var child = Json.parse(outcome.result(), SideEffects.Promised.class).child();
+      var note = Json.write(new SideEffects.Note(key, submission.workflow()));
+      var sequel = new Event.Submission(child, "note", note, submission.beganAt());
+      children.add(
+          new Submission(fleet, clients, random, sequel, (it, _) -> releaseChild(it, order.id)));
+      children.getLast().expect();
+      new Deliveries(clients, submission.workflow()).watch();
+    }
+  }
+
+  private boolean isPurging() {
+    return fleet.shape.theme() == ClusterShape.Theme.PURGING;
+  }
+
+  /** A child's client is its parent's home, which may send the start until it has logged that. */
+  private void releaseChild(Submission child, String parent) {
+    if (isPurging() && fleet.purges.hasStartedChildren(parent)) {
+      child.release(() -> child.awaitPurge(() -> {}));
+    } else if (isPurging()) {
+      clients.later("the home of " + parent, POLL_MILLIS, () -> releaseChild(child, parent));
+    }
+  }
+
+  private void look() {
+    int limit = random.chance(0.3) ? random.between(3, 10) : 1_000;
+    new SnapshotRead(world, clients, inputs.someQueries(), limit).tryOnce();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.fermata.verification.simulation.load;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.migration.MigrationResult;
+import dev.fermata.core.migration.MigrationResult.Kind;
+import dev.fermata.core.migration.Migrator;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.history.Json;
+import dev.fermata.verification.simulation.programs.Permits;
+import dev.fermata.verification.simulation.programs.PermitsV1;
+import dev.fermata.verification.simulation.programs.PermitsV2;
+import dev.fermata.verification.simulation.programs.PermitsV3;
+import dev.fermata.verification.simulation.world.Check;
+import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An operator who pauses, resumes and migrates workflows at awkward times, and who deploys a fix
+ * for those that are paused on a bug. The checker then shows that no call was repeated. Checked
+ * here: a paused workflow does not end, a migrated one does not end on its old code, and a program
+ * that behaves the same is never refused.
+ */
+final class Repairs {
+  static final String TYPE = "apply";
+
+  private static final ByteString BUGGY = Program.pack(List.of(PermitsV1.class));
+  private static final ByteString FIXED = Program.pack(List.of(PermitsV2.class));
+  private static final ByteString REWORDED = Program.pack(List.of(PermitsV3.class));
+  private static final Migrator.Options OPTIONS = new Migrator.Options(false, false);
+
+  private final World world;
+  private final Clients clients;
+  private final SeededRandom random;
+  private final double meddlingRate;
+
+  /** The workflows that it has paused, and does not want to run yet. */
+  private final Set<Submission> held = new HashSet<>();
+
+  /** Those that were said to run a later version than the first. */
+  private final Set<Submission> moved = new HashSet<>();
+
+  private final List<Submission> movable = new ArrayList<>();
+
+  /** The first version was deployed at the first try, so no repeat of that can come later. */
+  private boolean firstDeployIsOver;
+
+  private boolean firstVersionIsReplaced;
+  private boolean fixIsWanted = true;
+
+  Repairs(World world, Clients clients) {
+    this.world = world;
+    this.clients = clients;
+    random = SeededRandom.of(world);
+    meddlingRate = random.pick(List.of(0.0, 0.2, 0.8));
+  }
+
+  void open() {
+    long beganAt = world.scheduler.millis();
+    deploy(
+        BUGGY,
+        () -> firstDeployIsOver = world.scheduler.millis() - beganAt < Clients.FIRST_RETRY_MILLIS);
+  }
+
+  void deployWithin(int millis) {
+    for (var jar : random.some(List.of(FIXED, REWORDED))) {
+      clients.later("a deploy", random.between(0, millis), () -> replace(jar));
+    }
+  }
+
+  void perhapsMeddle(Submission order) {
+    if (order.submission.type().equals(TYPE)) {
+      movable.add(order);
+      for (int times = random.between(0, 3); times > 0; times--) {
+        clients.later("a migration", random.scale(2, 4_000), () -> migrate(order));
+      }
+    } else if (random.chance(meddlingRate)) {
+      // A migration resumes a workflow, so one that is to be paused is never migrated.
+      if (random.chance(0.25)) {
+        clients.later("a pause", random.scale(2, 2_000), () -> pause(order));
+      } else {
+        movable.add(order);
+      }
+    }
+  }
+
+  /** Deploys a version of some program, and then migrates whatever is running. */
+  void rollOut(ByteString jar) {
+    deploy(jar, () -> {});
+  }
+
+  /** Its client tells this again for as long as it finds it paused, so one try is enough. */
+  void onPaused(Submission order, Paused paused) {
+    if (paused.getReason().equals("failed") && order.submission.type().equals(TYPE)) {
+      if (fixIsWanted) {
+        fixIsWanted = false;
+        replace(FIXED);
+      }
+      migrate(order);
+    } else if (!List.of("operator", "migrating").contains(paused.getReason())) {
+      world.fail(Check.HONEST_ANSWERS, "%s was paused: %s".formatted(order.id, paused.getDetail()));
+    } else if (!held.contains(order)) {
+      clients.<Status>ask((lane, then) -> lane.clientService().resume(order.id, then), _ -> {});
+    }
+  }
+
+  void onEnded(Submission order) {
+    var outcome = order.outcome();
+    if (moved.contains(order)
+        && outcome != null
+        && outcome.result() != null
+        && Json.parse(outcome.result(), Permits.Granted.class).version() == 1) {
+      world.fail(Check.HONEST_ANSWERS, order.id + " was migrated, yet committed on its old code");
+    }
+  }
+
+  private void pause(Submission order) {
+    held.add(order);
+    clients.<Status>insist(
+        "the pause of " + order.id,
+        (lane, then) -> lane.clientService().pause(order.id, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Status>(var status)
+              && status.hasPaused()
+              && order.outcome() == null) {
+            clients.later("the pause of " + order.id, random.scale(5, 4_000), () -> release(order));
+          } else {
+            held.remove(order);
+          }
+        });
+  }
+
+  private void release(Submission order) {
+    held.remove(order);
+    var outcome = order.outcome();
+    if (outcome != null && order.cancelledAt().isEmpty()) {
+      world.fail(
+          Check.HONEST_ANSWERS, "%s was paused, yet came to %s".formatted(order.id, outcome));
+    }
+  }
+
+  private void migrate(Submission order) {
+    if (order.outcome() != null) {
+      return;
+    }
+    boolean mustLeaveFirstVersion = firstDeployIsOver && firstVersionIsReplaced;
+    clients.<List<MigrationResult>>ask(
+        (lane, then) -> lane.migrator().migrate(List.of(order.id), OPTIONS, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<List<MigrationResult>>(var results)) {
+            onMigrated(order, results.getFirst(), mustLeaveFirstVersion);
+          }
+        });
+  }
+
+  private void onMigrated(Submission order, MigrationResult result, boolean mustLeaveFirstVersion) {
+    world.tell(() -> result);
+    if (!order.submission.type().equals(TYPE)) {
+      if (result.kind() == Kind.REFUSED) {
+        world.fail(Check.HONEST_ANSWERS, "the same code was refused: " + result);
+      }
+      return;
+    }
+    if (result.kind() == Kind.REFUSED) {
+      world.reach(CoveragePoint.MIGRATION_REFUSED);
+    }
+    fixIsWanted |= result.kind() == Kind.REFUSED || result.kind() == Kind.CURRENT;
+    if (mustLeaveFirstVersion
+        && (result.kind() == Kind.MIGRATED || result.kind() == Kind.CURRENT)) {
+      moved.add(order);
+      onEnded(order);
+    }
+  }
+
+  private void replace(ByteString jar) {
+    deploy(jar, () -> firstVersionIsReplaced = true);
+  }
+
+  private void deploy(ByteString jar, Runnable done) {
+    clients.<Admin.Deployed>demand(
+        "a deploy",
+        (lane, then) -> lane.admin().deploy(jar, Map.of(), then),
+        _ -> {
+          done.run();
+          for (var order : movable) {
+            if (order.outcome() == null) {
+              clients.later("a migration", random.scale(1, 200), () -> migrate(order));
+            }
+          }
+        });
+  }
+}

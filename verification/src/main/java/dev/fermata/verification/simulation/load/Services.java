@@ -1,0 +1,217 @@
+package dev.fermata.verification.simulation.load;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.history.Json;
+import dev.fermata.verification.simulation.world.Check;
+import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every outside service. They answer at once or later, fail, drop requests, and write it all down.
+ */
+public final class Services {
+  /** The supplier that never answers. */
+  static final String MUTE = "mute";
+
+  private static final int LATEST_ARRIVAL_MICROS = 2_000;
+  private static final int OK = 200;
+  private static final int ACCEPTED = 202;
+  private static final int REJECTED = 400;
+  private static final int THROTTLED = 429;
+  private static final int FAILED = 503;
+
+  private static final List<String> AFTER_COMMIT = List.of("notify", "file");
+  private static final List<Event.Handling> FAILURES =
+      List.of(Event.Handling.FAILED, Event.Handling.THROTTLED, Event.Handling.REJECTED);
+
+  private final World world;
+  private final SeededRandom random;
+  private final double mishapRate;
+  private final double deferralRate;
+  private final long slowestMillis;
+  private final Set<String> keysSeen = new HashSet<>();
+
+  /** When the outage of each after-commit operation ends. It begins with the first request. */
+  private final Map<String, Long> outageEnds = new HashMap<>();
+
+  private final Set<Event.Call> deferred = new LinkedHashSet<>();
+  private @Nullable Clients clients;
+  private final Set<String> purged = new HashSet<>();
+  private long forgottenBefore;
+  private long refs;
+
+  public Services(World world) {
+    this.world = world;
+    this.random = SeededRandom.of(world);
+    this.mishapRate = random.pick(List.of(0.0, 0.02, 0.08));
+    this.deferralRate = random.pick(List.of(0.0, 0.3, 0.8));
+    this.slowestMillis = random.scale(10, 4_000);
+  }
+
+  /** Deferred answers are posted the way that clients ask. */
+  public void replyThrough(Clients clients) {
+    this.clients = clients;
+  }
+
+  /** A request that has left arrives, even if its sender is dead by then. */
+  public CallTransport seenFrom(Loop loop) {
+    return (post, then) ->
+        world.scheduler.afterMicros(
+            random.between(500, LATEST_ARRIVAL_MICROS),
+            () -> serve(post, (millis, result) -> loop.after(millis, () -> then.accept(result))));
+  }
+
+  private void serve(CallTransport.Post post, BiConsumer<Long, CallTransport.Result> respond) {
+    long millis = random.scale(1, random.chance(0.7) ? 10 : slowestMillis);
+    if (random.chance(mishapRate)) {
+      world.reach(CoveragePoint.UNSENT_CALL);
+      respond.accept(millis, new CallTransport.Broken("connection refused", true));
+      return;
+    }
+    var call = take(post, millis);
+    world.record(call);
+    if (!keysSeen.add(call.key())) {
+      world.reach(CoveragePoint.REPEATED_CALL);
+    }
+    switch (call.handling()) {
+      case ANSWERED -> respond.accept(millis, new CallTransport.Responded(OK, answerTo(call)));
+      case FAILED -> respond.accept(millis, new CallTransport.Responded(FAILED, ByteString.EMPTY));
+      case THROTTLED -> respond.accept(millis, throttling(call.value()));
+      case REJECTED ->
+          respond.accept(millis, new CallTransport.Responded(REJECTED, ByteString.EMPTY));
+      case DROPPED -> respond.accept(millis, new CallTransport.Broken("dropped"));
+      case IGNORED -> respond.accept(post.timeoutMillis(), new CallTransport.Broken("no response"));
+      case DEFERRED -> {
+        respond.accept(millis, new CallTransport.Responded(ACCEPTED, ByteString.EMPTY));
+        clients().later("an answer", random.scale(1, slowestMillis), () -> reply(call));
+      }
+    }
+  }
+
+  private Event.Call take(CallTransport.Post post, long millis) {
+    var body = post.body().toStringUtf8();
+    var asked = Json.parse(body);
+    var subject =
+        asked.path("supplier").asText()
+            + asked.path("round").asText()
+            + asked.path("subject").asText();
+    boolean isQuote = post.operation().equals("quote");
+    var handling = handling(post.operation(), subject);
+    long value = isQuote ? random.between(1, 20) : random.chance(mishapRate) ? 0 : 1;
+    return new Event.Call(
+        post.workflow(),
+        post.operation(),
+        subject,
+        post.idempotencyKey(),
+        post.replyToken(),
+        body.hashCode(),
+        world.micros(),
+        world.micros() + millis * 1_000,
+        handling,
+        asked.has("digest") ? asked.path("digest").asText() : "r" + ++refs,
+        handling == Event.Handling.THROTTLED ? 1_000L * random.between(1, 3) : value);
+  }
+
+  private static CallTransport.Responded throttling(long millis) {
+    var header =
+        HttpHeader.newBuilder().setName("retry-after").setValue(Long.toString(millis / 1_000));
+    return new CallTransport.Responded(THROTTLED, ByteString.EMPTY, List.of(header.build()));
+  }
+
+  private boolean isOut(String operation) {
+    long now = world.scheduler.millis();
+    return AFTER_COMMIT.contains(operation)
+        && now < outageEnds.computeIfAbsent(operation, _ -> now + random.scale(1, 20_000));
+  }
+
+  private Event.Handling handling(String operation, String subject) {
+    if (subject.equals(MUTE)) {
+      return Event.Handling.IGNORED;
+    }
+    if (operation.equals("withdraw")) {
+      world.reach(CoveragePoint.CANCELLATION_NOTICE);
+      return random.pick(
+          List.of(Event.Handling.ANSWERED, Event.Handling.FAILED, Event.Handling.DROPPED));
+    }
+    if (isOut(operation)) {
+      return random.chance(0.8) ? Event.Handling.FAILED : random.pick(FAILURES);
+    }
+    if (random.chance(2 * mishapRate)) {
+      return random.chance(0.6) ? Event.Handling.DROPPED : random.pick(FAILURES);
+    }
+    return random.chance(deferralRate) ? Event.Handling.DEFERRED : Event.Handling.ANSWERED;
+  }
+
+  /** A restored cluster may never have heard of a call, and a purged workflow has forgotten it. */
+  private boolean mayBeUnknown(Event.Call call) {
+    return call.arrivedAt() < forgottenBefore || purged.contains(call.workflow());
+  }
+
+  void onReleased(String workflow) {
+    purged.add(workflow);
+  }
+
+  /** From now on replies go to a cluster that was restored from a backup. */
+  public void moveTo(Clients restored) {
+    replyThrough(restored);
+    forgottenBefore = world.micros() + LATEST_ARRIVAL_MICROS;
+  }
+
+  /** A restored cluster may lack an answer that the old one had, so each is posted again. */
+  void repeatReplies() {
+    List.copyOf(deferred).forEach(this::reply);
+  }
+
+  private void reply(Event.Call call) {
+    deferred.add(call);
+    long sentAt = world.micros();
+    clients()
+        .<Receipt>insist(
+            "the reply to " + call.workflow(),
+            (lane, then) -> lane.clientService().reply(call.token(), OK, answerTo(call), then),
+            outcome -> {
+              if (outcome instanceof Outcome.Refused<Receipt>(var why, _)
+                  && why != Outcome.Why.GONE
+                  && !(why == Outcome.Why.NOT_FOUND && mayBeUnknown(call))) {
+                world.fail(Check.HONEST_ANSWERS, "the reply to %s met %s".formatted(call, outcome));
+              }
+              boolean recorded = outcome instanceof Outcome.Done;
+              if (!recorded) {
+                world.reach(CoveragePoint.LATE_REPLY);
+              }
+              world.record(
+                  new Event.Reply(
+                      call.workflow(), call.key(), call.ref(), sentAt, world.micros(), recorded));
+            });
+  }
+
+  /**
+   * One form does for all operations, since a program ignores the fields that it has no use for.
+   */
+  private static ByteString answerTo(Event.Call call) {
+    boolean yes = call.value() != 0;
+    var answer = Json.object().put("ref", call.ref()).put("amount", call.value());
+    return ByteString.copyFromUtf8(Json.write(answer.put("ok", yes).put("approved", yes)));
+  }
+
+  private Clients clients() {
+    return Objects.requireNonNull(clients, "no workflow runs before there are clients");
+  }
+}

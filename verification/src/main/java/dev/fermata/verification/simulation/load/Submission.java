@@ -1,0 +1,232 @@
+package dev.fermata.verification.simulation.load;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.simulation.world.Check;
+import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.PurgeLimit;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.SimulatedCluster;
+import dev.fermata.verification.simulation.world.World;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One workflow or transaction, as its client sees it through. */
+final class Submission {
+  private static final long POLL_MILLIS = 300;
+
+  /** Its name in the cluster. In the history, each reuse of an id adds a prime. */
+  final String id;
+
+  final Event.Submission submission;
+
+  private final PurgeLimit purges;
+  private final World world;
+  private final Clients clients;
+  private final SeededRandom random;
+  private final BiConsumer<Submission, Event.Outcome> ended;
+  private Event.@Nullable Outcome firstOutcome;
+  private Consumer<Paused> paused = _ -> {};
+  private boolean hasEnded;
+  private boolean startIsOpen;
+  private long cancelledAt = -1;
+
+  /** Its client has let go of it, so its outcome may be gone and its id may name another. */
+  private boolean released;
+
+  /** {@code ended} hears of the first final status that any of its requests is given. */
+  Submission(
+      SimulatedCluster fleet,
+      Clients clients,
+      SeededRandom random,
+      Event.Submission submission,
+      BiConsumer<Submission, Event.Outcome> ended) {
+    this.id = submission.workflow().replace("'", "");
+    this.purges = fleet.purges;
+    this.world = fleet.world;
+    this.clients = clients;
+    this.random = random;
+    this.submission = submission;
+    this.ended = ended;
+    world.record(submission);
+    fleet
+        .shape
+        .fixedShardOf(id)
+        .ifPresent(shard -> world.record(new Event.Placement(true, submission.workflow(), shard)));
+  }
+
+  /** Submits it, for the first time or again, and follows it to its end. */
+  void submit() {
+    var input = ByteString.copyFromUtf8(submission.input());
+    startIsOpen = true;
+    long beganAt = world.scheduler.millis();
+    demand(
+        "the start of " + id,
+        (lane, then) -> {
+          purges.onStartRequested(id);
+          if (submission.type().equals(Event.Submission.TRANSACTION)) {
+            lane.clientService().transact(id, input, then);
+          } else {
+            lane.clientService().start(id, submission.type(), input, "", then);
+          }
+        },
+        () -> {
+          startIsOpen = false;
+          if (world.scheduler.millis() - beganAt >= Clients.FIRST_RETRY_MILLIS) {
+            purges.onStartRequested(id); // Another try may still wait in a frozen node.
+          }
+        });
+  }
+
+  /** The listener hears of each status that says so. */
+  void whenPaused(Consumer<Paused> listener) {
+    paused = listener;
+  }
+
+  Event.@Nullable Outcome outcome() {
+    return firstOutcome;
+  }
+
+  /** When its client set out to cancel it, if it did. */
+  OptionalLong cancelledAt() {
+    return cancelledAt < 0 ? OptionalLong.empty() : OptionalLong.of(cancelledAt);
+  }
+
+  /** Lets the outcome be purged, as soon as no start can come again. */
+  void release(Runnable then) {
+    if (startIsOpen || purges.mayHaveStragglers(id)) {
+      clients.later("the last start of " + id, POLL_MILLIS, () -> release(then));
+    } else {
+      released = true;
+      purges.release(id);
+      then.run();
+    }
+  }
+
+  void awaitPurge(Runnable gone) {
+    clients.<Status>insist(
+        "the purge of " + id,
+        (lane, then) -> lane.clientService().status(id, 0, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done) {
+            clients.later("the purge of " + id, 3 * POLL_MILLIS, () -> awaitPurge(gone));
+          } else {
+            world.reach(CoveragePoint.OUTCOME_PURGED);
+            gone.run();
+          }
+        });
+  }
+
+  /** For a workflow that a commit has promised, and that may not have been started yet. */
+  void expect() {
+    clients.<Status>insist(
+        "the child " + id,
+        (lane, then) -> lane.clientService().status(id, 0, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done) {
+            await();
+          } else {
+            clients.later("the child " + id, 100, this::expect);
+          }
+        });
+  }
+
+  /** It may overtake the start, and then finds nothing. */
+  void cancel() {
+    cancelledAt = world.micros();
+    world.record(new Event.Cancellation(id, cancelledAt));
+    clients.<Status>insist(
+        "the cancel of " + id,
+        (lane, then) -> lane.clientService().cancel(id, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Status>(var status)) {
+            see(status, true);
+          }
+        });
+  }
+
+  private void await() {
+    long waitMillis = random.between(500, 2_000);
+    demand(
+        "the end of " + id,
+        (lane, then) -> lane.clientService().status(id, waitMillis, then),
+        () -> {});
+  }
+
+  private void demand(String what, Clients.Request<Status> request, Runnable answered) {
+    boolean knownToHaveEnded = hasEnded;
+    clients.insist(
+        what,
+        request,
+        outcome -> {
+          answered.run();
+          if (released) {
+            return;
+          }
+          if (outcome instanceof Outcome.Done<Status>(var status)) {
+            see(status, knownToHaveEnded);
+            if (!status.hasEnding()) {
+              await();
+            }
+          } else {
+            world.fail(Check.HONEST_ANSWERS, "%s was met with %s".formatted(what, outcome));
+          }
+        });
+  }
+
+  private void see(Status status, boolean mustHaveEnded) {
+    if (released) {
+      return;
+    }
+    if (!status.hasEnding()) {
+      if (mustHaveEnded) {
+        world.fail(Check.HONEST_ANSWERS, id + " had ended, and was then said to be running");
+      } else if (status.hasPaused()) {
+        paused.accept(status.getPaused());
+      }
+      return;
+    }
+    var outcome = outcomeOf(status.getEnding());
+    world.record(outcome);
+    if (!hasEnded) {
+      hasEnded = true;
+      firstOutcome = outcome;
+      ended.accept(this, outcome);
+      askForSecondOpinion();
+    }
+  }
+
+  /** Asks just once, so that the answer of a node that is out of date is not overtaken. */
+  private void askForSecondOpinion() {
+    clients.<Status>ask(
+        (lane, then) -> lane.clientService().status(id, 0, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Status>(var status)) {
+            see(status, true);
+          } else if (outcome instanceof Outcome.Refused && !released) {
+            world.fail(
+                Check.HONEST_ANSWERS, "%s had ended, and then met %s".formatted(id, outcome));
+          }
+        });
+  }
+
+  private Event.Outcome outcomeOf(Ending ending) {
+    if (!ending.getDetail().isEmpty()) {
+      world.tell(() -> id + ": " + ending.getDetail());
+    }
+    return new Event.Outcome(
+        submission.workflow(),
+        ending.hasPosition() ? SerialOrder.text(ending.getPosition()) : null,
+        ending.getCommitted() ? ending.getResult().toStringUtf8() : null,
+        ending.getCommitted() ? null : ending.getReason(),
+        world.micros());
+  }
+}

@@ -1,0 +1,29 @@
+package dev.fermata.verification.simulation.world;
+
+/** What a simulation checks from the inside, beyond what the checker finds in its history. */
+public enum Check {
+  /** No exception leaves a task: in a real node it would end the process. */
+  INVARIANT,
+  /** Nothing is logged as an error. */
+  NO_ERRORS,
+  /** All replicas of a group apply the same commands, with the same results, for ever. */
+  ONE_LOG,
+  /** A term has one leader. */
+  ONE_LEADER,
+  /** Once at rest, the replicas of a group store the same. */
+  ONE_STATE,
+  /** A client is never told what contradicts an earlier answer, nor refused without cause. */
+  HONEST_ANSWERS,
+  /** A restored cluster has exactly the commits below its backup's position. */
+  EXACT_BACKUP,
+  /** No task, stored value, message or queue is larger than its bound. */
+  BOUNDS,
+  /** Soon after a stall, latency is normal again and nothing is refused. */
+  RECOVERS,
+  /** Once the faults are over, all that was asked gets done. */
+  FINISHES,
+  /** And then every replica serves, and no hold, attempt, waiter or move is left. */
+  NOTHING_LEFT,
+  /** Some fault struck while work was under way. */
+  FAULTS_HIT
+}

@@ -1,0 +1,120 @@
+package dev.fermata.verification.simulation.world;
+
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.lane.Settings;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.rpc.ShardMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * The cluster that a run begins with.
+ *
+ * @param stores how many nodes may hold replicas
+ * @param workers how many more only run workflows
+ * @param maxLanes each start of a node has up to this many
+ * @param theme what the run tries besides the faults
+ * @param checkpointsAlways workflows are saved and restored at every wait
+ */
+public record ClusterShape(
+    int replicas,
+    int stores,
+    int workers,
+    int shards,
+    int maxLanes,
+    boolean tinyLogs,
+    boolean checkpointsAlways,
+    HomePolicy homes,
+    long rebuildAfterMillis,
+    Theme theme) {
+
+  public enum Theme {
+    PLAIN,
+    /** Outcomes are purged as soon as their clients are done with them, and ids are used again. */
+    PURGING,
+    /** A backup is taken in the storm, and restored into another cluster at the end. */
+    BACKUP,
+    /** The number of shards is raised in the storm. */
+    RESHARDING
+  }
+
+  public static ClusterShape draw(SeededRandom random) {
+    int replicas = random.pick(List.of(1, 3, 3, 3, 3, 5, 5));
+    var theme =
+        random.chance(0.5)
+            ? Theme.PLAIN
+            : random.pick(List.of(Theme.PURGING, Theme.BACKUP, Theme.RESHARDING));
+    var outcomeRetention = theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(7);
+    var journalRetention =
+        random.chance(0.5) || theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(1);
+    return new ClusterShape(
+        replicas,
+        replicas + random.pick(List.of(0, 0, 1, 2)),
+        random.pick(List.of(0, 0, 1, 2)),
+        random.between(1, 4),
+        random.pick(List.of(1, 1, 2, 3)),
+        random.chance(0.7),
+        random.chance(0.15),
+        new HomePolicy(journalRetention, outcomeRetention, random.chance(0.4)),
+        random.pick(List.of(2_500L, 4_000L, 20_000L)),
+        theme);
+  }
+
+  /** The number of shards at the end of the run. */
+  public int finalShards() {
+    return theme == Theme.RESHARDING ? shards + 1 + (stores + workers + maxLanes) % 4 : shards;
+  }
+
+  /** The shard of a key or an id throughout the run; empty if resharding moves it. */
+  public OptionalInt fixedShardOf(String keyOrId) {
+    int last = new ShardMap(shards, finalShards()).shardOf(keyOrId);
+    return last < shards ? OptionalInt.of(last) : OptionalInt.empty();
+  }
+
+  /** How many disks may be lost at a time. */
+  public int minority() {
+    return replicas / 2;
+  }
+
+  /** In most runs, workers guess far more readily than they would in earnest. */
+  int hunchAfter() {
+    return List.of(0, 1, Settings.HUNCH_AFTER).get((shards + stores) % 3);
+  }
+
+  /** In a third of the runs, programs are stopped at random and go on in sandboxes. */
+  boolean stopsPrograms() {
+    return (shards + workers + maxLanes) % 3 == 0;
+  }
+
+  /** In most runs, a handful of requests fill a lane and a handful of tuples a slice. */
+  public Budgets budgets() {
+    return switch ((shards + stores + maxLanes) % 3) {
+      case 0 -> new Budgets(1, 4, 16, 4 << 10, 2, 256, 1 << 10);
+      case 1 -> new Budgets(4, 8, 64, 16 << 10, 16, 2 << 10, 16 << 10);
+      default -> Budgets.DEFAULT;
+    };
+  }
+
+  /** In most runs an absent voter is dropped soon enough for a storm to see it. */
+  long dropAbsentAfterMillis() {
+    return rebuildAfterMillis == Settings.REBUILD_AFTER_MILLIS && tinyLogs
+        ? Settings.DROP_ABSENT_AFTER_MILLIS
+        : 200;
+  }
+
+  public Bounds bounds() {
+    return new Bounds(budgets());
+  }
+
+  /** In a third of the runs, tasks take time, and more for each step and byte of the store. */
+  long microsPerTask() {
+    return (shards + stores + workers) % 3 == 0 ? 20 : 0;
+  }
+
+  Lanes lanes(SeededRandom random) {
+    int count = random.between(1, maxLanes);
+    return new Lanes(count, random.between(1, count), random.between(1, count));
+  }
+}

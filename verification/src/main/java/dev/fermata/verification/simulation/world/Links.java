@@ -1,0 +1,71 @@
+package dev.fermata.verification.simulation.world;
+
+import dev.fermata.core.schema.Packet;
+import dev.fermata.memory.MemoryNetwork;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The network's weather: quick and orderly, except where a hazard says otherwise. */
+public final class Links implements MemoryNetwork.Conditions {
+  /** Trouble for some packets. */
+  public interface Hazard {
+    /** When the copies of a packet arrive, given when they would have without this hazard. */
+    long[] alter(String from, String to, Packet packet, long[] delaysMicros);
+  }
+
+  private record Link(String from, String to) {}
+
+  private final World world;
+  private final PurgeLimit purges;
+  private final SeededRandom random;
+  private final int latencyMicros;
+  private final Map<Link, long[]> lastArrivals = new HashMap<>();
+  private final List<Hazard> hazards = new ArrayList<>();
+
+  Links(World world, PurgeLimit purges) {
+    this.purges = purges;
+    this.world = world;
+    this.random = SeededRandom.of(world);
+    this.latencyMicros = (int) random.scale(50, 3_000);
+  }
+
+  /** Returns what ends it. */
+  public Runnable impose(Hazard hazard) {
+    hazards.add(hazard);
+    return () -> hazards.remove(hazard);
+  }
+
+  @Override
+  public long[] delaysMicros(String from, String to, Packet packet) {
+    world.absorb(packet.getSerializedSize());
+    notice(from, packet);
+    var last = lastArrivals.computeIfAbsent(new Link(from, to), _ -> new long[1]);
+    last[0] = Math.max(last[0], world.micros() + random.between(latencyMicros, 2 * latencyMicros));
+    long[] delays = {last[0] - world.micros()};
+    for (var hazard : hazards) {
+      delays = hazard.alter(from, to, packet, delays);
+    }
+    if (packet.getRequest().getHome().hasStart()) {
+      purges.onStartSent(
+          packet.getRequest().getHome().getStart().getWorkflow(), Math.max(1, delays.length));
+    }
+    if (world.isTraced() && !packet.hasReplication() && !packet.hasPing() && !packet.hasPong()) {
+      var fate = Arrays.toString(delays);
+      world.tell(() -> "%s -> %s %s %s".formatted(from, to, fate, TraceFormat.of(packet)));
+    }
+    return delays;
+  }
+
+  private void notice(String from, Packet packet) {
+    if (packet.getRequest().hasInquiry()) {
+      world.reach(CoveragePoint.INQUIRY, from);
+    } else if (packet.getResponse().getSpace().getTurn().getGranted()) {
+      world.reach(CoveragePoint.TURN, from);
+    } else if (packet.hasRequest() && packet.getDetour().hasFrom()) {
+      world.reach(CoveragePoint.DETOUR, from);
+    }
+  }
+}

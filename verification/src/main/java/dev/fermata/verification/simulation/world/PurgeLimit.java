@@ -1,0 +1,138 @@
+package dev.fermata.verification.simulation.world;
+
+import dev.fermata.core.port.Log;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.HomeResponse;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each outcome until its client is done with it, and no longer.
+ *
+ * <p>An operator must choose a retention that outlasts every client's retries, since a start that
+ * comes after the purge rightly runs again. A fixed retention that long would outlast every fault
+ * too. So the retention is a second, and each purge is cut short before the first outcome that a
+ * client still needs. Holds, workers and inquiries get no such protection.
+ */
+public final class PurgeLimit {
+  /** Longer than a node keeps a request and a fault delays it. */
+  private static final long STRAGGLER_MILLIS = 20_000;
+
+  private record Starts(int count, long lastAtMillis) {}
+
+  private final World world;
+  private final Map<String, Starts> requests = new HashMap<>();
+  private final Map<String, Starts> packets = new HashMap<>();
+  private final Set<String> parents = new HashSet<>();
+  private final Set<String> released = new HashSet<>();
+
+  /** For each group, the shard time before which each workflow that is needed has not ended. */
+  private final Map<Integer, Map<String, Long>> needed = new HashMap<>();
+
+  private final Map<Integer, Long> shardTimes = new HashMap<>();
+
+  PurgeLimit(World world) {
+    this.world = world;
+  }
+
+  /** A client has given a node the start of this workflow. */
+  public void onStartRequested(String id) {
+    note(requests, id, 1);
+  }
+
+  void onStartSent(String id, int copies) {
+    note(packets, id, copies);
+  }
+
+  private void note(Map<String, Starts> starts, String id, int count) {
+    var now = new Starts(count, world.scheduler.millis());
+    starts.merge(id, now, (old, _) -> new Starts(old.count + count, now.lastAtMillis));
+  }
+
+  /** For a start that has been answered: whether a repeat of it may still be on its way. */
+  public boolean mayHaveStragglers(String id) {
+    return isRecentRepeat(requests.get(id)) || isRecentRepeat(packets.get(id));
+  }
+
+  private boolean isRecentRepeat(@Nullable Starts starts) {
+    return starts != null
+        && starts.count > 1
+        && world.scheduler.millis() - starts.lastAtMillis < STRAGGLER_MILLIS;
+  }
+
+  public boolean hasStartedChildren(String parent) {
+    return parents.contains(parent);
+  }
+
+  public void release(String id) {
+    released.add(id);
+    needed.values().forEach(workflows -> workflows.remove(id));
+  }
+
+  /** The id is about to name another workflow. */
+  public void reuse(String id) {
+    released.remove(id);
+    requests.remove(id);
+    packets.remove(id);
+  }
+
+  void onApplied(int group, Object applied, Object result) {
+    if (!(applied instanceof Command command)) {
+      return;
+    }
+    shardTimes.merge(group, command.getTime(), Math::max);
+    var home = command.getHome();
+    if (home.hasChildrenStarted()) {
+      parents.add(home.getChildrenStarted());
+    }
+    if (result instanceof HomeResponse response) {
+      if (home.hasCancel() && response.getStatus().hasEnding()) {
+        neededIn(group).putIfAbsent(home.getCancel(), command.getTime());
+      } else if (home.getAppend().hasEnding() && response.getAppended().getAccepted()) {
+        neededIn(group).put(home.getAppend().getWorkflow(), command.getTime());
+      }
+      neededIn(group).keySet().removeIf(released::contains);
+    }
+  }
+
+  private Map<String, Long> neededIn(int group) {
+    return needed.computeIfAbsent(group, _ -> new HashMap<>());
+  }
+
+  /** The same log, but for the purges that are proposed to it. */
+  @SuppressWarnings("unchecked") // A proxy of Log is a Log.
+  <C, R> Log<C, R> limiting(int group, Log<C, R> log) {
+    return (Log<C, R>)
+        Proxy.newProxyInstance(
+            Log.class.getClassLoader(),
+            new Class<?>[] {Log.class},
+            (_, method, arguments) -> {
+              if (arguments != null && arguments[0] instanceof Command command) {
+                arguments[0] = limited(group, command);
+              }
+              try {
+                return method.invoke(log, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  /** Commands that are still on their way have a later time than the last one applied. */
+  private Command limited(int group, Command command) {
+    if (!command.getHome().hasPurge()) {
+      return command;
+    }
+    long limit =
+        neededIn(group).values().stream().reduce(shardTimes.getOrDefault(group, 0L), Math::min);
+    var limited = command.toBuilder();
+    var purge = limited.getHomeBuilder().getPurgeBuilder();
+    purge.setOutcomesBefore(Math.min(limit, purge.getOutcomesBefore()));
+    return limited.build();
+  }
+}

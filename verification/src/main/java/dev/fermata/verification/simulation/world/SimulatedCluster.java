@@ -1,0 +1,168 @@
+package dev.fermata.verification.simulation.world;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.View;
+import dev.fermata.memory.MemoryNetwork;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The machines of one run, and the network between them. */
+public final class SimulatedCluster {
+  /** Rewriting a JAR costs more than a whole run, and a program has no state, so runs share it. */
+  private static final Map<ByteString, LoadResult> LOADED = new ConcurrentHashMap<>();
+
+  public final World world;
+  public final ClusterShape shape;
+  public final Links links;
+  public final AppliedLog appliedLog;
+  public final PurgeLimit purges;
+
+  final MemoryNetwork network;
+  final Function<Loop, CallTransport> outside;
+
+  private final Map<String, Computer> computers = new LinkedHashMap<>();
+  private final List<Computer> twins = new ArrayList<>();
+  private final Outages outages;
+  private final Bounds bounds;
+  private View newest = View.getDefaultInstance();
+
+  /** Starts the machines that the shape asks for. They are in no cluster yet. */
+  public SimulatedCluster(World world, ClusterShape shape, Function<Loop, CallTransport> outside) {
+    this.world = world;
+    this.shape = shape;
+    this.bounds = shape.bounds();
+    this.outside = outside;
+    this.purges = new PurgeLimit(world);
+    this.links = new Links(world, purges);
+    this.appliedLog = new AppliedLog(world, purges);
+    this.network = new MemoryNetwork(world.scheduler);
+    this.outages = new Outages(this);
+    network.setWeather(links);
+    links.impose(this::checkSize);
+    for (int n = 0; n < shape.stores() + shape.workers(); n++) {
+      buy(n < shape.stores());
+    }
+    all().forEach(Computer::start);
+  }
+
+  /** Given an origin, the cluster waits to be loaded from that backup. */
+  public void found(Clients clients, @Nullable Origin origin) {
+    clients.<String>demand(
+        "the founding",
+        (lane, then) ->
+            lane.admin().found(addresses(), shape.shards(), shape.replicas(), origin, then),
+        _ -> {});
+  }
+
+  /** A new machine, which has not been started. */
+  public Computer buy(boolean storage) {
+    var computer = new Computer("n" + (computers.size() + 1), storage, this);
+    computers.put(computer.id, computer);
+    return computer;
+  }
+
+  /** A second computer with a node's id and a blank disk, which has not been started. */
+  public Computer addTwin(Computer original) {
+    var twin = new Computer(original.id, original.info.getStorage(), this);
+    twins.add(twin);
+    return twin;
+  }
+
+  /** Ends a twin's process, and returns its machine. */
+  public Computer.Machine removeTwin(Computer twin) {
+    twins.remove(twin);
+    return twin.leaveMachine();
+  }
+
+  /** All that a client may happen to ask. */
+  List<Computer> allAndTwins() {
+    return twins.isEmpty() ? all() : Stream.concat(all().stream(), twins.stream()).toList();
+  }
+
+  /** Whether the node runs on any machine. */
+  boolean isUp(Computer node) {
+    return node.isUp() || twins.stream().anyMatch(twin -> twin.id.equals(node.id) && twin.isUp());
+  }
+
+  /** Those that are up or will be again. */
+  public List<Computer> all() {
+    return computers.values().stream().filter(computer -> !computer.isRetired()).toList();
+  }
+
+  public Computer get(String id) {
+    return Objects.requireNonNull(computers.get(id));
+  }
+
+  public List<String> addresses() {
+    return all().stream().map(computer -> computer.info.getPeer()).toList();
+  }
+
+  /** The highest number that a group has so far. */
+  public int lastGroup() {
+    return Math.max(shape.shards(), view().getGroupsCount() - 1);
+  }
+
+  /** The newest view that any node has been seen with. */
+  public View view() {
+    computers.values().forEach(computer -> notice(computer.view()));
+    twins.forEach(twin -> notice(twin.view()));
+    return newest;
+  }
+
+  void notice(View view) {
+    if (view.getVersion() > newest.getVersion()) {
+      newest = view;
+    }
+  }
+
+  public List<Computer> replicasOf(int group) {
+    return view().getGroups(group).getReplicasList().stream().map(this::get).toList();
+  }
+
+  /** Those that believe that they lead the group. */
+  public List<Computer> leadersOf(int group) {
+    return all().stream()
+        .filter(computer -> computer.resident(group).filter(WatchedMachine::isLeading).isPresent())
+        .toList();
+  }
+
+  void onStarted(Computer computer) {
+    world.tell(() -> computer + " starts");
+    outages.end();
+    outages.begin();
+  }
+
+  void onStopped(Computer computer) {
+    world.tell(() -> computer + " stops");
+    outages.begin();
+  }
+
+  LoadResult load(ByteString jar) {
+    var loadResult = LOADED.computeIfAbsent(jar, LoadResult::of);
+    return shape.checkpointsAlways() && loadResult instanceof LoadResult.Accepted(var program)
+        ? new LoadResult.Accepted(program.resumingAtEveryWait())
+        : loadResult;
+  }
+
+  private long[] checkSize(String from, String to, Packet packet, long[] delaysMicros) {
+    if (!bounds.allows(packet)) {
+      world.fail(
+          Check.BOUNDS,
+          "%s sent %s %d bytes: %.200s"
+              .formatted(from, to, packet.getSerializedSize(), TraceFormat.of(packet)));
+    }
+    return delaysMicros;
+  }
+}

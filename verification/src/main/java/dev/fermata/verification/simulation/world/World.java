@@ -1,0 +1,111 @@
+package dev.fermata.verification.simulation.world;
+
+import dev.fermata.memory.Scheduler;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.history.History;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run's time, and all that it has noticed. */
+public final class World {
+  public final Scheduler scheduler;
+
+  private final @Nullable Consumer<String> trace;
+  private final Map<CoveragePoint, Long> counts = new EnumMap<>(CoveragePoint.class);
+  private final Map<CoveragePoint, Consumer<String>> ambushes = new EnumMap<>(CoveragePoint.class);
+  private final List<String> failures = new ArrayList<>();
+  private History history = new History();
+  private long digest;
+
+  /** The trace, if there is one, is told the whole story. It changes nothing. */
+  public World(long seed, @Nullable Consumer<String> trace) {
+    this.scheduler = new Scheduler(seed);
+    this.trace = trace;
+  }
+
+  public long micros() {
+    return scheduler.micros();
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** What is recorded from now on is judged apart from all that came before. */
+  public void beginAnotherHistory() {
+    history = new History();
+  }
+
+  public void record(Event event) {
+    history.add(event);
+    absorb(event.toString().hashCode());
+    tell(() -> event);
+  }
+
+  /** Counts a path that was taken on a node, and springs the ambush that waits for it. */
+  public void reach(CoveragePoint path, String node) {
+    reach(path);
+    var ambush = ambushes.remove(path);
+    if (ambush != null) {
+      ambush.accept(node);
+    }
+  }
+
+  public void reach(CoveragePoint path) {
+    counts.merge(path, 1L, Long::sum);
+  }
+
+  /** Calls back from inside the next task that takes this path, with the node that runs it. */
+  public void ambush(CoveragePoint path, Consumer<String> ambush) {
+    ambushes.put(path, ambush);
+  }
+
+  public void fail(Check check, String evidence) {
+    failures.add("%s: at %d ms, %s".formatted(check, scheduler.millis(), evidence));
+    tell(failures::getLast);
+  }
+
+  /** Lets time pass until the condition holds, the time is over or a check has failed. */
+  public boolean runUntil(BooleanSupplier condition, long limitMillis) {
+    return scheduler.runUntil(() -> hasFailed() || condition.getAsBoolean(), limitMillis);
+  }
+
+  public boolean hasFailed() {
+    return !failures.isEmpty();
+  }
+
+  public List<String> failures() {
+    return List.copyOf(failures);
+  }
+
+  public Map<CoveragePoint, Long> counts() {
+    return Collections.unmodifiableMap(counts);
+  }
+
+  /** Differs between two runs unless every packet and event came at the same time in both. */
+  public long digest() {
+    return digest;
+  }
+
+  public boolean isTraced() {
+    return trace != null;
+  }
+
+  public void tell(Supplier<Object> news) {
+    if (trace != null) {
+      trace.accept(String.format(Locale.ROOT, "%10.3f %s", micros() / 1e3, news.get()));
+    }
+  }
+
+  void absorb(long detail) {
+    digest = Long.rotateLeft(digest ^ detail, 23) * 0x9e3779b97f4a7c15L + micros();
+  }
+}

@@ -1,0 +1,190 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.lane.Admin;
+import dev.fermata.core.lane.ClusterOverview;
+import dev.fermata.core.lane.Settings;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import dev.fermata.memory.MemoryNetwork;
+import dev.fermata.memory.MemoryNode;
+import dev.fermata.memory.MemoryRecords;
+import dev.fermata.memory.Scheduler;
+import dev.fermata.replication.Replicas;
+import dev.fermata.replication.memory.MemoryDisk;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Machines that run real lanes and real replicas in virtual time. */
+final class Fleet {
+  static final class Machine {
+    final NodeInfo info;
+    List<String> seeds;
+    final MemoryDisk disk;
+    MemoryRecords records = new MemoryRecords();
+    MemoryNode process;
+    boolean running;
+
+    Machine(NodeInfo info, List<String> seeds, MemoryDisk disk) {
+      this.info = info;
+      this.seeds = seeds;
+      this.disk = disk;
+    }
+  }
+
+  private static final Lanes LANES = new Lanes(2, 2, 2);
+  private static final long TIMEOUT_MILLIS = 180_000;
+
+  final Scheduler scheduler;
+  final RandomGenerator random;
+  final Map<String, Machine> machines = new LinkedHashMap<>();
+  final Set<String> cutOff = new HashSet<>();
+  final Set<Set<String>> holes = new HashSet<>();
+  final Map<String, Long> packetsSent = new LinkedHashMap<>();
+  final Map<String, Long> extraDelayMillis = new HashMap<>();
+  double loss;
+  private final MemoryNetwork network;
+
+  Fleet(long seed, int nodes) {
+    scheduler = new Scheduler(seed);
+    random = scheduler.newRandom();
+    network = new MemoryNetwork(scheduler);
+    network.setWeather((from, to, _) -> delaysMicros(from, to));
+    IntStream.rangeClosed(1, nodes).forEach(i -> add("n" + i));
+  }
+
+  static Fleet founded(long seed, int nodes, int shards, int replicas) {
+    var fleet = new Fleet(seed, nodes);
+    assertThat(fleet.found("n1", shards, replicas)).isInstanceOf(Outcome.Done.class);
+    fleet.awaitRest();
+    return fleet;
+  }
+
+  private long[] delaysMicros(String from, String to) {
+    packetsSent.merge(from, 1L, Long::sum);
+    boolean cut = cutOff.contains(from) || cutOff.contains(to) || holes.contains(Set.of(from, to));
+    if (cut || random.nextDouble() < loss) {
+      return new long[0];
+    }
+    long delay = random.nextLong(200, 300) + 1_000 * extraDelayMillis.getOrDefault(from, 0L);
+    boolean repeatedLate = random.nextDouble() < loss;
+    return repeatedLate ? new long[] {delay, random.nextLong(3_000_000)} : new long[] {delay};
+  }
+
+  void add(String id) {
+    add(MemoryNode.info(id), peers("n1", "n2", "n3"));
+  }
+
+  void add(NodeInfo info, List<String> seeds) {
+    machines.put(info.getId(), new Machine(info, seeds, new MemoryDisk(scheduler.newRandom())));
+    start(info.getId());
+  }
+
+  static List<String> peers(String... ids) {
+    return Stream.of(ids).map(id -> MemoryNode.info(id).getPeer()).toList();
+  }
+
+  void start(String id) {
+    var machine = machines.get(id);
+    machine.process =
+        new MemoryNode(
+            scheduler,
+            network,
+            Settings.of(machine.info, machine.seeds, LANES),
+            machine.records,
+            loop -> new Replicas(id, loop, machine.disk.mount(loop)),
+            _ -> (_, _) -> {});
+    machine.running = true;
+  }
+
+  void kill(String id) {
+    var machine = machines.get(id);
+    machine.process.kill();
+    machine.disk.crash();
+    machine.running = false;
+  }
+
+  void wipe(String id) {
+    kill(id);
+    machines.get(id).disk.wipe();
+    machines.get(id).records = new MemoryRecords();
+  }
+
+  MemoryNode node(String id) {
+    return machines.get(id).process;
+  }
+
+  Admin admin(String id) {
+    return node(id).lane(1).admin();
+  }
+
+  /** The running node with the newest view. */
+  String witness() {
+    return machines.keySet().stream()
+        .filter(id -> machines.get(id).running && !cutOff.contains(id))
+        .reduce((a, b) -> node(b).view().getVersion() > node(a).view().getVersion() ? b : a)
+        .orElseThrow();
+  }
+
+  View view() {
+    return node(witness()).view();
+  }
+
+  <T> T await(Consumer<Consumer<T>> start) {
+    return scheduler.await(TIMEOUT_MILLIS, start);
+  }
+
+  Outcome<String> found(String at, int shards, int replicas) {
+    var peers = peers(machines.keySet().toArray(String[]::new));
+    return await(then -> admin(at).found(peers, shards, replicas, then));
+  }
+
+  Outcome<Integer> drain(String id) {
+    return await(then -> admin(witness()).drain(id, true, then));
+  }
+
+  ClusterOverview overview() {
+    return await(admin(witness())::cluster);
+  }
+
+  void awaitThat(String what, BooleanSupplier condition) {
+    long deadline = scheduler.millis() + TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean()) {
+      if (scheduler.millis() > deadline) {
+        throw new AssertionError("gave up waiting until " + what + ":\n" + overview());
+      }
+      scheduler.runFor(250);
+    }
+  }
+
+  /** Waits until nothing moves, every replica serves, and every lead is where it belongs. */
+  void awaitRest() {
+    awaitThat("the cluster is at rest", this::isAtRest);
+  }
+
+  private boolean isAtRest() {
+    var overview = overview();
+    scheduler.runFor(500);
+    return overview.view().equals(view())
+        && Stream.concat(Stream.of(overview.sequencer()), overview.shards().stream())
+            .allMatch(
+                group -> {
+                  var info = overview.view().getGroups(group.id() + 1);
+                  return !info.getMoving()
+                      && group.waiting().isEmpty()
+                      && info.getPreferredLeader().equals(group.leader());
+                });
+  }
+}

@@ -1,0 +1,204 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.memory.MemoryLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The cluster leaves a node that is slow, silent or drained, and does not flap. In virtual time.
+ */
+class SlowNodeTest {
+  enum Sickness {
+    DELAY("round trip"),
+    SLOW_DISK("sync"),
+    THROTTLED("lag");
+
+    final String reason;
+
+    Sickness(String reason) {
+      this.reason = reason;
+    }
+  }
+
+  private Fleet fleet;
+  private Load load;
+  private Loop.Timer throttle = () -> {};
+
+  private void start(long seed, int nodes) {
+    fleet = Fleet.founded(seed, nodes, 6, 3);
+    load = new Load(fleet);
+    fleet.awaitRest();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELAY, 3, false",
+    "DELAY, 6, true",
+    "SLOW_DISK, 3, true",
+    "SLOW_DISK, 6, false",
+    "THROTTLED, 3, false",
+    "THROTTLED, 6, true"
+  })
+  void aSlowNodeLosesItsLeadsAndItsReadinessAndGetsThemBack(
+      Sickness sickness, int nodes, boolean leadsControl) {
+    start(nodes, nodes);
+    var victim = leaders().get(leadsControl ? 0 : 1);
+
+    setSick(victim, sickness, true);
+    fleet.scheduler.runFor(4_000);
+    assertThat(leaders()).doesNotContain(victim);
+    assertThat(whyNotReady(victim)).singleElement().asString().contains(sickness.reason);
+    assertThat(changesOfLeaderIn(60_000)).isZero();
+    assertThat(unready()).containsExactly(victim);
+
+    setSick(victim, sickness, false);
+    fleet.awaitRest();
+    assertThat(leaders()).contains(victim);
+    assertThat(unready()).isEmpty();
+    load.verify();
+  }
+
+  @Test
+  void nobodyIsBlamedIfAllAreSlow() {
+    start(1, 6);
+    fleet.machines.keySet().forEach(node -> setSick(node, Sickness.DELAY, true));
+    assertThat(changesOfLeaderIn(60_000)).isZero();
+    assertThat(unready()).isEmpty();
+  }
+
+  @Test
+  void onlyAMinorityIsSetAside() {
+    start(1, 3);
+    setSick("n1", Sickness.SLOW_DISK, true);
+    fleet.scheduler.runFor(10_000);
+    setSick("n2", Sickness.THROTTLED, true);
+    fleet.scheduler.runFor(30_000);
+    assertThat(fleet.view().getNodesList()).filteredOn(NodeInfo::hasSlow).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 12_000, 40_000})
+  void aNodeThatIsSlowByTurnsIsTriedEverMoreRarely(long turnMillis) {
+    start(1, 3);
+    long leads = leaders().stream().filter("n1"::equals).count();
+    long changes = 0;
+    for (long at = 0; at < 480_000; at += turnMillis) {
+      setSick("n1", Sickness.DELAY, at / turnMillis % 2 == 0);
+      changes += changesOfLeaderIn(turnMillis);
+    }
+    assertThat(changes).isBetween(leads, 7 * leads);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aSilentLeaderIsReplacedWithinAThirdOfASecond(long seed) {
+    start(seed, 6);
+    int group = (int) seed % 2;
+    var victim = leaders().get(group);
+    var router = fleet.node("client1").lane(1).router();
+    var request =
+        group == Groups.CONTROL
+            ? Request.newBuilder().setControl(ControlRequest.newBuilder().setRefresh(0))
+            : Request.newBuilder().setCensus(Census.getDefaultInstance());
+
+    fleet.node(victim).vanish();
+    long diedAt = fleet.scheduler.millis();
+    fleet.<Response>await(then -> router.ask(group, request.build(), then));
+
+    assertThat(fleet.scheduler.millis() - diedAt).isLessThan(300);
+  }
+
+  @Test
+  void aNodeThatReturnsGetsItsLeadsBackOneAfterAnother() {
+    start(1, 3);
+    long leads = leaders().stream().filter("n2"::equals).count();
+    fleet.scheduler.runFor(10_000); // A new cluster corrects its first elections at once.
+    fleet.kill("n2");
+    fleet.scheduler.runFor(5_000);
+    fleet.start("n2");
+
+    assertThat(changesOfLeaderIn(7_000)).isZero();
+    for (long back = 0; back < leads; back++) {
+      long before = back;
+      fleet.awaitThat("it gets a lead", () -> Collections.frequency(leaders(), "n2") > before);
+      assertThat(Collections.frequency(leaders(), "n2")).isEqualTo(before + 1);
+    }
+  }
+
+  @Test
+  void aDrainedNodeGivesUpItsLeadsBeforeItsReplicas() {
+    start(1, 6);
+    var victim = leaders().get(1);
+    long began = fleet.scheduler.millis();
+    fleet.drain(victim);
+    fleet.scheduler.runFor(began + 1_500 - fleet.scheduler.millis());
+    assertThat(leaders()).doesNotContain(victim);
+  }
+
+  private void setSick(String node, Sickness sickness, boolean sick) {
+    var loops = fleet.node(node).loops();
+    switch (sickness) {
+      case DELAY -> fleet.extraDelayMillis.put(node, sick ? 50L : 0);
+      case SLOW_DISK -> {
+        fleet.machines.get(node).disk.setSyncMillis(sick ? 400 : 1);
+        loops.forEach(loop -> loop.setOffloadMillis(sick ? 800 : 1));
+      }
+      case THROTTLED -> {
+        throttle.cancel();
+        Runnable stopAWhile =
+            () -> {
+              loops.forEach(MemoryLoop::pause);
+              fleet.scheduler.after(80, () -> loops.forEach(MemoryLoop::resume));
+            };
+        throttle = sick ? fleet.scheduler.newLoop().every(100, stopAWhile) : () -> {};
+      }
+    }
+  }
+
+  /** By group, and empty for one without a leader. */
+  private List<String> leaders() {
+    var overview = fleet.overview();
+    return Stream.concat(Stream.of(overview.sequencer()), overview.shards().stream())
+        .map(group -> Objects.requireNonNullElse(group.leader(), ""))
+        .toList();
+  }
+
+  private long changesOfLeaderIn(long millis) {
+    long changes = 0;
+    long end = fleet.scheduler.millis() + millis;
+    var known = new ArrayList<>(leaders());
+    while (fleet.scheduler.millis() < end) {
+      fleet.scheduler.runFor(250);
+      var now = leaders();
+      for (int group = 0; group < now.size(); group++) {
+        var leader = now.get(group);
+        changes += leader.isEmpty() || known.set(group, leader).equals(leader) ? 0 : 1;
+      }
+    }
+    return changes;
+  }
+
+  private List<String> whyNotReady(String node) {
+    return fleet.await(fleet.admin(node)::whyNotReady);
+  }
+
+  private List<String> unready() {
+    return fleet.machines.keySet().stream().filter(node -> !whyNotReady(node).isEmpty()).toList();
+  }
+}

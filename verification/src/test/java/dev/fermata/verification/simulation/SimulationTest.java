@@ -1,0 +1,80 @@
+package dev.fermata.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.verification.simulation.world.CoveragePoint;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** 2,048 on the 32 cores of CI. Elsewhere, few enough to wait for. */
+  private static final int SEEDS =
+      System.getenv("CI") != null ? Math.max(200, 64 * CORES) : Math.clamp(16L * CORES, 100, 400);
+
+  @Test
+  void everyPromiseHoldsThroughEveryFaultAndOnEveryPath() {
+    var seedRunner = SeedRunner.run(1, SEEDS, CORES, 5, System.out::println);
+    System.out.println(seedRunner);
+    assertThat(seedRunner.failed()).isEmpty();
+    // One seed in a hundred has a prepare come late enough to be logged after its settlement.
+    assertThat(seedRunner.missed())
+        .isSubsetOf(SEEDS < 1_000 ? List.of(CoveragePoint.PREPARE_AFTER_SETTLEMENT) : List.of());
+  }
+
+  @Test
+  void aSeedTellsTheSameStoryTwiceAndTracingChangesNothing() {
+    var first = new ArrayList<String>();
+    var second = new ArrayList<String>();
+    var traced = Simulation.run(7, first::add);
+    Simulation.run(7, second::add);
+    assertThat(second).isEqualTo(first);
+    assertThat(Simulation.run(7)).isEqualTo(traced);
+  }
+
+  /** Identity hashes and the order of {@code Set.of} differ there. */
+  @Test
+  void seedsRunTheSameInAnotherJvm() throws IOException {
+    var java = ProcessHandle.current().info().command().orElseThrow();
+    var other =
+        new ProcessBuilder(
+                java, "-cp", System.getProperty("java.class.path"), Digests.class.getName())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    var here = Digests.ofSomeSeeds();
+    try (var output = other.inputReader()) {
+      assertThat(output.lines().toList()).endsWith(here);
+    }
+  }
+
+  @Test
+  void anIdleNodeCostsNoMoreAmongThreeHundredThanAmongThirty() {
+    var small = IdleTraffic.measure(30, 6);
+    var large = IdleTraffic.measure(300, 64);
+    System.out.println(small + "\n" + large);
+    assertThat(large.bareRate()).isBetween(1L, small.bareRate() * 5 / 4);
+    assertThat(large.replicaRate()).isLessThanOrEqualTo(small.replicaRate() * 5 / 4);
+    assertThat(large.maxPeers()).isLessThanOrEqualTo(small.maxPeers());
+    assertThat(large.elections()).isLessThanOrEqualTo(2 * (64 + 1));
+  }
+
+  static final class Digests {
+    private Digests() {}
+
+    static String ofSomeSeeds() {
+      return LongStream.rangeClosed(1, 12)
+          .mapToObj(Simulation::run)
+          .map(Report::digest)
+          .toList()
+          .toString();
+    }
+
+    public static void main(String[] arguments) {
+      System.out.println(ofSomeSeeds());
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.fermata.warmup;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.memory.MemoryNode;
+import dev.fermata.memory.Scheduler;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * The script: a crowd for too few seats, and then the loss of a node, three times over. A compiler
+ * leaves out the branches that it has not seen taken, and sees none in a method's first few hundred
+ * calls, so playing it once would do little more than load the classes. See journal/jvm.md.
+ */
+public final class Warmup {
+  private static final long SEED = 1;
+  private static final int SHARDS = 3;
+  private static final int SHOWS = 8;
+  private static final int PATRONS = 40;
+  private static final int CROWD = 150;
+  private static final long PLENTY = 1_000_000_000;
+
+  /** Between two bookings. */
+  private static final long BRISK_MILLIS = 35;
+
+  private static final long SLACK_MILLIS = 1_000;
+
+  /** Long enough for a worker to forget a parked workflow, and for a node to get its leads back. */
+  private static final long INTERVAL_MILLIS = 33_000;
+
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  private final Scheduler time = new Scheduler(SEED);
+  private final WarmupLoad load;
+  private final WarmupCluster cluster;
+  private int turn;
+
+  private Warmup(BiFunction<Loop, Logs, Logs> watch) {
+    load = new WarmupLoad(time, watch);
+    cluster = load.cluster;
+  }
+
+  /**
+   * Takes a few seconds of the caller's thread, does the same work each time, and keeps nothing.
+   */
+  public static void play() {
+    play((_, logs) -> logs);
+  }
+
+  /** For a test, which puts itself between each lane and its replicas. */
+  static void play(BiFunction<Loop, Logs, Logs> watch) {
+    var warmup = new Warmup(watch);
+    warmup.open();
+    warmup.sellOut("matinee");
+    warmup.lose("n1", MemoryNode::vanish, false);
+    warmup.sellOut("premiere");
+    warmup.lose("n2", MemoryNode::kill, true);
+    warmup.sellOut("gala");
+    warmup.lose("n3", MemoryNode::vanish, false);
+  }
+
+  private void open() {
+    WarmupCluster.NODES.forEach(cluster::start);
+    cluster.<String>ask((lane, then) -> lane.admin().found(WarmupCluster.PEERS, SHARDS, 3, then));
+    settle();
+    load.deploy();
+    for (int n = 0; n < SHOWS; n++) {
+      load.supply("seats", show(n), PLENTY);
+    }
+    // The last patron has no money.
+    for (int n = 0; n < PATRONS - 1; n++) {
+      load.supply("purses", patron(n), PLENTY);
+    }
+    settle();
+  }
+
+  /** Half of the crowd is woken from disk, and half from its workers' memory. */
+  private void sellOut(String show) {
+    load.supply("seats", show, CROWD);
+    settle();
+    gather(show);
+    trade(INTERVAL_MILLIS, SLACK_MILLIS);
+    gather(show);
+    trade(3_000, SLACK_MILLIS);
+    trade(700, BRISK_MILLIS);
+    load.openDoors();
+    for (int looks = 0; looks < 20; looks++) {
+      load.look(show, patron(looks));
+      trade(BRISK_MILLIS, BRISK_MILLIS);
+    }
+    load.book(show, patron(0));
+    settle();
+  }
+
+  private void gather(String show) {
+    for (int n = 0; n < CROWD / 2; n++) {
+      load.queue(show, patron(n));
+      time.runFor(1);
+    }
+  }
+
+  private void lose(String node, Consumer<MemoryNode> how, boolean withItsData) {
+    trade(700, BRISK_MILLIS);
+    trade(60, 2);
+    cluster.stopOldest(how);
+    trade(1_000, BRISK_MILLIS);
+    trade(3_000, SLACK_MILLIS);
+    if (withItsData) {
+      cluster.diskOf(node).wipe();
+    } else {
+      cluster.diskOf(node).cutPower();
+    }
+    cluster.start(node);
+    trade(500, BRISK_MILLIS);
+    settle();
+  }
+
+  private void trade(long forMillis, long gapMillis) {
+    for (long left = forMillis; left > 0; left -= gapMillis) {
+      load.book(show(++turn), patron(turn));
+      if (turn % 5 == 0) {
+        load.look(show(turn), patron(turn / 5));
+      }
+      time.runFor(gapMillis);
+    }
+  }
+
+  private void settle() {
+    boolean answered = time.runUntil(cluster::hasAnsweredAll, TIMEOUT_MILLIS);
+    invariant(answered, "the prelude's clients still wait at %s ms", time.millis());
+  }
+
+  private static String show(int n) {
+    return "show-" + n % SHOWS;
+  }
+
+  private static String patron(int n) {
+    return "patron-" + n % PATRONS;
+  }
+}
