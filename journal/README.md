@@ -28,6 +28,10 @@ that was busy with other work; the pages say which.
 | [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |
 | [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |
 | [Old disks](old-disks.md) | Why a disk cannot show that it is current |
+| [Machines and node ids](identity.md) | Incarnations against replaced machines, and reboots that need no operator |
+| [Damage](damage.md) | Scrubbing, and repairing one replica without losing its vote |
+| [Large shards](large-shards.md) | Copying and backing up a shard that goes on changing |
+| [Upgrades](upgrades.md) | Switching a format on, and the read-only mode |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
 | [Resharding](resharding.md) | Splitting a shard while it serves |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |

@@ -18,8 +18,8 @@ Only the last was built, so the others lost on paper.
 | --- | --- |
 | Page through a snapshot read, then list the workflows | A snapshot lives for 30 s, and each page undoes all deltas since. It loses the order of a queue. Workflows above the position would have to be un-ended. |
 | Hold back all commits, copy, let go | Easy to reason about. But every ack waits for four rounds over all shards, so the slowest shard sets the p99, and a backup that dies needs a lease. |
-| RocksDB's snapshots for the image | No limit on what may change meanwhile. It needs a new verb in the disk port, the write-behind layer and the simulated disk, and still needs the tail. It is the way to lift the limit below. |
-| **Copy on write in memory, and the log's tail** | Chosen. |
+| RocksDB's snapshots for the image | No limit on what may change meanwhile. It needs a new verb in the disk port, the write-behind layer and the simulated disk, and still needs the tail. It [replaced the copy on write](large-shards.md) later. |
+| **Copy on write in memory, and the log's tail** | Chosen at first. |
 
 ## Why the cut is exact
 
@@ -93,8 +93,8 @@ show that one run cannot say more. At the highest sustained rate it has not been
 
 ## Limits
 
-A shard keeps at most 64 MiB of former values, and only on its leader. A change of leader, or more change than that before
-it is read, starts the backup again.
+The copy on write kept at most 64 MiB of former values, and only on the shard's leader, so a large and busy shard could not be backed up.
+The image is now [a snapshot of the disk](large-shards.md).
 
 ## Stopping a node
 

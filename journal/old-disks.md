@@ -32,8 +32,8 @@ a later history of the same length.
 
 The state is the starting point, and the log counts as far as it continues that state in one piece. Each entry names
 the term before it, and each write of the log says where the log ends. State is written only after the log behind it
-is durable, so a state that is ahead of its log proves damage. A database that RocksDB finds corrupt is moved aside, not
-repaired. `StorageTest` does ten such things to real folders.
+is durable, so a state that is ahead of its log proves damage. A database that cannot be opened is moved aside, and
+[lesser damage is repaired](damage.md). `StorageTest` does ten such things to real folders.
 
 ## What the experiment left open
 
@@ -121,6 +121,8 @@ Three rules of the experiment have no switch any more, or a new one. No voting f
 transfer is not used. A removed candidate's own vote is not discounted: it does not stand.
 
 ## Limits
+
+[Machines and node ids](identity.md) continues this page: replaced machines, and reboots while a member is down.
 
 - After a power cut of a whole group, every voter must return, or an operator must vouch.
 - A lone replica cannot tell an old copy from its own disk once the machine has rebooted.

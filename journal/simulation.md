@@ -90,6 +90,23 @@ failure detection meets ownership or membership, which had not.
 A seed costs about 0.15 s of CPU (8,000 in 1,189 s, warm-up included) and covers 16 virtual seconds
 with 67 commits. The profile is flat: no method of ours has more than 4% of it.
 
+## Backups, purges and views
+
+An outside review named what no seed had ever done. Each of these has planted bugs of its own.
+
+- **A backup** is taken during the storm in about a sixth of the seeds. At the end the cluster is switched off, another is restored,
+  sometimes in a storm too, and every client submits everything again. The new history and the old one below the position must have one
+  serial order (`EXACT_BACKUP`). This found that a deposed leader told a restore that its piece was out of turn, and that the images of
+  failed tries could keep every later try out.
+- **Outcomes are purged** in another sixth, and their ids are used again. A short retention alone does not work, since a client's late
+  retry then rightly runs again, and a safe one outlasts every fault. So the retention is a second, and `PurgeLimit` cuts each purge short
+  at the first outcome that a client still needs. It took three tries to say when a client is done: a retry can wait in a frozen node, and a
+  repeated append is accepted long after its workflow has ended. A parent's home counts as its child's client. So a child *can* run twice, if
+  that home is down for longer than the retention.
+- **A call's view.** The program `declare` puts all that it has observed into a request, and `TRUE_VIEW` demands a position at which that
+  was true. The view may be stale, since a check on one shard does not confirm the lead. It may not include a commit that began later.
+- **Latent damage** has [a page of its own](damage.md).
+
 ## An idle cluster
 
 Packets a second, sent and received, at the busiest node of each kind.

@@ -91,6 +91,14 @@ groups:
           summary: "Workflows pass over malformed tuples on {{ $labels.channel }}."
           description: The nodes' logs show the tuples. Take them out, and fix whatever puts them.
 
+      - alert: FermataTwinNode
+        expr: sum(increase(fermata_twin_connections_total[10m])) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Two machines have run with the same node id.
+          description: The cluster ignores one, and its peers' logs give the address. Stop that one.
+
       - alert: FermataFewDescriptorsLeft
         expr: process_files_open_files{job="fermata"} / process_files_max_files > 0.8
         for: 5m
@@ -134,3 +142,33 @@ groups:
         annotations:
           summary: "{{ $value }} after-commit calls wait for {{ $labels.service }}, more than it takes in a minute."
           description: "'fermata calls --state pending' says why. It may have no address."
+
+      - alert: FermataDamageFound
+        expr: increase(fermata_storage_damage_total[1h]) > 0 or (fermata_storage_damage_total > 0 unless fermata_storage_damage_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged data on its disk."
+          description: It repairs that by itself. Its log names the file. Check the machine's disk and memory.
+
+      - alert: FermataDamageNotRepaired
+        expr: fermata_storage_damaged_replicas > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has a damaged replica that is still not repaired."
+          description: "A large one takes time. 'fermata status' says whether it is being copied."
+
+      - alert: FermataScrubBehind
+        expr: fermata_scrub_age_seconds > 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not verified all of its files for a week."
+          description: Raise its --scrub-rate, or look for 'Cannot scrub' in its log.
+
+      - alert: FermataReadOnly
+        expr: max(fermata_cluster_read_only) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster refuses all writes.
+          description: "If that is no longer meant, run 'fermata read-only --undo'."

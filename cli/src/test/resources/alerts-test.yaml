@@ -182,3 +182,39 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="FermataMalformedTuples"}', value: 1 }]
+
+  - name: a scrub finds damage
+    interval: 1m
+    input_series:
+      - { series: 'fermata_storage_damage_total', values: 0x10 1x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataDamageFound"}', value: 1 }]
+
+  - name: a replica stays damaged
+    interval: 1m
+    input_series:
+      - { series: 'fermata_storage_damaged_replicas', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataDamageNotRepaired"}', value: 1 }]
+
+  - name: the scrubber never gets round
+    interval: 1m
+    input_series:
+      - { series: 'fermata_scrub_age_seconds', values: 700000+60x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataScrubBehind"}', value: 1 }]
+
+  - name: the cluster was left read-only
+    interval: 1m
+    input_series:
+      - { series: 'fermata_cluster_read_only', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataReadOnly"}', value: 1 }]

@@ -35,6 +35,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   /** How long the other founders leave the first election to the first of them. */
   private static final long HEAD_START_MILLIS = 1500;
 
+  /**
+   * A replica without a usable state leaves elections to the others for this long. But it may have
+   * the best log, and no peer a state that is new enough to copy. It then leads until its log is
+   * committed, and so on a majority.
+   */
+  private static final long STAND_WITHOUT_STATE_MILLIS = 5 * Host.TIMEOUT_MILLIS;
+
   private static final long CONGESTED_BYTES = 32 << 20;
 
   private final Host host;
@@ -57,6 +64,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private LogPosition committed;
 
   private boolean loadingEntries;
+  private long standsWithoutStateAt;
 
   /** While a copy is being installed, and for good after leaving a token or closing. */
   private boolean stopped;
@@ -74,6 +82,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.applier = applier;
     this.appliers = appliers;
     startedAt = host.now();
+    standsWithoutStateAt = startedAt + STAND_WITHOUT_STATE_MILLIS;
     sender = new CopySender(host, group);
     repair = new StateRepair(host, group);
     flushes = new FlushSchedule(host);
@@ -188,7 +197,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       flushes.hurry();
     }
     repair.check(applier.store);
-    if (!canLead()) {
+    if (leader() != null || canLead()) {
+      standsWithoutStateAt = host.now() + STAND_WITHOUT_STATE_MILLIS;
+    }
+    if (!canLead() && host.now() < standsWithoutStateAt) {
       guard.elections.holdBack(2 * Host.TICK_MILLIS);
     }
     if (!repair.isNeeded()) {
@@ -288,7 +300,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       commitNextEntry();
     }
     if (unreadable) {
-      if (leadership != null && !guard.engine.isLoneVoter()) {
+      if (leadership != null
+          && !guard.engine.isLoneVoter()
+          && committed.index() >= leadership.firstIndex) {
         leadership.endTerm();
       }
       return;

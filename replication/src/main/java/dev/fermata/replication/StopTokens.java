@@ -46,6 +46,9 @@ final class StopTokens {
     /** The leader if it can hold the token, or else the first that can. */
     @Nullable String candidate;
 
+    /** The candidate's answer to the roll call, which the deposit answers in turn. */
+    Envelope offer = Envelope.getDefaultInstance();
+
     /** Null during the roll call. */
     @Nullable StopToken token;
 
@@ -64,6 +67,9 @@ final class StopTokens {
 
   /** Each node's latest, so that a lost answer can be given again to the same start. */
   private final Map<String, Redemption> redeemed = new HashMap<>();
+
+  /** For each node, the earliest round of this replica that a deposit may still answer. */
+  private final Map<String, Long> depositFloors = new HashMap<>();
 
   private @Nullable Stop stop;
   private boolean stopping;
@@ -113,7 +119,9 @@ final class StopTokens {
       if (current.token == null) {
         current.token = token(current.candidate, host.uniqueNumber());
       }
-      send(current.token.getNode(), Kind.DEPOSIT, current.token.getValue());
+      var deposit = TokenStep.newBuilder().setKind(Kind.DEPOSIT).setValue(current.token.getValue());
+      var envelope = guard.post.answer(current.offer, log.term()).setTokenStep(deposit);
+      guard.post.sendNow(current.token.getNode(), envelope, false);
     }
   }
 
@@ -124,8 +132,11 @@ final class StopTokens {
       case ROLL_CALL ->
           guard.post.sendNow(
               from, answer(envelope, canHold() ? Kind.CAN_HOLD : Kind.CANNOT_HOLD), false);
-      case CAN_HOLD -> onPresent(from, true);
-      case CANNOT_HOLD -> onPresent(from, false);
+      case CAN_HOLD, CANNOT_HOLD -> {
+        if (toThisStart) {
+          onPresent(from, envelope);
+        }
+      }
       case DEPOSIT -> onDeposit(from, envelope);
       case DEPOSITED -> onDeposited(token(from, value));
       case REDEEM -> onRedeem(from, envelope);
@@ -139,13 +150,15 @@ final class StopTokens {
   }
 
   /** With all voters up, the mark is kept: after a reboot they can admit this replica. */
-  private void onPresent(String voter, boolean canHold) {
+  private void onPresent(String voter, Envelope answer) {
     Stop current = stop;
     if (current == null || current.token != null || !current.silent.remove(voter)) {
       return;
     }
+    boolean canHold = answer.getTokenStep().getKind() == Kind.CAN_HOLD;
     if (canHold && (current.candidate == null || voter.equals(guard.engine.leader()))) {
       current.candidate = voter;
+      current.offer = answer;
     }
     if (current.silent.isEmpty()) {
       stop = null;
@@ -157,8 +170,15 @@ final class StopTokens {
     return log.isProven() && !stopping;
   }
 
+  /** A deposit that arrives late, or twice, must not bring back a token that has been spent. */
   private void onDeposit(String from, Envelope request) {
-    if (canHold() && guard.engine.isMember(from)) {
+    boolean fresh =
+        request.getAnswersStart() == guard.post.start
+            && request.getAnswersRound() >= depositFloors.getOrDefault(from, 0L);
+    if (canHold()
+        && guard.engine.isMember(from)
+        && (fresh || !host.enforces(Rule.DEPOSIT_IS_FRESH))) {
+      depositFloors.put(from, request.getAnswersRound());
       log.hold(token(from, request.getTokenStep().getValue()));
       guard.post.sendWhenDurable(from, answer(request, Kind.DEPOSITED));
     }
@@ -187,6 +207,7 @@ final class StopTokens {
     }
     if (log.holds(token(from, redemption.value))) {
       redeemed.put(from, redemption);
+      depositFloors.put(from, guard.post.round() + 1);
       if (host.enforces(Rule.TOKEN_IS_SPENT)) {
         log.dropTokenOf(from);
       }

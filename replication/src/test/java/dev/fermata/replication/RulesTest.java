@@ -7,6 +7,7 @@ import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
 import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.TokenStep;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ class RulesTest {
           new Story(3, RulesTest::uncommittedRemovalMeetsEmptyDisk, "lost write");
       case TOKEN_REPLACES_MARK -> new Story(3, RulesTest::stoppedMachineMeetsItsCopy, "lost write");
       case TOKEN_IS_SPENT -> new Story(3, RulesTest::stoppedDiskIsUsedTwice, "lost write");
+      case DEPOSIT_IS_FRESH -> new Story(3, RulesTest::depositIsDeliveredAgain, "lost write");
       case NEW_INCARNATION_DROPS_TOKEN ->
           new Story(3, RulesTest::diskIsCopiedDuringItsAdmission, "lost write");
       case OLD_HOLDER_DROPS_TOKENS ->
@@ -152,6 +154,23 @@ class RulesTest {
     Image stopped = stopWithoutC(s);
     s.b.restart(MemoryDisk::cutPower);
     s.writeOn("AB");
+    stoppedDiskReturns(s, stopped);
+  }
+
+  private static void depositIsDeliveredAgain(Script s) {
+    var deposits = new ArrayList<Runnable>();
+    s.links =
+        (from, to, sent) -> {
+          if (sent.getTokenStep().getKind() == TokenStep.Kind.DEPOSIT) {
+            deposits.add(s.delivery);
+          }
+          return from != s.c && to != s.c;
+        };
+    s.stopCleanly(s.b);
+    Image stopped = s.b.disk.image();
+    s.b.restart(MemoryDisk::cutPower);
+    s.writeOn("AB");
+    deposits.forEach(Runnable::run);
     stoppedDiskReturns(s, stopped);
   }
 

@@ -153,9 +153,10 @@ final class Server {
     return hashMachine != null && report().proven();
   }
 
-  /** Whether another machine of its node has been given a later incarnation. */
+  /** Whether another machine of its node has had a later incarnation, or voted in a later term. */
   boolean isSuperseded() {
-    return report().incarnations().getOrDefault(name, 0L) < world.latestIncarnation(name);
+    return report().incarnations().getOrDefault(name, 0L) < world.latestIncarnation(name)
+        || report().term() < world.latestVote(name);
   }
 
   long durableIncarnation() {

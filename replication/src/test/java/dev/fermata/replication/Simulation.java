@@ -156,7 +156,7 @@ final class Simulation extends World {
       if (server.hashMachine != null && server.report().appliedIndex() > latest.appliedIndex()) {
         latest = server.report();
       }
-      if (server.isProven() && !server.isSuperseded() && !hasTwin(server)) {
+      if (server.isProven() && !(changesMachines && server.isSuperseded()) && !hasTwin(server)) {
         damaged.remove(server);
       }
     }
@@ -192,7 +192,7 @@ final class Simulation extends World {
             || latest.learners().contains(server.name);
     if (belongs && !server.holdsGroup) {
       server.open(false);
-    } else if (!belongs && server.holdsGroup && random.nextInt(40) == 0) {
+    } else if (!belongs && server.holdsGroup && mayRetire() && random.nextInt(40) == 0) {
       count("retirements");
       trace("retire " + server.name);
       server.retire();
@@ -205,6 +205,11 @@ final class Simulation extends World {
         server.hashMachine.log.dropAbsent(pick(wanted));
       }
     }
+  }
+
+  /** Two voters may need a learner whose addition is not committed yet. A real move ends first. */
+  private boolean mayRetire() {
+    return !dropsAbsent || hasArrived();
   }
 
   private void fault() {

@@ -78,6 +78,20 @@ class SimulationTest {
   }
 
   @Test
+  void norWhenNodesStopStayAwayAndChangeMachines() {
+    var failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .boxed()
+            .flatMap(
+                seed ->
+                    apart(seed, () -> new MachineWalk(seed, Settings.TINY).run()).stream()
+                        .map(failure -> "seed " + seed + ": " + failure));
+
+    assertThat(failures.toList()).isEmpty();
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 5; seed++) {
       for (boolean savesAlike : List.of(false, true)) {

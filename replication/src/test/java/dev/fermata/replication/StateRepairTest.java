@@ -99,6 +99,27 @@ class StateRepairTest {
     expectRepaired();
   }
 
+  /** No peer knows that the entry at A's floor is committed, so none has a state for A to copy. */
+  @Test
+  void theBestLogLeadsWithoutAStateUntilItsPeersHaveCaughtUp() {
+    long known = s.a.report().appliedIndex();
+    s.links =
+        (from, to, sent) -> to != s.c && (from != s.a || sent.getAppend().getCommit() <= known);
+    s.a.hashMachine.write(1, 20_000);
+    s.runFor(20);
+    s.connect();
+    s.a.hashMachine.write(2, 8);
+    s.runFor(3000);
+    s.a.restart(MemoryDisk::crash);
+    s.runFor(3000);
+    rotAll(s.a);
+    s.a.disk.scrub(true);
+    s.b.restart(MemoryDisk::cutPower);
+    s.connectAll();
+
+    expectRepaired();
+  }
+
   @Test
   void twoDamagedStatesAreRepairedFromTheThird() {
     rotAll(s.a);

@@ -38,6 +38,7 @@ abstract class World {
   private final Map<Integer, Long> startOfLeader = new HashMap<>();
   private final Set<Long> termsLed = new HashSet<>();
   private final Map<String, Long> incarnations = new HashMap<>();
+  private final Map<String, Integer> votes = new HashMap<>();
   private boolean broken;
 
   /** The servers are named A, B, C and so on, and the first {@code size} found the group. */
@@ -66,6 +67,11 @@ abstract class World {
     return incarnations.getOrDefault(node, 0L);
   }
 
+  /** The latest term in which any machine of a node has granted a vote. */
+  final int latestVote(String node) {
+    return votes.getOrDefault(node, 0);
+  }
+
   final Server server(String name) {
     return servers.get(name.charAt(0) - 'A');
   }
@@ -83,6 +89,9 @@ abstract class World {
     }
     digest = 31 * digest + message.hashCode() + scheduler.micros();
     count("messages");
+    if (envelope.getVote().getGranted()) {
+      votes.merge(from.name, envelope.getTerm(), Math::max);
+    }
     envelope
         .getFences()
         .getLowestMap()

@@ -91,6 +91,9 @@ public final class BackupLeader {
   private BackupResponse open(long number) {
     var backup = unsealed().stream().filter(it -> it.backup == number).findFirst().orElse(null);
     if (backup == null) {
+      if (!images.hasRoom(shard) && !unsealed().isEmpty()) {
+        images.abandon(unsealed().getFirst(), "it was not sealed before several later ones began");
+      }
       if (!images.hasRoom(shard)) {
         return Backups.refusal("other backups are reading it, or were less than a minute ago");
       }

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: each key before the scan's cursor is dirty, or on its way, or equal in both stores.
  */
 final class CopySource {
-  private static final int STEP_BYTES = 256 << 10;
+  /** A step costs a round trip and a log entry, so smaller ones would not be worth it. */
+  private static final int MIN_STEP_BYTES = 16 << 10;
+
   private static final int BYTES_OF_AN_ENTRY = 64;
 
   /** With more, the new shard is taken to be down, and the copy is given up. */
@@ -31,6 +33,7 @@ final class CopySource {
   private final int child;
   private final long copy;
   private final Runnable caughtUp;
+  private final int stepBytes;
   private final NavigableSet<byte[]> dirty = new TreeSet<>(Arrays::compareUnsigned);
   private byte[] cursor = CopyTarget.FIRST_KEY;
   private long steps;
@@ -45,6 +48,7 @@ final class CopySource {
     this.child = child;
     this.copy = copy;
     this.caughtUp = caughtUp;
+    this.stepBytes = Math.max(MIN_STEP_BYTES, shard.scheduler.budgets().sliceBytes());
   }
 
   void start() {
@@ -117,14 +121,13 @@ final class CopySource {
       return;
     }
     var entries = CopiedEntries.newBuilder();
-    long limit = bytes + STEP_BYTES;
+    long limit = bytes + stepBytes;
     // The scan gets half of each step, so that it ends however fast the shard is written to.
     if (!isScanned()) {
-      scanInto(entries, limit - STEP_BYTES / 2);
+      scanInto(entries, limit - stepBytes / 2);
     }
-    while (!dirty.isEmpty() && bytes < limit) {
-      var key = dirty.removeFirst();
-      add(entries, key, shard.store.get(key));
+    while (!dirty.isEmpty() && add(entries, dirty.first(), shard.store.get(dirty.first()), limit)) {
+      dirty.removeFirst();
     }
     send(CopyStep.newBuilder().setEntries(entries));
   }
@@ -136,21 +139,27 @@ final class CopySource {
         from,
         CopyTarget.END_OF_KEYS,
         (key, value) -> {
-          if (bytes >= limit) {
+          boolean added = add(entries, key, value, limit);
+          if (!added) {
             cursor = key;
-            return false;
           }
-          add(entries, key, value);
-          return true;
+          return added;
         });
   }
 
-  private void add(CopiedEntries.Builder entries, byte[] key, byte @Nullable [] value) {
+  /** Adds an entry if it is the step's first, or fits below the limit. */
+  private boolean add(
+      CopiedEntries.Builder entries, byte[] key, byte @Nullable [] value, long limit) {
+    int size = BYTES_OF_AN_ENTRY + key.length + (value == null ? 0 : value.length);
+    if (entries.getEntriesCount() > 0 && bytes + size > limit) {
+      return false;
+    }
     var entry = entries.addEntriesBuilder().setKey(ByteString.copyFrom(key));
     if (value != null) {
       entry.setValue(ByteString.copyFrom(value));
     }
-    bytes += BYTES_OF_AN_ENTRY + key.length + entry.getValue().size();
+    bytes += size;
+    return true;
   }
 
   private boolean isScanned() {

@@ -34,7 +34,7 @@ final class CopyTarget {
       };
 
   private static final byte[] PROGRESS = {0x0c};
-  private static final int CLEARED_AT_ONCE = 1_000;
+  private static final int CLEARED_AT_ONCE = 256;
 
   private final Store store;
 

@@ -23,6 +23,8 @@ public enum Rule {
   TOKEN_REPLACES_MARK,
   /** A token proves one start. A copy of the stopped disk has the same token. */
   TOKEN_IS_SPENT,
+  /** The network may deliver a token's deposit again after the token has been spent. */
+  DEPOSIT_IS_FRESH,
   /** A copy made during an admission would have the new incarnation and an unspent token. */
   NEW_INCARNATION_DROPS_TOKEN,
   /** A holder that had to be proven again may have forgotten that a token is spent. */

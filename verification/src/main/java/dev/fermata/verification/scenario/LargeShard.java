@@ -121,12 +121,12 @@ final class LargeShard implements Scenario {
     }
   }
 
-  /** Draining a follower makes the spare node copy the shard. */
+  /** Draining a follower, or the only replica, makes the spare node copy the shard. */
   private static void rebuild(Rig rig, Client client, Duration limit, Scorecard card) {
     var shard = Layout.of(rig.driver()).shards().getFirst();
     var leader = shard.leader().orElse("");
     var leaving =
-        shard.replicas().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+        shard.replicas().stream().filter(node -> !node.equals(leader)).findFirst().orElse(leader);
     card.say("Draining %s, while %s leads.".formatted(leaving, leader));
     long beganAt = rig.now();
     var _ =

@@ -182,9 +182,13 @@ public final class Simulation {
     long commits = 0;
     // A run that was cut short has stories without an end, which would only bury the cause.
     if (failures.isEmpty()) {
-      var verdict = Checker.check(history, Limits.atLeast(MIN_COMMITS), Models.byType());
-      verdict.violations().forEach(violation -> failures.add(violation.toString()));
-      commits = verdict.commits();
+      try {
+        var verdict = Checker.check(history, Limits.atLeast(MIN_COMMITS), Models.byType());
+        verdict.violations().forEach(violation -> failures.add(violation.toString()));
+        commits = verdict.commits();
+      } catch (RuntimeException e) {
+        failures.add("a model cannot make sense of an outcome: " + e);
+      }
     }
     return new Report(
         seed,

@@ -11,11 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The clients that wait for workflows to end. This is where the commit ack goes out. An ending
- * never changes, so it is told at once; anything else might be out of date, and needs a confirmed
- * leader.
+ * The clients that wait for workflows to end. This is where the commit ack goes out, as soon as the
+ * ending is applied. All that is found in the store needs a confirmed leader, even an ending: a
+ * later leader may have purged it, and started another workflow under its id.
  */
 final class LongPolls implements LeaderTask {
   private final class Listener {
@@ -41,16 +42,10 @@ final class LongPolls implements LeaderTask {
 
   void await(Await await, Consumer<HomeResponse> reply) {
     var workflow = workflows.find(await.getWorkflow());
-    if (workflow != null && workflow.hasEnded()) {
-      reply.accept(Home.statusOf(workflow));
-    } else if (await.getWaitMillis() <= 0) {
-      confirmAndTell(await.getWorkflow(), reply);
-    } else if (workflow == null) {
-      homeLog.confirm(() -> awaitIfKnown(await, reply));
+    if (mustWait(await, workflow)) {
+      listen(await, reply);
     } else {
-      listeners
-          .computeIfAbsent(await.getWorkflow(), _ -> new ArrayList<>(1))
-          .add(new Listener(await, reply));
+      homeLog.confirm(() -> onConfirmed(await, reply));
     }
   }
 
@@ -71,26 +66,32 @@ final class LongPolls implements LeaderTask {
     listeners.values().forEach(waiting -> waiting.forEach(listener -> listener.timer.cancel()));
   }
 
-  private void awaitIfKnown(Await await, Consumer<HomeResponse> reply) {
-    if (workflows.find(await.getWorkflow()) == null) {
-      reply.accept(Home.refusal(Refusal.NO_SUCH_WORKFLOW));
+  private void onConfirmed(Await await, Consumer<HomeResponse> reply) {
+    var workflow = workflows.find(await.getWorkflow());
+    if (mustWait(await, workflow)) {
+      listen(await, reply);
     } else {
-      await(await, reply);
+      reply.accept(statusOf(workflow));
     }
+  }
+
+  private static boolean mustWait(Await await, @Nullable WorkflowState workflow) {
+    return await.getWaitMillis() > 0 && workflow != null && !workflow.hasEnded();
+  }
+
+  private void listen(Await await, Consumer<HomeResponse> reply) {
+    listeners
+        .computeIfAbsent(await.getWorkflow(), _ -> new ArrayList<>(1))
+        .add(new Listener(await, reply));
   }
 
   private void giveUp(String id, Listener listener) {
     listeners.computeIfPresent(
         id, (_, waiting) -> waiting.remove(listener) && waiting.isEmpty() ? null : waiting);
-    confirmAndTell(id, listener.reply);
+    homeLog.confirm(() -> listener.reply.accept(statusOf(workflows.find(id))));
   }
 
-  private void confirmAndTell(String id, Consumer<HomeResponse> reply) {
-    homeLog.confirm(
-        () -> {
-          var workflow = workflows.find(id);
-          reply.accept(
-              workflow == null ? Home.refusal(Refusal.NO_SUCH_WORKFLOW) : Home.statusOf(workflow));
-        });
+  private static HomeResponse statusOf(@Nullable WorkflowState workflow) {
+    return workflow == null ? Home.refusal(Refusal.NO_SUCH_WORKFLOW) : Home.statusOf(workflow);
   }
 }

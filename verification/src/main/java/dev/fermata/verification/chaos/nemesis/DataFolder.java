@@ -7,11 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A node's data folder, and what can happen to the disk under it. */
-record DataFolder(String data) {
+public record DataFolder(String data) {
   /** Enough for a node to start and to work for a while. */
   private static final long SMALL_DISK_SLACK_BYTES = 32 << 20;
 
-  static DataFolder of(Member node) {
+  public static DataFolder of(Member node) {
     return new DataFolder(node.data());
   }
 
@@ -31,7 +31,7 @@ record DataFolder(String data) {
   }
 
   /** Deletes the marks by which the node would know its disk to be current, as a reboot does. */
-  void forgetMarks() throws IOException {
+  public void forgetMarks() throws IOException {
     var marks = Path.of("/dev/shm", "fermata-" + System.getProperty("user.name"));
     if (Files.notExists(marks)) {
       return;

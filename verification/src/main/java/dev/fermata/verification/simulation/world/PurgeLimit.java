@@ -1,6 +1,7 @@
 package dev.fermata.verification.simulation.world;
 
 import dev.fermata.core.port.Log;
+import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeResponse;
 import java.lang.reflect.InvocationTargetException;
@@ -29,6 +30,7 @@ public final class PurgeLimit {
   private final Map<String, Starts> requests = new HashMap<>();
   private final Map<String, Starts> packets = new HashMap<>();
   private final Set<String> parents = new HashSet<>();
+  private final Set<Long> endings = new HashSet<>();
   private final Set<String> released = new HashSet<>();
 
   /** For each group, the shard time before which each workflow that is needed has not ended. */
@@ -93,11 +95,16 @@ public final class PurgeLimit {
     if (result instanceof HomeResponse response) {
       if (home.hasCancel() && response.getStatus().hasEnding()) {
         neededIn(group).putIfAbsent(home.getCancel(), command.getTime());
-      } else if (home.getAppend().hasEnding() && response.getAppended().getAccepted()) {
+      } else if (response.getAppended().getAccepted() && isNewEnding(home.getAppend())) {
         neededIn(group).put(home.getAppend().getWorkflow(), command.getTime());
       }
       neededIn(group).keySet().removeIf(released::contains);
     }
+  }
+
+  /** The repeat of an append is accepted too, though its workflow may have ended long before. */
+  private boolean isNewEnding(Append append) {
+    return append.hasEnding() && endings.add(append.getNonce());
   }
 
   private Map<String, Long> neededIn(int group) {

@@ -42,6 +42,7 @@ public final class World {
   /** What is recorded from now on is judged apart from all that came before. */
   public void beginAnotherHistory() {
     history = new History();
+    ambushes.clear();
   }
 
   public void record(Event event) {

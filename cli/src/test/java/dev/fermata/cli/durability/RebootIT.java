@@ -1,0 +1,39 @@
+package dev.fermata.cli.durability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.verification.chaos.nemesis.DataFolder;
+import dev.fermata.verification.driver.Traffic;
+import dev.fermata.verification.history.Event.Fault;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class RebootIT {
+  private static final Traffic TRAFFIC = new Traffic(50, 0.99, 0.8, 3, 3, 1, 1, 0.2, 10, 50, 16, 0);
+
+  /** Without its marks, a node's restart is what a reboot or a new container makes it. */
+  @Test
+  void purchasesResumeWhenOneNodeIsDownAndAnotherRebootsCleanly(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path scratch) throws IOException {
+    try (var shop = new Shop(scratch, TRAFFIC)) {
+      var cluster = shop.rig.processes().cluster();
+      shop.tradeSome();
+      long began = shop.rig.now();
+      cluster.kill("n3");
+      cluster.stop("n2");
+      DataFolder.of(cluster.member("n2")).forgetMarks();
+      cluster.restart("n2");
+      shop.tradeSome();
+      cluster.restart("n3");
+      cluster.awaitLeaders();
+      shop.rig
+          .driver()
+          .record(new Fault(Fault.Kind.CRASH, "n2 and n3 stop", began, shop.rig.now()));
+
+      assertThat(shop.rig.check(shop.end(), 100).violations()).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.Envelope;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A random walk of a group of three through clean stops, absences and changes of machine. The
+ * {@link Simulation} has these too, but amid so many short faults that it seldom completes the five
+ * or six steps that a mistake in them needs. Here each step is given time to take effect.
+ */
+final class MachineWalk extends World {
+  private static final int STEPS = 60;
+
+  private final Map<Server, List<Image>> images = new HashMap<>();
+  private final Map<Server, List<MemoryDisk>> oldMachines = new HashMap<>();
+  private final boolean dropsAbsent = random.nextBoolean();
+  private Server cutOff;
+
+  /** The one node whose disk may be out of date. */
+  private Server suspect;
+
+  private boolean cutsOffNextChange;
+  private boolean healed;
+
+  MachineWalk(long seed, Settings settings) {
+    super(seed, 3, 0, settings);
+  }
+
+  Set<String> run() {
+    for (Server server : servers) {
+      images.put(server, new ArrayList<>(List.of(Image.EMPTY)));
+      oldMachines.put(server, new ArrayList<>());
+      server.start(true);
+    }
+    steer();
+    runFor(2000);
+    for (int i = 0; i < STEPS && failures.isEmpty(); i++) {
+      step(pick(servers));
+      runFor(random.nextInt(4) == 0 ? random.nextInt(300) : 2500);
+    }
+    healed = true;
+    cutOff = null;
+    long goal = highestSeen + 1;
+    if (!runUntil(() -> isWhole(goal), 60_000) && failures.isEmpty()) {
+      fail("never whole again");
+    }
+    return failures;
+  }
+
+  private void step(Server server) {
+    int dice = random.nextInt(10);
+    trace("step " + dice + " on " + server.name);
+    if (dice < 4) {
+      cutOff = random.nextInt(3) == 0 ? null : server;
+      cutsOffNextChange = random.nextInt(3) == 0;
+    } else if (dice < 6) {
+      server.stopCleanly(MemoryDisk::crash);
+      runUntil(() -> !server.isUp(), 4000);
+      images.get(server).add(server.disk.image());
+      server.restart(random.nextBoolean() ? MemoryDisk::cutPower : MemoryDisk::crash);
+    } else if (dice < 7) {
+      server.restart(MemoryDisk::cutPower);
+    } else {
+      changeMachine(suspect == null ? server : suspect);
+    }
+  }
+
+  /** Often the node that was cut off, and knows least, then changes places with another. */
+  private void changeMachine(Server server) {
+    suspect = server;
+    var old = oldMachines.get(server);
+    if (!old.isEmpty() && random.nextInt(3) == 0) {
+      old.add(server.moveTo(old.removeLast()));
+    } else {
+      var past = images.get(server);
+      old.add(server.replaceMachine(past.get(Math.max(0, past.size() - 1 - random.nextInt(2)))));
+    }
+    if (cutOff != null && random.nextBoolean()) {
+      cutOff = pick(servers.stream().filter(s -> s != server && s != cutOff).toList());
+    }
+  }
+
+  private boolean isWhole(long goal) {
+    return servers.stream()
+        .allMatch(
+            s -> s.isProven() && s.hashMachine.count() >= goal && s.report().voters().size() == 3);
+  }
+
+  /** Plays the control group and the clients. */
+  private void steer() {
+    scheduler.after(100, this::steer);
+    if (suspect != null && suspect.isProven() && !suspect.isSuperseded()) {
+      suspect = null;
+    }
+    leaders().forEach(leader -> leader.loop.soon(() -> request(leader)));
+  }
+
+  private void request(Server leader) {
+    if (leader.leads()) {
+      leader.hashMachine.log.moveTo(founders);
+      if (dropsAbsent && cutOff != null) {
+        leader.hashMachine.log.dropAbsent(cutOff.name);
+      }
+      leader.hashMachine.write(random.nextInt(60), 8);
+      leader.hashMachine.read();
+    }
+  }
+
+  @Override
+  void carry(Server from, Server to, Envelope envelope, Runnable deliver) {
+    if (cutsOffNextChange
+        && !healed
+        && envelope.getAppend().getEntriesList().stream().anyMatch(Entry::hasMembers)) {
+      cutsOffNextChange = false;
+      cutOff = from;
+    }
+    if (envelope.hasTokenStep() && random.nextInt(3) == 0) {
+      images.get(from).add(from.disk.image());
+    }
+    if (from != cutOff && to != cutOff) {
+      scheduler.afterMicros(100 + random.nextInt(2000), deliver);
+    }
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
