@@ -59,3 +59,7 @@ version was never committed, the one that stands was judged against the design a
 | `WarmupTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Right, and as strict.** What is really kept survives any number of collections, so a leak still fails, and the same three classes must be gone. The first version also demanded that no compiler be at work. |
 | `TestClusterTest.aProgramThatDragsInLibrariesIsRefusedBriefly` | It expected a refusal of JUnit's old class files. Code that no workflow reaches is now ignored, so it expects the workflow to run. | Not yet checked |
 | `RefusalTest`, static arrays and collections | Three samples only declared one, which is now a lookup table. They now change it, and four more samples leak or change one. | Not yet checked |
+| `HttpCallTransportTest`, an oversized answer | It expected a made-up 502, which was then retried. It now expects the real status, marked as truncated; `AwkwardServicesTest` checks what the program is told. | Not yet checked |
+| `OddServicesTest`, headers that are too large | They have 70,000 bytes, not 9,000, since the limit rose from 8 to 64 KiB. A new test sends 20,000. | Not yet checked |
+| `WireMockIT`, the payment | One 401 now earns a keyed call another attempt. The authorization gets one and succeeds; the capture gets two, and is kept as failed as before. | Not yet checked |
+| `RetryTest.newCallsWaitWhileTheirServiceIsDown` | It allows 30 probes in 5 s, not 25, since new calls now probe as well as those that wait. | Not yet checked |

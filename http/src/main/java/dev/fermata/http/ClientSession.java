@@ -1,7 +1,6 @@
 package dev.fermata.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
-import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_LIST_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
@@ -28,6 +27,9 @@ import java.util.List;
  * and codes the headers. A stream is in the table until both its halves are over, or it breaks.
  */
 public final class ClientSession extends Http2FrameAdapter {
+  /** Of one response. Cookies and security policies often pass the 8 KiB that Netty allows. */
+  public static final int MAX_HEADER_BYTES = 64 << 10;
+
   /** Bodies are taken as they come, and their readers bound them, so no stream ever needs more. */
   private static final int STREAM_WINDOW_BYTES = 1 << 30;
 
@@ -64,7 +66,7 @@ public final class ClientSession extends Http2FrameAdapter {
     frames.settings(
         new Http2Settings()
             .pushEnabled(false)
-            .maxHeaderListSize(DEFAULT_HEADER_LIST_SIZE)
+            .maxHeaderListSize(MAX_HEADER_BYTES)
             .initialWindowSize(STREAM_WINDOW_BYTES));
     frames.widenWindow(WINDOW_BYTES - DEFAULT_WINDOW_SIZE);
     return new FrameReader(this);

@@ -4,12 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.util.List;
 
 /** A session's place in the pipeline, where Netty's reader turns bytes into its events. */
 final class FrameReader extends ByteToMessageDecoder {
-  private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader();
+  private final DefaultHttp2FrameReader reader =
+      new DefaultHttp2FrameReader(
+          new DefaultHttp2HeadersDecoder(true, ClientSession.MAX_HEADER_BYTES));
   private final ClientSession session;
 
   FrameReader(ClientSession session) {

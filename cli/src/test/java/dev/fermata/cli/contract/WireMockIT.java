@@ -98,10 +98,16 @@ class WireMockIT {
         () -> post("/bank/authorizations").withHeader("Authorization", equalTo("Bearer t0k3n")),
         aResponse().withFault(Fault.CONNECTION_RESET_BY_PEER),
         aResponse().withFault(Fault.MALFORMED_RESPONSE_CHUNK),
+        status(401),
         status(503),
         status(429).withHeader("Retry-After", "2"),
         jsonResponse("{\"id\": \"a1\", \"more\": []}", 201));
-    inTurn(() -> post("/bank/authorizations/a1/capture"), status(502), status(401), noContent());
+    inTurn(
+        () -> post("/bank/authorizations/a1/capture"),
+        status(502),
+        status(401),
+        status(401),
+        noContent());
 
     assertThat(
             ending("paid", "pay", "{'card': 'visa', 'cents': 950}")
@@ -109,10 +115,10 @@ class WireMockIT {
                 .asText())
         .isEqualTo("a1");
     var attempts = requests("/bank/authorizations");
-    assertThat(attempts).hasSize(5);
+    assertThat(attempts).hasSize(6);
     assertThat(attempts.stream().map(WireMockIT::key).distinct()).hasSize(1);
     assertThat(
-            attempts.get(4).getLoggedDate().getTime() - attempts.get(3).getLoggedDate().getTime())
+            attempts.get(5).getLoggedDate().getTime() - attempts.get(4).getLoggedDate().getTime())
         .isGreaterThanOrEqualTo(2_000);
 
     await(() -> statusOf("paid").at("/afterCommit/failed").asInt() == 1);
@@ -124,8 +130,8 @@ class WireMockIT {
     assertThat(requests("/bank/authorizations/a1/capture").stream().map(WireMockIT::key).distinct())
         .hasSize(1);
     assertThat(requests("/token"))
-        .as("one at first, and one after the 401")
-        .hasSizeGreaterThanOrEqualTo(2);
+        .as("one at first, and one after each 401")
+        .hasSizeGreaterThanOrEqualTo(4);
     assertThat(run("discard", "paid").fails()).contains("no such call");
     assertThat(http.get("/v1/admin/journals/paid").raw().body()).doesNotContain(SECRET, "t0k3n");
   }

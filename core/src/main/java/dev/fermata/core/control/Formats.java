@@ -36,6 +36,9 @@ public final class Formats {
   /** A workflow's record keeps the last lines that its program logged. */
   public static final int PROGRAM_LOG = 4;
 
+  /** Early retries, stale attempts, rejected access tokens and truncated answers. */
+  public static final int ATTEMPT_DETAILS = 4;
+
   public static final int NEWEST = READ_ONLY_MODE;
 
   private Formats() {}

@@ -64,11 +64,23 @@ public interface CallTransport {
   sealed interface Result {}
 
   /**
-   * The service's whole response.
+   * The service's response.
    *
    * @param headers those of a success are left out unless the request's options ask for them
+   * @param truncated the body was too large, and this is only its beginning
+   * @param tokenRejected it is a 401 to an access token, and the next request will have a new one
    */
-  record Responded(int status, ByteString body, List<HttpHeader> headers) implements Result {
+  record Responded(
+      int status,
+      ByteString body,
+      List<HttpHeader> headers,
+      boolean truncated,
+      boolean tokenRejected)
+      implements Result {
+    public Responded(int status, ByteString body, List<HttpHeader> headers) {
+      this(status, body, headers, false, false);
+    }
+
     public Responded(int status, ByteString body) {
       this(status, body, List.of());
     }
@@ -80,6 +92,10 @@ public interface CallTransport {
    * @param unsent no byte of the request has left. Otherwise it may or may not have arrived
    */
   record Broken(String why, boolean unsent) implements Result {
+    /** See {@link CallTransport#repeat}. */
+    public static final Broken STALE =
+        new Broken("the repeat waited too long for a connection", true);
+
     public Broken(String why) {
       this(why, false);
     }
@@ -90,7 +106,8 @@ public interface CallTransport {
 
   /**
    * Sends a request that may have arrived before, and so may be answered at any moment. If it has
-   * to wait long for a connection, it breaks unsent: the decision to repeat it is then out of date.
+   * to wait long for a connection, it ends as {@link Broken#STALE}: the decision to repeat it is
+   * then out of date.
    */
   default void repeat(Post post, Consumer<Result> then) {
     send(post, then);

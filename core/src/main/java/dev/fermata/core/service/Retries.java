@@ -60,25 +60,36 @@ public final class Retries {
     return Math.clamp(retryAfterMillis, backoff, MAX_DELAY_MILLIS) + 1;
   }
 
-  /** What {@code Retry-After} asks for, as seconds or as a date. 0 if it is absent or garbled. */
+  /**
+   * What {@code Retry-After} asks for, as seconds or as a date. 0 if it is absent or garbled. A
+   * date is compared with the response's own {@code Date}, since this node's clock may be wrong.
+   */
   public static long retryAfterMillis(List<HttpHeader> headers, long wallMillis) {
     long millis = 0;
-    for (var header : headers) {
-      if (header.getName().equals("retry-after")) {
-        millis = Math.max(millis, parseRetryAfter(header.getValue().strip(), wallMillis));
+    for (var text : valuesOf("retry-after", headers)) {
+      if (text.matches("[0-9]+(\\.[0-9]+)?")) {
+        millis = Math.max(millis, (long) Math.ceil(Double.parseDouble(text) * 1_000));
+      } else {
+        var dates = valuesOf("date", headers);
+        long now = dates.isEmpty() ? wallMillis : parseDate(dates.getFirst(), wallMillis);
+        millis = Math.max(millis, parseDate(text, now) - now);
       }
     }
     return millis;
   }
 
-  private static long parseRetryAfter(String text, long wallMillis) {
-    if (text.matches("[0-9]+(\\.[0-9]+)?")) {
-      return (long) Math.ceil(Double.parseDouble(text) * 1_000);
-    }
+  private static List<String> valuesOf(String name, List<HttpHeader> headers) {
+    return headers.stream()
+        .filter(header -> header.getName().equals(name))
+        .map(header -> header.getValue().strip())
+        .toList();
+  }
+
+  private static long parseDate(String text, long otherwise) {
     try {
-      return ZonedDateTime.parse(text, RFC_1123_DATE_TIME).toInstant().toEpochMilli() - wallMillis;
+      return ZonedDateTime.parse(text, RFC_1123_DATE_TIME).toInstant().toEpochMilli();
     } catch (DateTimeException _) {
-      return 0;
+      return otherwise;
     }
   }
 

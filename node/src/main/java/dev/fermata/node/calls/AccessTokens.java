@@ -58,15 +58,20 @@ final class AccessTokens {
     }
   }
 
-  /** Passes a call's result on. A 401 drops the token, but never sends the call again. */
+  /** Passes a call's result on. A 401 drops the token, but only the call's home may resend it. */
   void observe(String used, CallTransport.Result result, Consumer<CallTransport.Result> then) {
-    if (result instanceof CallTransport.Responded response
-        && response.status() == UNAUTHORIZED
-        && used.equals(token)) {
+    if (!(result instanceof CallTransport.Responded response)
+        || response.status() != UNAUTHORIZED) {
+      then.accept(result);
+      return;
+    }
+    if (used.equals(token)) {
       token = null;
       nextFetchAt = Long.MIN_VALUE;
     }
-    then.accept(result);
+    then.accept(
+        new CallTransport.Responded(
+            UNAUTHORIZED, response.body(), response.headers(), response.truncated(), true));
   }
 
   private void onFetched(long askedAt, CallTransport.Result result) {

@@ -91,7 +91,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private void sendNext(ServiceConnection connection) {
     var pendingCall = (repeats.isEmpty() ? waiting : repeats).remove();
     if (pendingCall.isStale()) {
-      pendingCall.fail("the repeat waited too long for a connection");
+      pendingCall.failAsStale();
     } else {
       pendingCall.leave();
       connection.send(pendingCall);

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.http.ClientSession;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,7 +35,10 @@ final class Http1Connection extends ServiceConnection {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     var decoder =
-        new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)) {
+        new HttpResponseDecoder(
+            new HttpDecoderConfig()
+                .setMaxChunkSize(MAX_CHUNK_BYTES)
+                .setMaxHeaderSize(ClientSession.MAX_HEADER_BYTES)) {
           @Override
           protected boolean isContentAlwaysEmpty(HttpMessage response) {
             return (pendingCall != null && pendingCall.isHead())
@@ -95,7 +99,7 @@ final class Http1Connection extends ServiceConnection {
       breakOff("the answer was too large");
     } else if (part instanceof LastHttpContent) {
       pendingCall = null;
-      current.answered(status);
+      current.answered();
       trustFor(trustedIdleMillis);
     }
   }

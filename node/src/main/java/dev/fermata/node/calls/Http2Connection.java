@@ -145,7 +145,7 @@ final class Http2Connection extends ServiceConnection {
 
     @Override
     protected void end() {
-      pendingCall.answered(status);
+      pendingCall.answered();
       // The server may have answered without waiting for the whole request.
       session.reset(this, Http2Error.CANCEL);
       heardFromServer();

@@ -54,6 +54,7 @@ public final class HttpCallTransport implements CallTransport {
   }
 
   private void enqueue(Post post, boolean repeat, Consumer<Result> then) {
+    long decidedAt = loop.millis();
     Route route;
     try {
       route = routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
@@ -63,7 +64,9 @@ public final class HttpCallTransport implements CallTransport {
     }
     var client = route.client();
     if (client == null) {
-      route.pool().send(new PendingCall(post, repeat, route.requestHeaders(), loop, then));
+      route
+          .pool()
+          .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, then));
       return;
     }
     var source =
@@ -77,6 +80,7 @@ public final class HttpCallTransport implements CallTransport {
               new PendingCall(
                   post,
                   repeat,
+                  decidedAt,
                   open.requestHeaders(),
                   loop,
                   result -> source.observe(token, result, then));
@@ -89,7 +93,9 @@ public final class HttpCallTransport implements CallTransport {
   private void askForToken(Post post, Consumer<Result> then) {
     var target = Target.parse(post.baseUrl());
     var pool = pools.computeIfAbsent(new Owner(target.origin(), ""), this::open);
-    pool.send(new PendingCall(post, false, new RequestHeaders(target, List.of()), loop, then));
+    pool.send(
+        new PendingCall(
+            post, false, loop.millis(), new RequestHeaders(target, List.of()), loop, then));
   }
 
   private Route wayTo(Service service) {

@@ -12,6 +12,7 @@ import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,8 +30,8 @@ final class PendingCall {
   /** How long the decision to repeat a call holds. Its answer may be recorded meanwhile. */
   private static final long FRESH_MILLIS = 1_000;
 
-  private static final Responded TOO_LARGE =
-      new Responded(502, ByteString.copyFromUtf8("the answer was larger than 1 MiB"));
+  /** Of the headers that are kept. If they have more, the largest are left out. */
+  private static final int MAX_HEADER_BYTES = 8 << 10;
 
   /**
    * Cookies are credentials, and the rest is about the connection. Neither belongs in a journal.
@@ -51,13 +52,16 @@ final class PendingCall {
   private final long staleAtMillis;
   private ByteString answer = ByteString.EMPTY;
   private List<HttpHeader> headers = List.of();
+  private int status;
   private boolean sent;
   private int refusals;
   private boolean over;
 
+  /** Its waits count from {@code decidedAtMillis}, when the core asked for it to be sent. */
   PendingCall(
       Post post,
       boolean repeat,
+      long decidedAtMillis,
       RequestHeaders requestHeaders,
       LaneLoop loop,
       Consumer<Result> then) {
@@ -67,8 +71,8 @@ final class PendingCall {
     this.loop = loop;
     this.then = then;
     this.giveUpAtMillis =
-        post.timeoutMillis() == 0 ? Long.MAX_VALUE : loop.millis() + post.timeoutMillis();
-    this.staleAtMillis = repeat ? loop.millis() + FRESH_MILLIS : Long.MAX_VALUE;
+        post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
+    this.staleAtMillis = repeat ? decidedAtMillis + FRESH_MILLIS : Long.MAX_VALUE;
   }
 
   boolean isHead() {
@@ -82,7 +86,7 @@ final class PendingCall {
   /** Takes more of the answer, unless that makes it too large, and says whether it did. */
   boolean take(ByteBuf chunk) {
     if (answer.size() + chunk.readableBytes() > MAX_ANSWER_BYTES) {
-      finish(TOO_LARGE);
+      finish(new Responded(status, answer, headers, true, false));
       return false;
     }
     answer = answer.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
@@ -93,6 +97,7 @@ final class PendingCall {
   void begin(
       int status,
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
+    this.status = status;
     if (Retries.isSuccess(status) && !post.http().getReadsHeaders()) {
       return;
     }
@@ -104,10 +109,17 @@ final class PendingCall {
             HttpHeader.newBuilder().setName(name).setValue(header.getValue().toString()).build());
       }
     }
+    int bytes = kept.stream().mapToInt(HttpHeader::getSerializedSize).sum();
+    if (bytes > MAX_HEADER_BYTES) {
+      kept.sort(Comparator.comparingInt(HttpHeader::getSerializedSize));
+      while (bytes > MAX_HEADER_BYTES) {
+        bytes -= kept.removeLast().getSerializedSize();
+      }
+    }
     headers = kept;
   }
 
-  void answered(int status) {
+  void answered() {
     finish(new Responded(status, answer, headers));
   }
 
@@ -127,6 +139,10 @@ final class PendingCall {
       fail("no response within " + post.timeoutMillis() + " ms");
     }
     return over;
+  }
+
+  void failAsStale() {
+    finish(Broken.STALE);
   }
 
   void fail(String why) {

@@ -225,8 +225,11 @@ class HttpCallTransportTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"http", "h2c"})
-  void anOversizedAnswerIsAFailure(String scheme) {
-    assertThat(((Responded) call(scheme, "huge")).status()).isEqualTo(502);
+  void anOversizedAnswerIsTruncatedAndKeepsItsStatus(String scheme) {
+    var huge = (Responded) call(scheme, "huge");
+    assertThat(huge.status()).isEqualTo(200);
+    assertThat(huge.truncated()).isTrue();
+    assertThat(huge.body().size()).isLessThanOrEqualTo(PendingCall.MAX_ANSWER_BYTES);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
   }
 

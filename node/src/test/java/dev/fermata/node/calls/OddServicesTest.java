@@ -9,6 +9,7 @@ import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -23,6 +24,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -229,7 +233,7 @@ class OddServicesTest {
     var stale = repeat(url, "stale");
     var first = call(url, "first", BODY);
 
-    assertThat(stale.join()).isInstanceOf(Broken.class);
+    assertThat(stale.join()).isEqualTo(Broken.STALE);
     assertThat(List.of(first.join(), repeat(url, "fresh").join())).containsOnly(ECHO);
     assertThat(taken).containsExactly("/first", "/fresh");
   }
@@ -329,6 +333,43 @@ class OddServicesTest {
     return "h2c://127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void ofLargeHeadersOnlyTheSmallOnesAreKept(String scheme) {
+    var url =
+        serve(
+            new Http2Settings(),
+            request ->
+                request
+                    .response()
+                    .setStatusCode(429)
+                    .putHeader("content-security-policy", "p".repeat(20_000))
+                    .putHeader("retry-after", "3")
+                    .end());
+    var refusal = (Responded) call(url.replace("h2c", scheme), "any", BODY).join();
+    assertThat(refusal.headers())
+        .extracting(HttpHeader::getName)
+        .contains("retry-after")
+        .doesNotContain("content-security-policy");
+  }
+
+  @Test
+  void theWaitForAnAccessTokenMakesARepeatStale(@TempDir Path dir) throws IOException {
+    var url =
+        serve(
+            new Http2Settings(),
+            request ->
+                service
+                    .timer(request.path().equals("/token") ? 1_500 : 1)
+                    .onSuccess(_ -> request.response().end("{\"access_token\": \"t\"}")));
+    var line = "%s oauth %s/token client_id=a client_secret=b".formatted(url, url);
+    var credentials = ServiceHeaders.read(Files.writeString(dir.resolve("credentials"), line));
+    var post = new Post("odd", url, "any", "po-1", "key", "token", "", BODY, 0);
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> new HttpCallTransport(loop, credentials, 8).repeat(post, result::complete));
+    assertThat(result.join()).isEqualTo(Broken.STALE);
+  }
+
   @Test
   void whatGoesWrongOnOneStreamLeavesTheOthersAlone() {
     var connections = new AtomicInteger();
@@ -341,7 +382,7 @@ class OddServicesTest {
               switch (request.path()) {
                 case "/refuse" -> response.reset(7);
                 case "/short" -> response.putHeader("content-length", "9").end("{}");
-                case "/wordy" -> response.putHeader("words", "w".repeat(9_000)).end("{}");
+                case "/wordy" -> response.putHeader("words", "w".repeat(70_000)).end("{}");
                 case "/early" -> response.end("{}");
                 case "/hints" -> response.writeContinue().onSuccess(_ -> response.end("{}"));
                 case "/trailers" -> response.putTrailer("sum", "1").end("{}");

@@ -2,6 +2,7 @@ package dev.fermata.testkit.calls;
 
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Retry;
 import dev.fermata.api.Workflow;
@@ -12,6 +13,8 @@ public final class Shipping {
   public record Parcel(int attempts) {}
 
   public record Receipt() {}
+
+  public record Label(@Http.Body String text) {}
 
   static final Operation<Parcel, Receipt> SHIP =
       Operation.of("shipper", "ship", Receipt.class).keyed();
@@ -45,7 +48,12 @@ public final class Shipping {
     return outcome(flow, ASK.within(Duration.ofSeconds(5)).onCancel("withdraw"), parcel);
   }
 
-  private static String outcome(Flow flow, Operation<Parcel, Receipt> operation, Parcel parcel) {
+  @Workflow
+  public static String print(Flow flow, Parcel parcel) {
+    return outcome(flow, Operation.of("shipper", "label", Label.class).keyed(), parcel);
+  }
+
+  private static String outcome(Flow flow, Operation<Parcel, ?> operation, Parcel parcel) {
     try {
       flow.call(operation, parcel);
       return "answered";

@@ -49,8 +49,8 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
   /** These take turns at what the held calls leave, so that no backlog starves another section. */
-  private static final List<Section> BUDGETED =
-      List.of(Section.RETRY, Section.DETACHED_NEW, Section.DETACHED_RETRY);
+  private static final List<Section> IN_TURN =
+      List.of(Section.EARLY_RETRY, Section.RETRY, Section.DETACHED_NEW, Section.DETACHED_RETRY);
 
   private record Offer(Section section, long madeAt) {}
 
@@ -65,7 +65,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     /** New calls that were let through, and that the log has yet to apply. */
     int admitted;
 
-    /** Which of {@link #BUDGETED} is served first. */
+    /** Which of {@link #IN_TURN} is served first. */
     int turn;
 
     long usedAt = loop.millis();
@@ -97,6 +97,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
     boolean hasQueued() {
       return count(Section.HELD) > 0
+          || count(Section.EARLY_RETRY) > 0
           || count(Section.RETRY) > 0
           || count(Section.DETACHED_NEW) > 0
           || count(Section.DETACHED_RETRY) > 0;
@@ -248,7 +249,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     service.usedAt = loop.millis();
     boolean wasDown = service.health.isDown();
     if (unavailable) {
-      service.health.failed(loop.millis());
+      boolean awaited =
+          call.getKind() == CallReport.Kind.ONCE || call.getKind() == CallReport.Kind.KEYED;
+      service.health.failed(
+          loop.millis(), awaited && call.getStage() == Stage.WAITING, call.getFailedAttempts());
     } else {
       noteRecovery(service);
       service.health.refused();
@@ -354,11 +358,11 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private void offer(Service service, Map<String, Wake.Builder> wakes) {
     offer(service, Section.HELD, wakes);
     int first = service.turn;
-    for (int i = first; i < first + BUDGETED.size(); i++) {
+    for (int i = first; i < first + IN_TURN.size(); i++) {
       int before = service.offers.size();
-      offer(service, BUDGETED.get(i % BUDGETED.size()), wakes);
+      offer(service, IN_TURN.get(i % IN_TURN.size()), wakes);
       if (service.offers.size() > before) {
-        service.turn = (i + 1) % BUDGETED.size();
+        service.turn = (i + 1) % IN_TURN.size();
       }
     }
   }
@@ -369,7 +373,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     if (service.earliestDue[index] > now || service.count(section) <= service.offered(section)) {
       return;
     }
-    boolean urgent = section == Section.HELD;
+    boolean urgent = section == Section.HELD || section == Section.EARLY_RETRY;
     long wanted =
         Math.min(roomIn(service, section), service.health.allowance(urgent, loop.millis()));
     if (wanted <= 0) {
@@ -396,7 +400,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   private static long roomIn(Service service, Section section) {
     long room = Math.min(service.room(), MAX_OFFERS - service.offers.size());
-    if (section == Section.RETRY || section == Section.HELD) {
+    if (section != Section.DETACHED_NEW && section != Section.DETACHED_RETRY) {
       return room;
     }
     long sending = service.count(Section.DETACHED_SENDING) + service.offers.size();
@@ -425,7 +429,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     return ServiceCensus.newBuilder()
         .setService(service.name)
         .setInFlight(service.inFlight())
-        .setWaiting(service.count(Section.RETRY) + service.count(Section.HELD))
+        .setWaiting(
+            service.count(Section.EARLY_RETRY)
+                + service.count(Section.RETRY)
+                + service.count(Section.HELD))
         .setPending(
             service.count(Section.DETACHED_NEW)
                 + service.count(Section.DETACHED_RETRY)

@@ -4,11 +4,11 @@ package dev.fermata.core.home.leader;
  * What one home's leader concludes from the attempts at one service. It combines a retry budget, as
  * in Finagle and gRPC, with a circuit breaker.
  *
- * <p>Each retry and each detached call spends a token. Successes earn tokens, and time earns a few.
- * So however many calls wait, failing attempts stay within a fixed multiple of the successful ones,
- * plus a trickle. The first attempt of a call that a branch waits for is urgent, and is free until
- * the service has failed every call for some seconds. Then it needs a token too, and so becomes a
- * probe, until one succeeds.
+ * <p>Each detached call, and each late retry, spends a token. Successes earn tokens, and time earns
+ * a few. So however many calls wait, such attempts stay within a fixed multiple of the successful
+ * ones, plus a trickle. The first few attempts of a call that a branch waits for are urgent, and
+ * are free until the service is found to be down. Then they need a token too, and so become probes,
+ * until one succeeds.
  */
 final class ServiceHealth {
   private static final int MAX_TOKENS = 200;
@@ -24,10 +24,14 @@ final class ServiceHealth {
 
   private static final long MILLIS_UNTIL_DOWN = 5_000;
 
+  /** A service that lets each call succeed at its third attempt is not down, however slowly. */
+  private static final int FAILURES_OF_ONE_CALL = 5;
+
   private long tokens = MAX_TOKENS;
   private long refilledAt;
   private int failuresInARow;
   private long failingSince;
+  private boolean retriesDidNotHelp;
   private boolean down;
   private long nextProbeAt = Long.MIN_VALUE;
   private long probe;
@@ -52,12 +56,22 @@ final class ServiceHealth {
     down = false;
   }
 
-  void failed(long now) {
+  /**
+   * An attempt has found the service unavailable.
+   *
+   * @param retriedUrgently a branch waits for the call, and it will be sent again
+   */
+  void failed(long now, boolean retriedUrgently, int failuresOfCall) {
     if (failuresInARow == 0) {
       failingSince = now;
+      retriesDidNotHelp = false;
     }
+    retriesDidNotHelp |= !retriedUrgently || failuresOfCall >= FAILURES_OF_ONE_CALL;
     failuresInARow = Math.min(failuresInARow + 1, FAILURES_UNTIL_DOWN);
-    if (!down && failuresInARow == FAILURES_UNTIL_DOWN && now - failingSince >= MILLIS_UNTIL_DOWN) {
+    if (!down
+        && retriesDidNotHelp
+        && failuresInARow == FAILURES_UNTIL_DOWN
+        && now - failingSince >= MILLIS_UNTIL_DOWN) {
       down = true;
       tokens = 0;
       refilledAt = now;

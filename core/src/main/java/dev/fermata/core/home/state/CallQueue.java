@@ -36,7 +36,9 @@ public final class CallQueue {
     DETACHED_FAILED,
     DETACHED_RETRY,
     DETACHED_SENDING,
-    DETACHED_NEW
+    DETACHED_NEW,
+    /** As {@link #RETRY}, but it has failed only a few times. */
+    EARLY_RETRY
   }
 
   /** One entry of the index. Its key gives nothing secret away. */
@@ -81,7 +83,7 @@ public final class CallQueue {
         COUNTS.end(),
         (key, value) -> {
           var stored = new long[SECTIONS];
-          ByteBuffer.wrap(value).asLongBuffer().get(stored);
+          ByteBuffer.wrap(value).asLongBuffer().get(stored, 0, value.length / Long.BYTES);
           counts.put(COUNTS.rest(key).text(), stored);
           return true;
         });
@@ -142,8 +144,10 @@ public final class CallQueue {
         counts.remove(service);
         store.delete(COUNTS.and(service).bytes());
       } else {
-        var bytes = ByteBuffer.allocate(SECTIONS * Long.BYTES);
-        bytes.asLongBuffer().put(current);
+        // Format 3 has no early retries, and so no count of them.
+        int length = count(service, Section.EARLY_RETRY) == 0 ? SECTIONS - 1 : SECTIONS;
+        var bytes = ByteBuffer.allocate(length * Long.BYTES);
+        bytes.asLongBuffer().put(current, 0, length);
         store.put(COUNTS.and(service).bytes(), bytes.array());
       }
     }

@@ -126,7 +126,7 @@ public final class CallTable {
     }
     answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
     for (var entry : answered) {
-      answerBytes += entry.storedBytes + entry.answer().getBody().size();
+      answerBytes += entry.storedBytes + Answers.bytes(entry.answer());
       if (!entry.seen) {
         entry.answer = answerOf(entry);
         unseen.add(entry);
@@ -136,8 +136,8 @@ public final class CallTable {
 
   /** Whether the workflow's limit on answers allows this one too. */
   public boolean hasRoomFor(Answer answer) {
-    return answer.getBody().isEmpty()
-        || answerBytes + answer.getBody().size() <= Limits.MAX_ANSWER_BYTES;
+    int bytes = Answers.bytes(answer);
+    return bytes == 0 || answerBytes + bytes <= Limits.MAX_ANSWER_BYTES;
   }
 
   /** Whether a branch may be waiting for its answer. */
@@ -559,7 +559,7 @@ public final class CallTable {
     entry.answer = answer;
     entry.storedBytes = 0;
     entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;
-    answerBytes += answer.getBody().size();
+    answerBytes += Answers.bytes(answer);
     changed(entry);
     answered.add(entry);
     if (!entry.seen) {

@@ -1,12 +1,14 @@
 package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.api.Retry;
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.FailedAttempt;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.QueuedCall;
@@ -28,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Delivery {
   private static final int MAX_ERROR_BYTES = 200;
+
+  /** All the attempts of the standard policy. Later ones need the service's retry budget. */
+  private static final int EARLY_ATTEMPTS = Retry.standard().attempts();
+
   private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
 
   private final CallQueue queue;
@@ -43,6 +49,8 @@ final class Delivery {
   private long due;
   private int failedAttempts;
   private int failedStatuses;
+  private boolean earlyRetry;
+  private boolean tokenRejected;
   private String lastError = "";
   private @Nullable Owner owner;
   private long nonce;
@@ -74,6 +82,8 @@ final class Delivery {
     delivery.due = state.getDue();
     delivery.failedAttempts = state.getFailedAttempts();
     delivery.failedStatuses = state.getFailedStatuses();
+    delivery.earlyRetry = state.getEarlyRetry();
+    delivery.tokenRejected = state.getTokenRejected();
     delivery.lastError = state.getLastError();
     delivery.owner = state.getStage() == Stage.SENDING ? stored.getOwner() : null;
     delivery.nonce = stored.getNonce();
@@ -101,6 +111,8 @@ final class Delivery {
           .setDue(due)
           .setFailedAttempts(failedAttempts)
           .setFailedStatuses(failedStatuses)
+          .setEarlyRetry(earlyRetry)
+          .setTokenRejected(tokenRejected)
           .setLastError(lastError)
           .setDetached(detached);
     }
@@ -158,6 +170,7 @@ final class Delivery {
 
   void waitUntil(long time) {
     leaveQueue();
+    tokenRejected = false;
     enter(Stage.WAITING, time);
   }
 
@@ -171,17 +184,21 @@ final class Delivery {
       return null;
     }
     boolean responded = report.getKind() == Answer.Kind.FAILED;
-    boolean isFinal =
-        intent.getKind() == Intent.Kind.ONCE
-            ? !attempt.getUnsent()
-            : responded && Retries.isUsedUp(intent, failedStatuses + 1);
-    if (isFinal) {
+    if (isFinal(attempt, responded)) {
       lastError = attempt.getError();
       return report.toBuilder().clearAttempt().build();
     }
+    if (attempt.getStale()) {
+      // It keeps its place, since the connection that it waited for will soon be closed as idle.
+      leaveQueue();
+      enter(Stage.WAITING, due);
+      return null;
+    }
     leaveQueue();
     failedAttempts++;
-    failedStatuses += responded ? 1 : 0;
+    failedStatuses += responded && !attempt.getTokenRejected() ? 1 : 0;
+    tokenRejected = responded ? attempt.getTokenRejected() : tokenRejected;
+    earlyRetry = attempt.getEarlyRetries() && !detached && failedAttempts < EARLY_ATTEMPTS;
     lastError = responded ? describe(report) : attempt.getError();
     long chance = nonce ^ call.hashCode();
     long retryAfter = attempt.getRetryAfterMillis();
@@ -190,6 +207,15 @@ final class Delivery {
         time + Retries.delayMillis(intent.getRetry(), failedAttempts, retryAfter, chance));
     queue.listener.failed(report(), !responded || Retries.isTransient(report.getStatus()));
     return null;
+  }
+
+  private boolean isFinal(FailedAttempt attempt, boolean responded) {
+    if (intent.getKind() == Intent.Kind.ONCE) {
+      return !attempt.getUnsent();
+    } else if (attempt.getTokenRejected()) {
+      return tokenRejected;
+    }
+    return responded && Retries.isUsedUp(intent, failedStatuses + 1);
   }
 
   /** Its sender is gone. Returns the answer if that ends the call, or else gives it to the heir. */
@@ -235,6 +261,10 @@ final class Delivery {
     } else if ((refused || lost) && before != Stage.FAILED) {
       boolean unavailable = lost || Retries.isTransient(answer.getStatus());
       queue.listener.failed(report(), before == Stage.SENDING && unavailable);
+    } else if (before == Stage.SENDING && answer.getKind() == Answer.Kind.TIMED_OUT) {
+      var unanswered = report().toBuilder().setFailedAttempts(failedAttempts + 1);
+      queue.listener.failed(
+          unanswered.setLastError("no response within its timeout").build(), true);
     }
     boolean abandoned =
         answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
@@ -335,7 +365,9 @@ final class Delivery {
       case WAITING ->
           failedAttempts == 0
               ? (detached ? Section.DETACHED_NEW : Section.HELD)
-              : (detached ? Section.DETACHED_RETRY : Section.RETRY);
+              : detached
+                  ? Section.DETACHED_RETRY
+                  : earlyRetry ? Section.EARLY_RETRY : Section.RETRY;
       case SENDING -> detached ? Section.DETACHED_SENDING : Section.SENDING;
       case FAILED -> Section.DETACHED_FAILED;
       case CLOSED, ACCEPTED, UNRECOGNIZED -> null;

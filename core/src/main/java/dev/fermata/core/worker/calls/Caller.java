@@ -1,6 +1,7 @@
 package dev.fermata.core.worker.calls;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
@@ -31,6 +32,7 @@ public final class Caller {
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
   private static final int NOT_IMPLEMENTED = 501;
+  private static final int BAD_GATEWAY = 502;
 
   /** The home times the call out first, so that the program hears "timed out" and not "lost". */
   private static final long EXTRA_TIMEOUT_MILLIS = 5_000;
@@ -38,8 +40,8 @@ public final class Caller {
   /** For one attempt at a detached call, if its operation has no timeout. */
   private static final long DETACHED_TIMEOUT_MILLIS = 60_000;
 
-  /** Each failed attempt is logged, so a service's error pages must not fill the log. */
-  private static final int MAX_RETRIED_BODY_BYTES = 16 << 10;
+  /** Of an oversized answer, and of a failed attempt: error pages must not fill the log. */
+  private static final int MAX_EXCERPT_BYTES = 16 << 10;
 
   /** One call that the request with this nonce has given to this process. */
   private record Grant(String workflow, String trace, Intent intent, long nonce, boolean repeat) {}
@@ -223,13 +225,14 @@ public final class Caller {
   private Answer answerOf(Grant grant, CallTransport.Result result) {
     return switch (result) {
       case CallTransport.Responded response -> answerOf(grant, response);
-      case CallTransport.Broken(var why, boolean unsent) ->
-          Answer.newBuilder()
-              .setCall(grant.intent.getCall())
-              .setKind(Answer.Kind.LOST)
-              .setAttempt(
-                  FailedAttempt.newBuilder().setNonce(grant.nonce).setError(why).setUnsent(unsent))
-              .build();
+      case CallTransport.Broken broken -> {
+        var attempt = attemptOf(grant).setError(broken.why()).setUnsent(broken.unsent());
+        yield Answer.newBuilder()
+            .setCall(grant.intent.getCall())
+            .setKind(Answer.Kind.LOST)
+            .setAttempt(attempt.setStale(hasDetails() && broken.equals(CallTransport.Broken.STALE)))
+            .build();
+      }
     };
   }
 
@@ -242,14 +245,35 @@ public final class Caller {
     if (Retries.isSuccess(status) && grant.intent.getDetached()) {
       return answer(call, status, ByteString.EMPTY);
     }
+    boolean truncated = response.truncated() && Retries.isSuccess(status);
+    if (truncated && !hasDetails()) {
+      return answer(call, BAD_GATEWAY, ByteString.copyFromUtf8("the answer was too large"));
+    }
     var body = response.body();
     var answer = answer(call, status, body).toBuilder().addAllHeaders(response.headers());
-    if (Retries.retries(grant.intent, status)) {
+    boolean retried = Retries.retries(grant.intent, status);
+    boolean tokenRejected =
+        response.tokenRejected()
+            && !retried
+            && grant.intent.getKind() == Intent.Kind.KEYED
+            && hasDetails();
+    if (retried || tokenRejected) {
       long retryAfter = Retries.retryAfterMillis(response.headers(), loop.wallMillis());
-      answer.setBody(body.substring(0, Math.min(body.size(), MAX_RETRIED_BODY_BYTES)));
-      answer.getAttemptBuilder().setNonce(grant.nonce).setRetryAfterMillis(retryAfter);
+      answer.setAttempt(
+          attemptOf(grant).setRetryAfterMillis(retryAfter).setTokenRejected(tokenRejected));
     }
-    return answer.build();
+    if (answer.hasAttempt() || response.truncated()) {
+      answer.setBody(body.substring(0, Math.min(body.size(), MAX_EXCERPT_BYTES)));
+    }
+    return answer.setTruncated(truncated).build();
+  }
+
+  private FailedAttempt.Builder attemptOf(Grant grant) {
+    return FailedAttempt.newBuilder().setNonce(grant.nonce).setEarlyRetries(hasDetails());
+  }
+
+  private boolean hasDetails() {
+    return Formats.isOn(Formats.ATTEMPT_DETAILS, router.view());
   }
 
   /** What a service has said, in a response or in a reply of its own. */

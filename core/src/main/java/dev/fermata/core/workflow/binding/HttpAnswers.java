@@ -22,6 +22,9 @@ public final class HttpAnswers {
   public static Object decode(Answer answer, Class<?> type, Encoding encoding) {
     var shape = HttpShape.of(type);
     boolean hasFields = RecordShape.of(type).components.size() > shape.parts().size();
+    if (answer.getTruncated() && (hasFields || shape.has(Place.BODY))) {
+      throw new TypeMismatch("is larger than 1 MiB");
+    }
     // Workflows of the first encoding were told that such a 200 is unreadable, and must replay so.
     boolean strict = encoding == Encoding.V0 && answer.getStatus() == 0;
     if (shape.parts().isEmpty() && (strict || (hasFields && !answer.getBody().isEmpty()))) {

@@ -82,7 +82,8 @@ public final class Services {
     long millis = random.scale(1, random.chance(0.7) ? 10 : slowestMillis);
     if (random.chance(mishapRate)) {
       world.reach(CoveragePoint.UNSENT_CALL);
-      respond.accept(millis, new CallTransport.Broken("connection refused", true));
+      var refused = new CallTransport.Broken("connection refused", true);
+      respond.accept(millis, random.chance(0.3) ? CallTransport.Broken.STALE : refused);
       return;
     }
     var call = take(post, millis);
