@@ -32,6 +32,7 @@
       <groupId>dev.fermata</groupId>
       <artifactId>fermata-verification</artifactId>
       <version>${project.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -83,16 +84,33 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${project.build.directory}/lib</outputDirectory>
+          <silent>true</silent>
+        </configuration>
         <executions>
+          <!-- production.classpath lists the JARs that go into the production archive. -->
           <execution>
+            <id>production</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputFile>${project.build.directory}/production.classpath</outputFile>
+              <prefix>lib</prefix>
+            </configuration>
+          </execution>
+          <execution>
+            <id>verification</id>
             <phase>package</phase>
             <goals>
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-              <includeScope>runtime</includeScope>
-              <silent>true</silent>
+              <includeScope>provided</includeScope>
             </configuration>
           </execution>
         </executions>
@@ -106,7 +124,7 @@
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- Tests start hundreds of nodes, most of which live for a few seconds. -->
           <environmentVariables>
-            <FERMATA_PRELUDE>false</FERMATA_PRELUDE>
+            <FERMATA_JIT_WARMUP>false</FERMATA_JIT_WARMUP>
           </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <skipITs>${skipTests}</skipITs>

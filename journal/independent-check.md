@@ -1,8 +1,8 @@
 # An independent check
 
 The project's own checker was written by people who knew the code, and may share its blind spots. So someone who had not
-written or read any of it listed the promises from the documents, and built [`audit/`](../audit) to test them through
-`./fermata` and HTTP alone. `audit/run` repeats the check in two rounds of at most four minutes.
+written or read any of it listed the promises from the documents, and built [`verification/audit/`](../verification/audit) to test them through
+`./fermata` and HTTP alone. `verification/audit/run` repeats the check in two rounds of at most four minutes.
 [The latest check](#the-final-code) is at the end.
 
 ## What is promised, and how it is judged
@@ -212,7 +212,7 @@ with five replicas, and one with three.
 In every record all workflows ended, and the judge caught its 15 forgeries. No node stopped by itself, and the only warnings were the
 right ones, about old disks.
 
-### The parts of `audit/run`
+### The parts of `verification/audit/run`
 
 One after another, on an idle virtual machine of 8 cores. The four with faults **first broke off** at their first cut, since the machine
 had no `nft`, and gave no verdict. They were run again with it, and with the same seeds.

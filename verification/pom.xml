@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.fermata</groupId>
       <artifactId>fermata-replication</artifactId>
       <version>${project.version}</version>

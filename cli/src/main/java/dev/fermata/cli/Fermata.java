@@ -14,13 +14,6 @@ import dev.fermata.cli.cluster.TokenCommand;
 import dev.fermata.cli.cluster.TrustDiskCommand;
 import dev.fermata.cli.cluster.UpCommand;
 import dev.fermata.cli.options.Output;
-import dev.fermata.cli.verification.BenchCommand;
-import dev.fermata.cli.verification.ChaosCommand;
-import dev.fermata.cli.verification.CheckCommand;
-import dev.fermata.cli.verification.DemoCommand;
-import dev.fermata.cli.verification.LoadCommand;
-import dev.fermata.cli.verification.SimulateCommand;
-import dev.fermata.cli.verification.StubsCommand;
 import dev.fermata.cli.workflows.AnswerCommand;
 import dev.fermata.cli.workflows.CallsCommand;
 import dev.fermata.cli.workflows.CancelCommand;
@@ -38,9 +31,11 @@ import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;
 import dev.fermata.core.control.Formats;
 import dev.fermata.node.process.NodeCommand;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.ScopeType;
 
 /** The root of all commands. */
@@ -58,7 +53,6 @@ import picocli.CommandLine.ScopeType;
     exitCodeList = {"0:done", "1:failed, and says why", "2:the command line is wrong"},
     footer = {"%nAlso: ./fermata build, ./fermata dist, ./fermata test, ./fermata format"},
     subcommands = {
-      DemoCommand.class,
       NewCommand.class,
       UpCommand.class,
       DownCommand.class,
@@ -89,12 +83,6 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       CertifyCommand.class,
       TokenCommand.class,
-      StubsCommand.class,
-      BenchCommand.class,
-      LoadCommand.class,
-      CheckCommand.class,
-      SimulateCommand.class,
-      ChaosCommand.class,
       HelpCommand.class,
     })
 public final class Fermata {
@@ -105,8 +93,11 @@ public final class Fermata {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Fermata())
-        .registerConverter(JsonNode.class, Output::parse)
+    var root = new CommandLine(new Fermata());
+    // The commands of the verification module, if it is installed, come after those for users.
+    ServiceLoader.load(IModelTransformer.class)
+        .forEach(more -> more.transform(root.getCommandSpec()));
+    return root.registerConverter(JsonNode.class, Output::parse)
         .setParameterExceptionHandler(ErrorReporter::ofCommandLine)
         .setExecutionExceptionHandler(ErrorReporter::ofExecution);
   }

@@ -67,7 +67,7 @@ class ChaosIT {
     command.addAll(List.of(options));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     // Other tests do without it, but faults must meet the nodes as they run by default.
-    builder.environment().remove("FERMATA_PRELUDE");
+    builder.environment().remove("FERMATA_JIT_WARMUP");
     chaos = builder.start();
   }
 }

@@ -1,8 +1,8 @@
 package dev.fermata.memory;
 
+import dev.fermata.core.cluster.NodeState;
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.lane.Lane;
-import dev.fermata.core.lane.NodeState;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;

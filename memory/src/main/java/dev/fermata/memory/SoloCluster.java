@@ -1,7 +1,7 @@
 package dev.fermata.memory;
 
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.lane.Lane;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;

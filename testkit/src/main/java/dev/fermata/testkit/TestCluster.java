@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
-import dev.fermata.core.lane.Admin;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;

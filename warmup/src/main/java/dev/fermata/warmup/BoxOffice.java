@@ -8,7 +8,7 @@ import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.List;
 
-/** The prelude's program. It is deployed like any other, so it may use nothing but the API. */
+/** The warm-up's program. It is deployed like any other, so it may use nothing but the API. */
 final class BoxOffice {
   record Booking(String show, long seats, String patron, List<String> agents) {}
 

@@ -129,7 +129,7 @@ public final class Warmup {
 
   private void settle() {
     boolean answered = time.runUntil(cluster::hasAnsweredAll, TIMEOUT_MILLIS);
-    invariant(answered, "the prelude's clients still wait at %s ms", time.millis());
+    invariant(answered, "the warm-up's clients still wait at %s ms", time.millis());
   }
 
   private static String show(int n) {

@@ -4,8 +4,8 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.lane.Lane;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
@@ -112,7 +112,7 @@ final class WarmupCluster {
             if (outcome instanceof Outcome.Done<T>(var value)) {
               done.accept(value);
             } else if (outcome instanceof Outcome.Refused<T>(var why, var detail)) {
-              invariant(why == Outcome.Why.GONE, "the prelude was refused: %s", detail);
+              invariant(why == Outcome.Why.GONE, "the warm-up was refused: %s", detail);
             }
           }
         };

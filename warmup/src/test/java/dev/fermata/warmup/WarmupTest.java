@@ -59,7 +59,7 @@ class WarmupTest {
       live = liveObjects();
     }
     assertThat(live)
-        .contains(".PreludeTest\n")
+        .contains(".WarmupTest\n")
         .doesNotContain(".Lane\n", ".MemoryDisk\n", ".ProgramClassLoader\n");
   }
 

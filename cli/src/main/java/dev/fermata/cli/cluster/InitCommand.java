@@ -9,14 +9,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-    name = "found",
+    name = "init",
+    aliases = "found",
     description = {
       "Founds a cluster of running nodes whose disks are blank. It is done once.",
       "No node ever founds one by itself, since an empty disk may be one that was lost."
     },
     footer = {
       "%nExample:",
-      "  fermata found --cluster http://10.0.0.1:7100 --shards 64 \\",
+      "  fermata init --cluster http://10.0.0.1:7100 --shards 64 \\",
       "      --peers 10.0.0.1:7101,10.0.0.2:7101,10.0.0.3:7101"
     })
 public final class InitCommand implements Runnable {

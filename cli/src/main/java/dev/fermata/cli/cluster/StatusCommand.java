@@ -25,7 +25,7 @@ public final class StatusCommand implements Callable<Integer> {
     try (var client = cluster.connect()) {
       var overview = client.cluster();
       if (overview.path("shards").isEmpty()) {
-        throw new IllegalStateException("That node is in no cluster yet. See 'fermata found'.");
+        throw new IllegalStateException("That node is in no cluster yet. See 'fermata init'.");
       }
       var activity = client.activity();
       output.print(

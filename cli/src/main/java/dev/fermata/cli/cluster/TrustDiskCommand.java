@@ -13,12 +13,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    name = "vouch",
+    name = "unsafe-trust-disk",
+    aliases = "vouch",
     description = {
       "Gives your word that a node's disk has all that the node ever acknowledged.",
       "It ends the wait of a shard that cannot prove that by itself. If the disk is an older copy, acknowledged commits can be lost."
     },
-    footer = {"%nExample:", "  fermata vouch n2 --yes"})
+    footer = {"%nExample:", "  fermata unsafe-trust-disk n2 --yes"})
 public final class TrustDiskCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "NODE",

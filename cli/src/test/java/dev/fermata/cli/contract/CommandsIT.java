@@ -119,7 +119,8 @@ class CommandsIT {
 
   @Test
   void theWarmupLeavesNoTraceButOneLineInTheLog() throws Exception {
-    var plan = Plan.of(dir).nodes(1).replicas(1).shards(1).port(0).nodeFlags(List.of("--prelude"));
+    var plan =
+        Plan.of(dir).nodes(1).replicas(1).shards(1).port(0).nodeFlags(List.of("--jit-warmup"));
     var cluster = LocalCluster.up(plan);
     var log = Path.of(cluster.member("n1").log());
     try (var client = Client.of(cluster.urls())) {
@@ -127,13 +128,13 @@ class CommandsIT {
       do {
         client.transact("put-" + ++puts, new Transaction().put("seats", "gala", Map.of(), 1));
         Thread.sleep(100);
-      } while (!Files.readString(log).contains("The prelude"));
+      } while (!Files.readString(log).contains("The warm-up"));
 
       assertThat(client.read(Query.of("seats")).count(0)).isEqualTo(puts);
       assertThat(client.cluster().get("nodes")).hasSize(1);
       assertThat(log)
           .content()
-          .contains("The prelude is over")
+          .contains("The warm-up is over")
           .doesNotContainPattern("\\bn[23]\\b");
     }
   }

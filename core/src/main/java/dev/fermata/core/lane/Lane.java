@@ -1,6 +1,11 @@
 package dev.fermata.core.lane;
 
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.AdminJobs;
+import dev.fermata.core.cluster.LocalReplicas;
+import dev.fermata.core.cluster.Membership;
+import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.control.CounterReplica;
 import dev.fermata.core.control.GroupReconciler;
 import dev.fermata.core.control.Positions;

@@ -1,6 +1,5 @@
 /**
- * Puts a node together from ports. A process has one {@link dev.fermata.core.lane.NodeState}, and a
- * {@link dev.fermata.core.lane.Lane} on each of its loops; operators reach it through {@link
- * dev.fermata.core.lane.Admin}. Builds on every other package of the core, and none on it.
+ * Wiring only: {@link dev.fermata.core.lane.Lane} joins the other packages of the core on one event
+ * loop. Nothing in the core depends on it.
  */
 package dev.fermata.core.lane;

@@ -11,7 +11,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
-import dev.fermata.core.lane.Admin;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;

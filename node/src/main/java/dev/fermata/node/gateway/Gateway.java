@@ -2,9 +2,9 @@ package dev.fermata.node.gateway;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;
-import dev.fermata.core.lane.Admin;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.http.Request;

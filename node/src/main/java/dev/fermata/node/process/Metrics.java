@@ -3,8 +3,8 @@ package dev.fermata.node.process;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.fermata.core.admission.LaneScheduler;
-import dev.fermata.core.lane.Admin;
-import dev.fermata.core.lane.NodeState;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Census;

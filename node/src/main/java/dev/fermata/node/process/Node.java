@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.lane.Lane;
-import dev.fermata.core.lane.NodeState;
 import dev.fermata.core.schema.View;
 import dev.fermata.http.Port;
 import dev.fermata.http.Server;
@@ -225,7 +225,7 @@ final class Node {
     };
   }
 
-  /** Plays the prelude in the background. The node is ready only once that is over. */
+  /** Plays the warm-up in the background. The node is ready only once that is over. */
   void warmUp() {
     var over = new CompletableFuture<Boolean>();
     var _ =

@@ -26,7 +26,7 @@ import picocli.CommandLine.Mixin;
       DiskFailure.EXIT_CODE + ":its disk is full or has failed"
     },
     footer = {
-      "%nExample, on each of three machines, followed once by 'fermata found':",
+      "%nExample, on each of three machines, followed once by 'fermata init':",
       "  fermata node --id n1 --data /var/lib/fermata --host 10.0.0.1 --security /etc/fermata \\",
       "      --seeds 10.0.0.1:7101,10.0.0.2:7101,10.0.0.3:7101"
     })

@@ -1,8 +1,8 @@
 package dev.fermata.node.process;
 
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomePolicy;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
@@ -161,16 +161,16 @@ final class Options {
   int neighbours;
 
   @Option(
-      names = "--prelude",
+      names = {"--jit-warmup", "--prelude"},
       negatable = true,
       fallbackValue = "true",
-      defaultValue = "${env:FERMATA_PRELUDE}",
+      defaultValue = "${env:FERMATA_JIT_WARMUP:-${env:FERMATA_PRELUDE}}",
       showDefaultValue = Visibility.NEVER,
       description = {
         "At the start, play through failures in memory, so that real ones meet compiled code.",
-        "Default: FERMATA_PRELUDE, or else on with 3 cores or more."
+        "Default: FERMATA_JIT_WARMUP, or else on with 3 cores or more."
       })
-  @Nullable Boolean prelude;
+  @Nullable Boolean jitWarmup;
 
   @Option(
       names = "--sandbox-cpu",
@@ -253,7 +253,7 @@ final class Options {
   }
 
   boolean runsWarmup() {
-    return prelude == null ? cores() >= MIN_CORES_FOR_WARMUP : prelude;
+    return jitWarmup == null ? cores() >= MIN_CORES_FOR_WARMUP : jitWarmup;
   }
 
   Settings settings() {

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
-/** Where the prelude is played: on a thread that nobody waits for, and whose logs nobody reads. */
+/** Where the warm-up is played: on a thread that nobody waits for, and whose logs nobody reads. */
 final class WarmupThread extends TurboFilter {
   private static final Logger LOG = LoggerFactory.getLogger(WarmupThread.class);
 
@@ -21,30 +21,30 @@ final class WarmupThread extends TurboFilter {
   private WarmupThread() {}
 
   /** Returns at once. Unlike any other thread's, this one's failure does not halt the node. */
-  static Thread play(Runnable prelude) {
+  static Thread play(Runnable warmup) {
     return Thread.ofPlatform()
-        .name("prelude")
+        .name("jit-warmup")
         .daemon()
         .uncaughtExceptionHandler(WarmupThread::excuse)
-        .start(() -> perform(prelude));
+        .start(() -> perform(warmup));
   }
 
-  private static void perform(Runnable prelude) {
+  private static void perform(Runnable warmup) {
     var filters = ((LoggerContext) LoggerFactory.getILoggerFactory()).getTurboFilterList();
     var mute = new WarmupThread();
     filters.add(mute);
     try {
-      prelude.run();
+      warmup.run();
     } finally {
       filters.remove(mute);
     }
     long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    LOG.info("The prelude is over, after {} ms of CPU", NANOSECONDS.toMillis(cpuNanos));
+    LOG.info("The warm-up is over, after {} ms of CPU", NANOSECONDS.toMillis(cpuNanos));
   }
 
   private static void excuse(Thread player, Throwable failure) {
     LOG.warn(
-        "The prelude has failed. It touches nothing real, so this node goes on, and may only be"
+        "The warm-up has failed. It touches nothing real, so this node goes on, and may only be"
             + " slower in its first trouble. Please report this.",
         failure);
   }

@@ -11,6 +11,7 @@ class OptionsTest {
   @CsvSource({
     "--neighbours 10000,           false",
     "--neighbours 10000 --prelude, true",
+    "--no-jit-warmup,              false",
     "--no-prelude,                 false",
   })
   void aNodeThatIsShortOfCoresPlaysTheWarmupOnlyIfItIsToldTo(String flags, boolean plays) {

@@ -38,6 +38,6 @@ class WarmupThreadTest {
         .map(ILoggingEvent::getMessage)
         .satisfiesExactly(
             first -> assertThat(first).isEqualTo("the real node speaks"),
-            second -> assertThat(second).startsWith("The prelude has failed."));
+            second -> assertThat(second).startsWith("The warm-up has failed."));
   }
 }

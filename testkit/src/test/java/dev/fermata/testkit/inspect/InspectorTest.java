@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.inspect.Activity;
@@ -11,7 +12,6 @@ import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;
-import dev.fermata.core.lane.Admin;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;

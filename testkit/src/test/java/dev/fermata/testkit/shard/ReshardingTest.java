@@ -3,9 +3,9 @@ package dev.fermata.testkit.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Activity;
 import dev.fermata.core.inspect.Page;
-import dev.fermata.core.lane.Admin;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;

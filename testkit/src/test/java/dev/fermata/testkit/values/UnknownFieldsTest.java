@@ -5,7 +5,7 @@ import static dev.fermata.testkit.values.NewShop.PARCELS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Copies;
-import dev.fermata.core.lane.Admin;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.SoloCluster;
 import dev.fermata.testkit.Run;

@@ -1,6 +1,6 @@
 package dev.fermata.verification.simulation;
 
-import dev.fermata.core.lane.ClusterOverview;
+import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Census;
 import dev.fermata.verification.simulation.world.Check;

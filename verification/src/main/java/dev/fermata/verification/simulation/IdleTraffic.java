@@ -1,8 +1,8 @@
 package dev.fermata.verification.simulation;
 
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.home.leader.HomePolicy;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.verification.simulation.load.Services;

@@ -3,8 +3,8 @@ package dev.fermata.verification.simulation;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.leader.HomePolicy;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.verification.simulation.load.SteadyTrade;
 import dev.fermata.verification.simulation.world.Check;

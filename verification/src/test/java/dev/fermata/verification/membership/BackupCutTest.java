@@ -3,8 +3,8 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.ClientService;
-import dev.fermata.core.lane.Admin;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;

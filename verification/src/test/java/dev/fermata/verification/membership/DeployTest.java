@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
-import dev.fermata.core.lane.Admin;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.program.ProgramLoader;

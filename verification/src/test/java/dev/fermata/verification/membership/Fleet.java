@@ -2,9 +2,9 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.lane.Admin;
-import dev.fermata.core.lane.ClusterOverview;
-import dev.fermata.core.lane.Settings;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.NodeInfo;

@@ -3,8 +3,8 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fermata.core.lane.ClusterOverview;
-import dev.fermata.core.lane.NodeState;
+import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;

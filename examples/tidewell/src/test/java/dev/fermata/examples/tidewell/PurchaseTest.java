@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.api.Copies;
-import dev.fermata.core.lane.Settings;
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.examples.tidewell.Books.Order;
 import dev.fermata.examples.tidewell.Books.Reservation;
 import dev.fermata.examples.tidewell.Books.Unit;

@@ -1,7 +1,7 @@
 package dev.fermata.verification.simulation.load;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.lane.Admin;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;

@@ -1,8 +1,8 @@
 package dev.fermata.verification.simulation.world;
 
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.leader.HomePolicy;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import java.time.Duration;

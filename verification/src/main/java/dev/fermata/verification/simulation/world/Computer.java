@@ -1,7 +1,7 @@
 package dev.fermata.verification.simulation.world;
 
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.lane.Lane;
-import dev.fermata.core.lane.Settings;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.NodeInfo;

@@ -1,2 +1,0 @@
-/** The commands that put Fermata to the test: the demo, benchmarks, simulations and faults. */
-package dev.fermata.cli.verification;

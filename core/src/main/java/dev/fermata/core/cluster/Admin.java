@@ -1,0 +1,268 @@
+package dev.fermata.core.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.backup.Backups;
+import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Probe;
+import dev.fermata.core.schema.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can ask of a node. Everything here is safe to repeat, and ends in time. */
+public final class Admin {
+  /** A program that every node can now run. */
+  public record Deployed(String hash, List<String> types, List<String> warnings) {}
+
+  private static final int MAX_JAR_BYTES = 32 << 20;
+  private static final long DRAIN_DEADLINE_MILLIS = 10_000;
+  private static final long BACKUP_DEADLINE_MILLIS = 10_000;
+  private static final long IMAGE_ROUND_MILLIS = 1_000;
+  private static final long HAND_OVER_DEADLINE_MILLIS = 3_000;
+  private static final long HAND_OVER_ROUND_MILLIS = 50;
+  private static final String NOT_JOINED =
+      "this node is in no cluster yet. Found one, or check that its seeds are up.";
+
+  private final AdminJobs jobs;
+  private final Sequencer positions;
+  private final ProgramLoader programLoader;
+
+  public Admin(AdminJobs jobs, Sequencer positions, ProgramLoader programLoader) {
+    this.programLoader = programLoader;
+    this.jobs = jobs;
+    this.positions = positions;
+  }
+
+  /**
+   * Founds a cluster of the running nodes at these peer addresses, unless any of them is in one
+   * already, and gives its id.
+   */
+  public void found(List<String> peers, int shards, int replicas, Consumer<Outcome<String>> then) {
+    found(peers, shards, replicas, null, then);
+  }
+
+  /** Given an origin, the new cluster does nothing but wait to be loaded from that backup. */
+  public void found(
+      List<String> peers,
+      int shards,
+      int replicas,
+      @Nullable Origin origin,
+      Consumer<Outcome<String>> then) {
+    if (shards < 1 || shards > ShardMap.MAX_SHARDS) {
+      then.accept(invalid("a cluster has 1 to " + ShardMap.MAX_SHARDS + " shards"));
+    } else if (replicas != 1 && replicas != 3 && replicas != 5) {
+      then.accept(invalid("a shard has 1, 3 or 5 replicas"));
+    } else if (peers.isEmpty() || !peers.stream().allMatch(peer -> peer.contains(":"))) {
+      then.accept(invalid("list the nodes by their peer addresses, as host:port"));
+    } else {
+      new ClusterBootstrap(jobs, peers, shards, replicas, origin, then).start();
+    }
+  }
+
+  /** Makes a JAR the program for its workflow types, and says where its services are. */
+  public void deploy(
+      ByteString jar, Map<String, String> services, Consumer<Outcome<Deployed>> then) {
+    deploy(jar, ServiceSettings.of(services), then);
+  }
+
+  public void deploy(ByteString jar, ServiceSettings services, Consumer<Outcome<Deployed>> then) {
+    if (jar.size() > MAX_JAR_BYTES) {
+      then.accept(invalid("a JAR may have up to " + MAX_JAR_BYTES + " bytes"));
+    } else if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+    } else if (jobs.router.view().getRestoring()) {
+      then.accept(new Outcome.Unknown<>(Backups.RESTORING));
+    } else {
+      new Deployment(jobs, programLoader, jar, services, then).start();
+    }
+  }
+
+  /** Takes one step of a backup or of a restore. */
+  public void backup(BackupRequest step, Consumer<Outcome<BackupResponse>> then) {
+    if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+      return;
+    }
+    var late = "shard %d or the control group did not answer".formatted(step.getShard());
+    var job = jobs.begin(BACKUP_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    if (step.getNode().isEmpty()) {
+      Backups.relay(jobs.router, positions, step, job::end, job::atEnd);
+    } else {
+      askHolderOfImage(step, job);
+    }
+  }
+
+  private void askHolderOfImage(BackupRequest step, AdminJobs.Job<Outcome<BackupResponse>> job) {
+    if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(jobs.router.view())) {
+      job.end(invalid("there is no shard " + step.getShard()));
+      return;
+    }
+    var packet = Packet.newBuilder().setGroup(Groups.ofShard(step.getShard())).setId(job.id);
+    packet.setReplyLane(jobs.lane).setImageRequest(step);
+    job.listen((_, answer) -> job.end(Backups.outcomeOf(step, answer.getImageResponse())));
+    job.repeat(
+        IMAGE_ROUND_MILLIS,
+        () -> {
+          if (Views.isUp(jobs.router.view(), step.getNode())) {
+            jobs.router.send(step.getNode(), packet.build());
+          } else {
+            job.end(
+                Backups.outcomeOf(
+                    step, Backups.refusal(step.getNode() + ", which has its image, is down")));
+          }
+        });
+  }
+
+  /**
+   * Once the cluster is answered to be read-only, a backup will hold all that it ever confirmed.
+   */
+  public void setReadOnly(boolean readOnly, Consumer<Outcome<Boolean>> then) {
+    if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+    } else if (jobs.router.view().getRestoring()) {
+      then.accept(new Outcome.Unknown<>(Backups.RESTORING));
+    } else {
+      new WriteModeChange(jobs, readOnly, then).start();
+    }
+  }
+
+  /** Answers within a second, whichever groups have no leader. */
+  public void cluster(Consumer<ClusterOverview> then) {
+    ReplicaSurvey.ofCluster(jobs, then);
+  }
+
+  /** Begins or calls off the draining of a node, and says how many replicas it still has. */
+  public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
+    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
+    var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var drain = Drain.newBuilder().setNode(node).setDraining(draining);
+    var request = ControlRequest.newBuilder().setDrain(drain);
+    job.atEnd(
+        ControlRequests.control(jobs.router, request, response -> job.end(drained(node, response)))
+            ::cancel);
+  }
+
+  /** Has the cluster raise its number of shards, and says how many serve so far. */
+  public void reshard(int shards, Consumer<Outcome<Integer>> then) {
+    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
+    var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    Consumer<ControlResponse> answered =
+        response ->
+            job.end(
+                response.hasRefusal()
+                    ? new Outcome.Refused<>(Why.CONFLICT, response.getRefusal())
+                    : new Outcome.Done<>(Groups.shardCount(response.getView())));
+    var request = ControlRequest.newBuilder().setReshard(shards);
+    job.atEnd(ControlRequests.control(jobs.router, request, answered)::cancel);
+  }
+
+  private static Outcome<Integer> drained(String node, ControlResponse response) {
+    return response.hasRefusal()
+        ? new Outcome.Refused<>(Why.CONFLICT, response.getRefusal())
+        : new Outcome.Done<>(Views.groupsOn(response.getView(), node).size());
+  }
+
+  /**
+   * Takes an operator's word that this node's disk has all that it ever acknowledged, and lists the
+   * groups concerned. If that is not so, acknowledged commits can be lost.
+   */
+  public void vouch(Consumer<Outcome<List<Integer>>> then) {
+    var probe = Probe.newBuilder().setVouchForStart(jobs.nodeState.self().getStart()).build();
+    ReplicaSurvey.ofThisNode(
+        jobs,
+        probe,
+        reports ->
+            then.accept(
+                new Outcome.Done<>(reports.stream().map(ReplicaReport::getGroup).toList())));
+  }
+
+  /** Lists what keeps this node from doing its full share; nothing if it is ready. */
+  public void whyNotReady(Consumer<List<String>> then) {
+    var reasons = new ArrayList<String>();
+    if (!hasJoined()) {
+      reasons.add(NOT_JOINED);
+    } else if (!jobs.nodeState.isInTouch()) {
+      reasons.add(
+          jobs.nodeState
+              .twinAddress()
+              .map(address -> "another machine is up under this node's id, at " + address)
+              .orElse("the control group does not answer"));
+    }
+    if (jobs.router.view().getRestoring()) {
+      reasons.add(Backups.RESTORING);
+    }
+    Views.node(jobs.router.view(), jobs.nodeState.self().getNode())
+        .filter(NodeInfo::hasSlow)
+        .ifPresent(node -> reasons.add("this node is slow: " + Views.describe(node.getSlow())));
+    if (jobs.nodeState.isWarming()) {
+      reasons.add("this node is warming up");
+    }
+    if (jobs.nodeState.isStopping()) {
+      reasons.add("this node is stopping");
+    }
+    ReplicaSurvey.ofThisNode(
+        jobs,
+        Probe.getDefaultInstance(),
+        reports -> {
+          reports.stream().filter(this::isMissed).map(Admin::describe).forEach(reasons::add);
+          then.accept(reasons);
+        });
+  }
+
+  /** A replica that is being moved here or away is no reason to keep clients from the node. */
+  private boolean isMissed(ReplicaReport report) {
+    return !report.getWaitingFor().isEmpty()
+        && !jobs.router.view().getGroups(report.getGroup()).getMoving();
+  }
+
+  private static String describe(ReplicaReport report) {
+    return Groups.name(report.getGroup()) + ": " + report.getWaitingFor();
+  }
+
+  /** Passes on every lead that another node can take, so that stopping this one stalls nobody. */
+  public void handOverLeads(Runnable then) {
+    jobs.nodeState.beginStopping();
+    AdminJobs.Job<Boolean> job =
+        jobs.begin(HAND_OVER_DEADLINE_MILLIS, () -> false, _ -> then.run());
+    Consumer<List<ReplicaReport>> check =
+        reports -> {
+          if (reports.stream().noneMatch(this::canBePassedOn)) {
+            job.end(true);
+          }
+        };
+    job.repeat(
+        HAND_OVER_ROUND_MILLIS,
+        () -> ReplicaSurvey.ofThisNode(jobs, Probe.getDefaultInstance(), check));
+  }
+
+  private boolean canBePassedOn(ReplicaReport report) {
+    return report.getLeading()
+        && jobs.router.view().getGroups(report.getGroup()).getReplicasCount() > 1;
+  }
+
+  private boolean hasJoined() {
+    return Views.isFounded(jobs.router.view());
+  }
+
+  private static <T> Outcome<T> invalid(String detail) {
+    return new Outcome.Refused<>(Why.INVALID, detail);
+  }
+}

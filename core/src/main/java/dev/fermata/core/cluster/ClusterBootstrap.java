@@ -1,0 +1,187 @@
+package dev.fermata.core.cluster;
+
+import static java.util.Comparator.comparing;
+
+import dev.fermata.core.control.InitialView;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.Gossip;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.View;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Founds a cluster, or finds that it has been founded.
+ *
+ * <ol>
+ *   <li>Every listed node must say that it is blank. If any has a view, that is the cluster.
+ *   <li>The charter names the start of each process that said so, and no other may found a group.
+ *   <li>The charter goes to the node with the lowest id alone, which keeps the first that it gets.
+ *       That settles a race between two foundings.
+ *   <li>Whatever that node has kept goes to all the others.
+ * </ol>
+ */
+final class ClusterBootstrap {
+  private static final long DEADLINE_MILLIS = 20_000;
+  private static final long ROUND_MILLIS = 100;
+  private static final int ROUNDS_OF_SPREADING = 30;
+
+  private final AdminJobs jobs;
+  private final List<String> addresses;
+  private final int shards;
+  private final int replicas;
+  private final @Nullable Origin origin;
+  private final AdminJobs.Job<Outcome<String>> job;
+  private final Map<String, Gossip> answers = new HashMap<>();
+  private View charter = View.getDefaultInstance();
+  private String arbiter = "";
+  private View founded;
+  private int roundsSpread;
+
+  ClusterBootstrap(
+      AdminJobs jobs,
+      List<String> addresses,
+      int shards,
+      int replicas,
+      @Nullable Origin origin,
+      Consumer<Outcome<String>> then) {
+    this.jobs = jobs;
+    this.addresses = addresses.stream().distinct().toList();
+    this.shards = shards;
+    this.replicas = replicas;
+    this.origin = origin;
+    this.founded = jobs.nodeState.view();
+    this.job = jobs.begin(DEADLINE_MILLIS, this::late, then);
+  }
+
+  void start() {
+    job.listen((_, packet) -> onAnswer(packet.getGossip()));
+    job.repeat(ROUND_MILLIS, this::round);
+  }
+
+  private Outcome<String> late() {
+    var silent = addresses.stream().filter(address -> !answers.containsKey(address)).toList();
+    return new Outcome.Unknown<>(
+        "founding needs every listed node, and %s did not answer. Start them and ask again."
+            .formatted(silent.isEmpty() ? List.of(arbiter) : silent));
+  }
+
+  private void onAnswer(Gossip answer) {
+    answers.put(answer.getAskedAs(), answer);
+    if (!Views.isFounded(founded)) {
+      // A node in a cluster leaves out its view only if this one had a view when it asked.
+      founded = answer.hasView() ? answer.getView() : jobs.nodeState.view();
+    }
+  }
+
+  private void round() {
+    if (Views.isFounded(founded)) {
+      spread();
+    } else if (Views.isFounded(charter)) {
+      send(arbiter, charter);
+    } else if (answers.size() == addresses.size()) {
+      draft();
+    } else {
+      addresses.stream()
+          .filter(address -> !answers.containsKey(address))
+          .forEach(address -> send(address, View.getDefaultInstance()));
+    }
+  }
+
+  private void draft() {
+    var founders =
+        addresses.stream()
+            .map(answers::get)
+            .sorted(comparing(answer -> answer.getSender().getId()))
+            .toList();
+    var nodes = founders.stream().map(ClusterBootstrap::founder).toList();
+    long stores = nodes.stream().filter(NodeInfo::getStorage).count();
+    if (nodes.stream().map(NodeInfo::getId).distinct().count() < nodes.size()) {
+      refuse(Why.INVALID, "two of the listed addresses answer with the same node id");
+    } else if (stores < replicas) {
+      refuse(
+          Why.INVALID,
+          "%d replicas need as many nodes with storage, not %d".formatted(replicas, stores));
+    } else {
+      var cluster = HexFormat.of().toHexDigits(jobs.loop.random().nextLong());
+      charter = InitialView.of(cluster, nodes, shards, replicas);
+      if (origin != null) {
+        charter =
+            charter.toBuilder()
+                .setOrigin(origin)
+                .setRestoring(true)
+                .setInitialShards(Math.min(origin.getInitialShards(), shards))
+                .build();
+      }
+      arbiter = founders.getFirst().getAskedAs();
+      send(arbiter, charter);
+    }
+  }
+
+  private static NodeInfo founder(Gossip answer) {
+    return answer.getSender().toBuilder().setFoundingStart(answer.getStart()).build();
+  }
+
+  private void spread() {
+    if (origin != null && !origin.equals(founded.getOrigin())) {
+      refuse(
+          Why.CONFLICT,
+          "these nodes are in cluster %s, which is not from this backup. A restore needs blank ones."
+              .formatted(founded.getCluster()));
+      return;
+    }
+    if ((Groups.shardCount(founded) != shards && ShardMap.of(founded).initial() != shards)
+        || founded.getReplicasPerShard() != replicas) {
+      refuse(
+          Why.CONFLICT,
+          "cluster %s is already founded, with %d shards of %d replicas"
+              .formatted(
+                  founded.getCluster(), Groups.shardCount(founded), founded.getReplicasPerShard()));
+      return;
+    }
+    var strangers = addresses.stream().filter(this::isInAnotherCluster).toList();
+    if (!strangers.isEmpty()) {
+      refuse(Why.CONFLICT, strangers + " are in another cluster than " + founded.getCluster());
+      return;
+    }
+    var lacking = addresses.stream().filter(address -> !hasJoined(address)).toList();
+    // Those that stay silent will have it from their seeds.
+    if (lacking.isEmpty() || ++roundsSpread > ROUNDS_OF_SPREADING) {
+      job.end(new Outcome.Done<>(founded.getCluster()));
+    } else {
+      lacking.forEach(address -> send(address, founded));
+    }
+  }
+
+  private boolean hasJoined(String address) {
+    return !clusterAt(address).isEmpty();
+  }
+
+  private boolean isInAnotherCluster(String address) {
+    return hasJoined(address) && !clusterAt(address).equals(founded.getCluster());
+  }
+
+  private String clusterAt(String address) {
+    return answers.getOrDefault(address, Gossip.getDefaultInstance()).getCluster();
+  }
+
+  private void send(String address, View gift) {
+    var nodeState = jobs.nodeState;
+    var self = nodeState.settings().self();
+    var packet = GossipWriter.ask(nodeState, address, jobs.lane, job.id, gift);
+    jobs.router.send(address.equals(self.getPeer()) ? self.getId() : address, packet);
+  }
+
+  private void refuse(Why why, String detail) {
+    job.end(new Outcome.Refused<>(why, detail));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.fermata.core.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.program.Jars;
+import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.program.ProgramLinter;
+import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.program.Upload;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Deploy;
+import dev.fermata.core.workflow.Program;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Checks a JAR, stores it, and only then lets the view name it. */
+final class Deployment {
+  private static final long DEADLINE_MILLIS = 60_000;
+
+  /** A warning is not worth waiting longer for a shard that keeps an earlier program. */
+  private static final long COMPARE_MILLIS = 5_000;
+
+  private final AdminJobs jobs;
+  private final ProgramLoader programLoader;
+  private final ByteString jar;
+  private final ServiceSettings services;
+  private final AdminJobs.Job<Outcome<Admin.Deployed>> job;
+
+  Deployment(
+      AdminJobs jobs,
+      ProgramLoader programLoader,
+      ByteString jar,
+      ServiceSettings services,
+      Consumer<Outcome<Admin.Deployed>> then) {
+    this.jobs = jobs;
+    this.programLoader = programLoader;
+    this.jar = jar;
+    this.services = services;
+    this.job = jobs.begin(DEADLINE_MILLIS, Deployment::late, then);
+  }
+
+  private static Outcome<Admin.Deployed> late() {
+    return new Outcome.Unknown<>(
+        "the control group or the shards that keep this program did not answer. Deploy again.");
+  }
+
+  /** Loading runs the program's static initializers, so a sandbox does it first. */
+  void start() {
+    jobs.supervisor.tryLoading(
+        jar, problem -> problem.ifPresentOrElse(why -> refuse(List.of(why)), this::load));
+  }
+
+  private void load() {
+    jobs.loop.offload(() -> jobs.nodeState.programs().open(jar), this::onLoaded);
+  }
+
+  private void onLoaded(LoadResult loadResult) {
+    if (job.hasEnded()) {
+      return;
+    }
+    switch (loadResult) {
+      case LoadResult.Accepted(var program) -> store(jobs.nodeState.programs().keep(program));
+      case LoadResult.Refused(var errors) -> refuse(errors);
+    }
+  }
+
+  private void store(Program program) {
+    var router = jobs.router;
+    Runnable stored =
+        () -> job.atEnd(ControlRequests.refresh(router, () -> proofread(program))::cancel);
+    job.atEnd(new Upload(router, jobs.loop, program.hash(), jar, stored)::cancel);
+  }
+
+  /** Only now is the view fresh enough to say which services have an address. */
+  private void proofread(Program program) {
+    var known = jobs.router.view().getServicesMap().keySet();
+    var reading = new ProgramLinter(program, services.addresses().keySet(), known);
+    if (reading.errors().isEmpty()) {
+      compare(program, reading);
+    } else {
+      refuse(reading.errors());
+    }
+  }
+
+  /** Compares it with the programs that are deployed now, as far as they load in time. */
+  private void compare(Program program, ProgramLinter reading) {
+    var others = new LinkedHashSet<>(new TreeMap<>(jobs.router.view().getTypesMap()).values());
+    others.remove(program.hash());
+    var missing = new HashSet<>(others);
+    AdminJobs.Job<Boolean> comparing =
+        jobs.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, reading));
+    for (var hash : others) {
+      programLoader.load(
+          hash,
+          other -> {
+            reading.compareWith(other);
+            missing.remove(hash);
+            if (missing.isEmpty()) {
+              comparing.end(true);
+            }
+          });
+    }
+    if (others.isEmpty()) {
+      comparing.end(true);
+    }
+  }
+
+  private void announce(Program program, ProgramLinter reading) {
+    if (job.hasEnded()) {
+      return;
+    }
+    // The deploy takes effect only if no other has since this view, so the check cannot be
+    // overtaken.
+    var view = jobs.router.view();
+    var conflicts = services.conflicts(view, program.types());
+    if (!conflicts.isEmpty()) {
+      job.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));
+      return;
+    }
+    var warnings = new ArrayList<>(reading.warnings());
+    warnings.addAll(services.warnings(Groups.shardCount(view)));
+    var types = program.types().stream().sorted().toList();
+    var deployed = new Admin.Deployed(Jars.name(program.hash()), types, warnings);
+    var deploy =
+        Deploy.newBuilder()
+            .setProgram(program.hash())
+            .addAllTypes(types)
+            .putAllServices(services.addresses())
+            .putAllServiceLimits(services.limits())
+            .putAllServiceUsers(services.users(view, program.types(), reading.called()))
+            .setAfter(view.getVersion());
+    var request = ControlRequest.newBuilder().setDeploy(deploy);
+    job.atEnd(
+        ControlRequests.control(jobs.router, request, answer -> end(answer, deployed))::cancel);
+  }
+
+  private void end(ControlResponse response, Admin.Deployed deployed) {
+    // A repeat can be refused after the first sending took effect, so a refusal proves nothing.
+    job.end(
+        response.hasRefusal()
+            ? new Outcome.Unknown<>(response.getRefusal())
+            : new Outcome.Done<>(deployed));
+  }
+
+  private void refuse(List<String> errors) {
+    job.end(new Outcome.Refused<>(Why.INVALID, String.join("\n", errors)));
+  }
+}

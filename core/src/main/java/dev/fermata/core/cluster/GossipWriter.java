@@ -1,0 +1,46 @@
+package dev.fermata.core.cluster;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.schema.Gossip;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.View;
+import java.util.List;
+
+/** Writes gossip: who this node is and which view it has. Lane 0 answers it. */
+final class GossipWriter {
+  private GossipWriter() {}
+
+  /**
+   * A question, whose answer goes to {@code replyLane} under the given id.
+   *
+   * @param gift a view for the other to adopt, or an empty one
+   */
+  static Packet ask(NodeState nodeState, String name, int replyLane, long id, View gift) {
+    var gossip = about(nodeState, nodeState.view()).setAskedAs(name);
+    if (Views.isFounded(gift)) {
+      gossip.setView(gift);
+    }
+    var packet = Packet.newBuilder().setLane(0).setReplyLane(replyLane).setId(id);
+    return packet.setGossip(gossip).build();
+  }
+
+  static Packet answer(NodeState nodeState, Packet question, boolean withView, List<String> seeds) {
+    var view = nodeState.view();
+    var gossip =
+        about(nodeState, view).setAskedAs(question.getGossip().getAskedAs()).setAnswer(true);
+    gossip.addAllSeeds(seeds);
+    if (withView) {
+      gossip.setView(view);
+    }
+    var packet = Packet.newBuilder().setLane(question.getReplyLane()).setId(question.getId());
+    return packet.setGossip(gossip).build();
+  }
+
+  private static Gossip.Builder about(NodeState nodeState, View view) {
+    return Gossip.newBuilder()
+        .setSender(nodeState.settings().self())
+        .setStart(nodeState.self().getStart())
+        .setCluster(view.getCluster())
+        .setVersion(view.getVersion());
+  }
+}

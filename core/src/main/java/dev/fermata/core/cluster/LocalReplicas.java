@@ -1,0 +1,208 @@
+package dev.fermata.core.cluster;
+
+import static java.util.function.Predicate.not;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.backup.Images;
+import dev.fermata.core.control.Control;
+import dev.fermata.core.control.GroupReconciler;
+import dev.fermata.core.control.Positions;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.StateMachine;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.ControlCommand;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.ReplicaReport;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.shard.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas that live on one lane. They come and go as the saved view says. */
+public final class LocalReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+  private static final int TICKS_UNTIL_EXPLAINING = 30;
+
+  private record LocalReplica(Log<?, ?> log, GroupReconciler reconciler) {}
+
+  private final NodeState nodeState;
+  private final int lane;
+  private final Loop loop;
+  private final LaneScheduler scheduler;
+  private final Router router;
+  private final Logs logs;
+  private final Images images;
+  private final Positions positions;
+  private final Map<Integer, LocalReplica> localReplicas = new TreeMap<>();
+  private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
+  private boolean hasSeenAView;
+
+  public LocalReplicas(
+      NodeState nodeState,
+      int lane,
+      Loop loop,
+      LaneScheduler scheduler,
+      Router router,
+      Logs logs,
+      Positions positions) {
+    this.nodeState = nodeState;
+    this.lane = lane;
+    this.loop = loop;
+    this.scheduler = scheduler;
+    this.router = router;
+    this.logs = logs;
+    this.images = new Images(nodeState.self().getNode(), loop);
+    this.positions = positions;
+  }
+
+  public void follow(View view) {
+    var self = nodeState.self().getNode();
+    var mine = Views.groupsOn(view, self);
+    List.copyOf(localReplicas.keySet()).stream().filter(not(mine::contains)).forEach(this::retire);
+    boolean founding = !hasSeenAView && isFounder(view);
+    if (!hasSeenAView) {
+      hasSeenAView = true;
+      nodeState.groupsLeft().stream().filter(not(mine::contains)).forEach(g -> clearOut(g, view));
+    }
+    for (int group : mine) {
+      if (belongsHere(group) && !localReplicas.containsKey(group)) {
+        var info = view.getGroups(group);
+        boolean foundsNewShard =
+            info.containsFoundingStarts(self)
+                && info.getFoundingStartsOrThrow(self) == nodeState.self().getStart();
+        open(
+            group, info.getFoundersList(), foundsNewShard || (founding && Views.isAsFounded(info)));
+      }
+    }
+  }
+
+  private boolean belongsHere(int group) {
+    return nodeState.settings().lanes().ofGroup(group) == lane;
+  }
+
+  /** Finishes a deletion that the last start of this node may not have lived to see through. */
+  private void clearOut(int group, View view) {
+    if (belongsHere(group)) {
+      open(group, view.getGroups(group).getFoundersList(), false);
+      retire(group);
+    }
+  }
+
+  /**
+   * Only the very process that the founding found blank may found. Any later start of this node has
+   * another number, whatever its disk holds and whichever view it is sent.
+   */
+  private boolean isFounder(View view) {
+    var self = nodeState.self();
+    return Views.node(view, self.getNode())
+        .filter(node -> node.hasFoundingStart() && node.getFoundingStart() == self.getStart())
+        .isPresent();
+  }
+
+  private void open(int group, List<String> founders, boolean founding) {
+    if (group == Groups.CONTROL) {
+      open(group, founders, founding, ControlCommand.parser(), this::control);
+    } else {
+      int shard = Groups.shardOfGroup(group);
+      this.<Command, Object>open(
+          group, founders, founding, Command.parser(), (log, store) -> shard(shard, log, store));
+    }
+  }
+
+  private Control control(Log<ControlCommand, View> log, Store store) {
+    return new Control(log, store, router, loop, nodeState.settings().rebuildAfterMillis());
+  }
+
+  private Shard shard(int shard, Log<Command, Object> log, Store store) {
+    return new Shard(
+        shard,
+        log,
+        store,
+        images,
+        router,
+        loop,
+        scheduler,
+        positions,
+        nodeState.settings().shard());
+  }
+
+  private <C extends MessageLite, R> void open(
+      int group,
+      List<String> founders,
+      boolean founding,
+      Parser<C> commands,
+      BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
+    var reconciler =
+        new GroupReconciler(group, router, founding, nodeState.settings().dropAbsentAfterMillis());
+    var log =
+        logs.open(group, founders, founding, commands, machines.andThen(reconciler::watching));
+    localReplicas.put(group, new LocalReplica(log, reconciler));
+    router.replicaOpened(group, log);
+  }
+
+  private void retire(int group) {
+    var localReplica = localReplicas.remove(group);
+    if (localReplica != null) {
+      LOG.info("Group {} has moved away; deleting what this node has of it", group);
+      leaderlessTicks.remove(group);
+      router.replicaClosed(group);
+      localReplica.log().retire();
+    }
+  }
+
+  public void tick() {
+    images.tick();
+    boolean stopping = nodeState.isStopping();
+    localReplicas
+        .values()
+        .forEach(localReplica -> localReplica.reconciler().tick(localReplica.log(), stopping));
+    localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
+  }
+
+  private void explainIfLeaderless(int group, Log<?, ?> log) {
+    if (log.leader() != null) {
+      leaderlessTicks.remove(group);
+    } else if (leaderlessTicks.merge(group, 1, Integer::sum) == TICKS_UNTIL_EXPLAINING) {
+      LOG.info("Group {} has had no leader here for 3 s: {}", group, log.report().waitingFor());
+    }
+  }
+
+  /** Serves a step of a backup from an image that was taken here, whoever leads its shard now. */
+  public void onImageRequest(String node, Packet packet) {
+    var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
+    images.serve(
+        packet.getImageRequest(), it -> router.send(node, reply.setImageResponse(it).build()));
+  }
+
+  public void onProbe(String node, Packet packet) {
+    var report = ReplicaReport.newBuilder().setGroup(packet.getGroup());
+    var localReplica = localReplicas.get(packet.getGroup());
+    if (localReplica == null) {
+      report.setWaitingFor("this node has not opened its replica yet");
+    } else {
+      var probe = packet.getProbe();
+      if (probe.hasVouchForStart() && probe.getVouchForStart() == nodeState.self().getStart()) {
+        localReplica.log().vouch();
+      }
+      var state = localReplica.log().report();
+      report.setTerm(state.term()).setWaitingFor(state.waitingFor());
+      report.setAppliedIndex(state.appliedIndex()).setDamage(state.damage());
+      report.setLeading(localReplica.reconciler().isLeading());
+    }
+    var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
+    router.send(node, reply.setReport(report).build());
+  }
+}

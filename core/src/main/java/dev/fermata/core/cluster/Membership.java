@@ -1,0 +1,234 @@
+package dev.fermata.core.cluster;
+
+import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Gossip;
+import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.NodeRecord;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.View;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the node's view current; it runs on lane 0. Views come in answer to heartbeats. While those
+ * go unanswered it asks seeds and peers in their place, since the control group may have moved, or
+ * may be waiting for this very node.
+ */
+public final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long TICK_MILLIS = 250;
+  private static final int TICKS_UNTIL_GOSSIP = 4;
+  private static final int TICKS_UNTIL_OUT_OF_TOUCH = 12;
+  private static final int TICKS_BETWEEN_CALLS = 4;
+
+  /** Twice what the control group takes to declare a node down. */
+  private static final int TICKS_UNTIL_VIEW_IS_CURRENT = 20;
+
+  private static final int TICKS_BETWEEN_TWIN_WARNINGS = 40;
+  private static final long REFUSED_PAUSE_MILLIS = 1_000;
+
+  private final NodeState nodeState;
+  private final Router router;
+  private final Loop loop;
+  private final SeedDiscovery seeds;
+
+  /** The newest view that has arrived, which is ahead of the commons' while it is being saved. */
+  private View newest;
+
+  private long ticksInTouch;
+  private long unbrokenTicks;
+  private boolean saving;
+  private boolean beating;
+  private boolean refused;
+  private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
+
+  public Membership(NodeState nodeState, Router router, Loop loop) {
+    this.nodeState = nodeState;
+    this.router = router;
+    this.loop = loop;
+    this.seeds = new SeedDiscovery(nodeState, loop.random());
+    this.newest = nodeState.view();
+    loop.every(TICK_MILLIS, this::tick);
+    loop.soon(this::tick);
+  }
+
+  private void tick() {
+    nodeState.setInTouch(++silentTicks < TICKS_UNTIL_OUT_OF_TOUCH);
+    unbrokenTicks = nodeState.isInTouch() ? unbrokenTicks + 1 : 0;
+    nodeState.setViewCurrent(unbrokenTicks >= TICKS_UNTIL_VIEW_IS_CURRENT);
+    if (silentTicks % TICKS_BETWEEN_TWIN_WARNINGS == 0) {
+      nodeState
+          .twinAddress()
+          .ifPresent(
+              address ->
+                  LOG.warn(
+                      "Another machine is up under this node's id, at {}. The cluster ignores this"
+                          + " one until that has stopped",
+                      address));
+    }
+    seeds.due().forEach(this::ask);
+    if (silentTicks >= TICKS_UNTIL_GOSSIP) {
+      askAnyPeer();
+    } else {
+      askAfterTheMissing();
+    }
+    beat();
+  }
+
+  private void askAnyPeer() {
+    var peers = nodeState.view().getNodesList().stream().map(NodeInfo::getId).toList();
+    var names = loop.random().nextBoolean() ? peers : nodeState.settings().seeds();
+    if (!names.isEmpty()) {
+      ask(names.get(loop.random().nextInt(names.size())));
+    }
+  }
+
+  /**
+   * A node may be silent because all that it knows are dead or behind a hole. The others take turns
+   * to call on it, about one a second in all, and it then asks the caller for the view.
+   */
+  private void askAfterTheMissing() {
+    var nodes = nodeState.view().getNodesList();
+    if (++ticksInTouch % TICKS_BETWEEN_CALLS != 0 || nodes.isEmpty()) {
+      return;
+    }
+    long calls = ticksInTouch / TICKS_BETWEEN_CALLS;
+    var caller = nodes.get((int) (calls % nodes.size()));
+    if (caller.getId().equals(nodeState.self().getNode())) {
+      var missing = nodes.stream().filter(node -> !node.getUp()).toList();
+      if (!missing.isEmpty()) {
+        ask(missing.get(loop.random().nextInt(missing.size())).getId());
+      }
+    }
+  }
+
+  private void ask(String name) {
+    router.send(name, GossipWriter.ask(nodeState, name, 0, 0, View.getDefaultInstance()));
+  }
+
+  private void beat() {
+    if (beating || saving || refused || !Views.isFounded(router.view())) {
+      return;
+    }
+    beating = true;
+    var zone = nodeState.settings().self().getZone();
+    var measurements =
+        nodeState
+            .routing()
+            .measurements()
+            .latest(
+                loop.millis(),
+                node ->
+                    Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
+    nodeState.routing().monitor().measured(measurements);
+    var heartbeat =
+        Heartbeat.newBuilder()
+            .setNode(nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming()))
+            .addAllMeasurements(measurements)
+            .setStart(nodeState.self().getStart())
+            .setVersion(nodeState.view().getVersion());
+    ControlRequests.control(
+        router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);
+  }
+
+  private void onBeaten(ControlResponse response) {
+    if (response.hasRefusal()) {
+      LOG.warn("The cluster does not admit this node yet: {}", response.getRefusal());
+      loop.after(REFUSED_PAUSE_MILLIS, () -> beating = false);
+      return;
+    }
+    beating = false;
+    silentTicks = 0;
+    nodeState.setInTouch(true);
+    offer(response.getView());
+    beat();
+  }
+
+  public void onGossip(String node, Packet packet) {
+    var gossip = packet.getGossip();
+    offer(gossip.getView());
+    if (gossip.getAnswer()) {
+      seeds.onAnswer(gossip);
+      if (seeksThisCluster(gossip)) {
+        router.send(node, GossipWriter.ask(nodeState, gossip.getAskedAs(), 0, 0, nodeState.view()));
+      }
+    } else {
+      var sought = Views.isFounded(newest) ? List.<String>of() : nodeState.settings().seeds();
+      router.send(node, GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought));
+      if (gossip.getCluster().equals(newest.getCluster())
+          && gossip.getVersion() > newest.getVersion()) {
+        ask(node);
+      }
+    }
+  }
+
+  /**
+   * A blank node whose seed is a live member would have this view from that seed, if it could reach
+   * it. Its own address proves nothing, nor does a stale view: addresses pass to other clusters.
+   */
+  private boolean seeksThisCluster(Gossip answer) {
+    return nodeState.isInTouch()
+        && nodeState.view().getNodesList().stream()
+            .filter(node -> node.getUp() && !node.getPeer().equals(answer.getSender().getPeer()))
+            .anyMatch(node -> answer.getSeedsList().contains(node.getPeer()));
+  }
+
+  private boolean lacksMyView(Gossip asker) {
+    var view = nodeState.view();
+    return asker.getVersion() < view.getVersion() && isCompatible(asker.getCluster(), view);
+  }
+
+  private static boolean isCompatible(String cluster, View view) {
+    return cluster.isEmpty() || cluster.equals(view.getCluster());
+  }
+
+  /** The first view settles which cluster this node is in, for good. */
+  private void offer(View view) {
+    if (view.getVersion() > newest.getVersion() && isCompatible(newest.getCluster(), view)) {
+      var tooOld = Formats.whyTooOld(nodeState.settings().self().getMaxFormat(), view);
+      if (tooOld.isPresent()) {
+        refused = true;
+        nodeState.refuse(tooOld.get());
+        return;
+      }
+      newest = view;
+      nodeState.setUnsaved(view);
+      save();
+    }
+  }
+
+  /** Replicas follow the saved view, so that a restart opens every one that may have a vote. */
+  private void save() {
+    if (saving || newest.getVersion() == nodeState.view().getVersion()) {
+      return;
+    }
+    saving = true;
+    var view = newest;
+    loop.offload(() -> nodeState.save(view), this::adopt);
+  }
+
+  private void adopt(NodeRecord saved) {
+    if (!Views.isFounded(nodeState.view())) {
+      LOG.info("Joined cluster {}", saved.getView().getCluster());
+    }
+    if (saved.getView().getFormat() != nodeState.view().getFormat()) {
+      LOG.info("The cluster writes format {}", saved.getView().getFormat());
+    }
+    saving = false;
+    nodeState.adopt(saved);
+    for (int lane = 0; lane < nodeState.settings().lanes().count(); lane++) {
+      var news = Packet.newBuilder().setLane(lane).setViewSaved(true).build();
+      router.send(nodeState.self().getNode(), news);
+    }
+    save();
+    loop.soon(this::beat);
+  }
+}

@@ -1,0 +1,220 @@
+package dev.fermata.core.cluster;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.port.NodeRecords;
+import dev.fermata.core.program.ProgramCache;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.sandbox.CrashSuspects;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.NodeRecord;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Slowness;
+import dev.fermata.core.schema.View;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The little that one process's lanes share. Any thread may use it. */
+public final class NodeState {
+  /** The process around the lanes. */
+  public interface Listener {
+    /** Tells the addresses of a new view's nodes, before this node acts on it. */
+    void viewChanged(View view);
+
+    /** This node must not go on, for a reason that is worded for an operator. */
+    void refused(String why);
+  }
+
+  /** The data folder is another node's. */
+  public static final class ForeignData extends IllegalStateException {
+    ForeignData(String message) {
+      super(message);
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeState.class);
+  private static final String RECORD = "node";
+
+  private final Settings settings;
+  private final Owner self;
+  private final NodeRecords records;
+  private final Listener listener;
+  private final ProgramCache programs;
+  private final CrashSuspects suspects = new CrashSuspects();
+  private final Router.Shared routing;
+  private volatile NodeRecord saved;
+  private volatile View unsaved = View.getDefaultInstance();
+  private volatile boolean inTouch;
+  private volatile boolean viewCurrent;
+  private volatile boolean stopping;
+  private volatile boolean warming;
+
+  /**
+   * Reads what the node knew when it last ran.
+   *
+   * @param start a random number that names this start of the process
+   */
+  public NodeState(Settings settings, long start, NodeRecords records, Listener listener) {
+    this.settings = settings;
+    this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
+    this.records = records;
+    this.programs = new ProgramCache(settings.loader());
+    this.listener = listener;
+    this.routing = new Router.Shared(settings.shard().monitor());
+    this.saved = recall(records::read, self.getNode());
+    if (saved.hasView()) {
+      listener.viewChanged(saved.getView());
+    }
+  }
+
+  /**
+   * Throws if this build must not touch a data folder. It needs only the folder's records, and so
+   * can be asked before any database is opened.
+   */
+  public static void checkFormat(NodeInfo self, Function<String, byte @Nullable []> records) {
+    var view = recall(records, self.getId()).getView();
+    Formats.whyTooNew(view)
+        .or(() -> Formats.whyTooOld(self.getMaxFormat(), view))
+        .ifPresent(
+            why -> {
+              throw new IllegalStateException(why);
+            });
+  }
+
+  private static NodeRecord recall(Function<String, byte @Nullable []> records, String node) {
+    var stored = records.apply(RECORD);
+    if (stored == null) {
+      return NodeRecord.getDefaultInstance();
+    }
+    try {
+      var record = NodeRecord.parseFrom(stored);
+      if (!record.getNode().equals(node)) {
+        throw new ForeignData(
+            ("This data folder belongs to node %s of cluster %s, not to node %s. Nothing was"
+                    + " changed. Start the node under that id, or give it an empty folder.")
+                .formatted(record.getNode(), record.getView().getCluster(), node));
+      }
+      return record;
+    } catch (InvalidProtocolBufferException e) {
+      LOG.warn("The saved view is damaged, so this node will ask its seeds for one.", e);
+      return NodeRecord.getDefaultInstance();
+    }
+  }
+
+  /** The newest view that the node has saved; one with no groups until it has joined. */
+  public View view() {
+    return saved.getView();
+  }
+
+  /**
+   * The same, or a newer one that is still being saved. Routers may act on that, and a node whose
+   * disk is slow must not wait for it to learn that it is to give up its leads.
+   */
+  public View newestView() {
+    var view = view();
+    var newer = unsaved;
+    return Views.isFounded(view) && newer.getVersion() > view.getVersion() ? newer : view;
+  }
+
+  /** Why this node is set aside; the default instance if it is not. */
+  public Slowness slowness() {
+    return Views.node(newestView(), self.getNode()).orElse(NodeInfo.getDefaultInstance()).getSlow();
+  }
+
+  void setUnsaved(View view) {
+    unsaved = view;
+  }
+
+  public Router.Shared routing() {
+    return routing;
+  }
+
+  /** The groups that once had a replica here, and have none by the saved view. */
+  List<Integer> groupsLeft() {
+    return saved.getLeftList();
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Owner self() {
+    return self;
+  }
+
+  public CrashSuspects suspects() {
+    return suspects;
+  }
+
+  public ProgramCache programs() {
+    return programs;
+  }
+
+  /** Blocks until the view is durable. */
+  NodeRecord save(View newer) {
+    var node = self.getNode();
+    var left = new TreeSet<>(groupsLeft());
+    left.addAll(Views.groupsOn(view(), node));
+    Views.groupsOn(newer, node).forEach(left::remove);
+    var record = NodeRecord.newBuilder().setNode(node).setView(newer).addAllLeft(left).build();
+    records.write(RECORD, record.toByteArray());
+    return record;
+  }
+
+  void adopt(NodeRecord record) {
+    listener.viewChanged(record.getView());
+    saved = record;
+  }
+
+  void refuse(String why) {
+    listener.refused(why);
+  }
+
+  /** Whether the control group's leader has lately answered a heartbeat. */
+  boolean isInTouch() {
+    return inTouch;
+  }
+
+  void setInTouch(boolean inTouch) {
+    this.inTouch = inTouch;
+  }
+
+  /** Whether it has been in touch for so long that the view would show any node's death. */
+  public boolean isViewCurrent() {
+    return viewCurrent;
+  }
+
+  void setViewCurrent(boolean viewCurrent) {
+    this.viewCurrent = viewCurrent;
+  }
+
+  /** The address at which another machine is up under this node's id, by the view. */
+  Optional<String> twinAddress() {
+    return Views.node(view(), self.getNode())
+        .filter(node -> node.getUp() && !node.getPeer().equals(settings.self().getPeer()))
+        .map(NodeInfo::getPeer);
+  }
+
+  boolean isWarming() {
+    return warming;
+  }
+
+  /** While it warms up, a node answers, but is not ready and is handed no leads. */
+  public void setWarming(boolean warming) {
+    this.warming = warming;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  void beginStopping() {
+    stopping = true;
+  }
+}

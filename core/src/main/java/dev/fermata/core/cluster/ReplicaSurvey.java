@@ -1,0 +1,189 @@
+package dev.fermata.core.cluster;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Probe;
+import dev.fermata.core.schema.ReplicaReport;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.View;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Asks replicas how they are. It needs no leader anywhere, and does not wait long for anyone. */
+final class ReplicaSurvey {
+  private static final long DEADLINE_MILLIS = 600;
+  private static final long ROUND_MILLIS = 250;
+
+  private record Replica(int group, String node) {}
+
+  private final AdminJobs jobs;
+  private final View view;
+  private final AdminJobs.Job<ReplicaSurvey> job;
+  private final Set<Replica> awaited = new LinkedHashSet<>();
+  private final Map<Replica, ReplicaReport> reports = new HashMap<>();
+  private final Map<Integer, Census> censuses = new HashMap<>();
+  private final boolean withCensus;
+  private int awaitedCensuses;
+
+  private ReplicaSurvey(AdminJobs jobs, boolean withCensus, Consumer<ReplicaSurvey> then) {
+    this.jobs = jobs;
+    this.view = jobs.router.view();
+    this.withCensus = withCensus;
+    this.job = jobs.begin(DEADLINE_MILLIS, () -> this, then);
+  }
+
+  static void ofCluster(AdminJobs jobs, Consumer<ClusterOverview> then) {
+    var survey = new ReplicaSurvey(jobs, true, done -> then.accept(done.overview()));
+    for (int group = 0; group < survey.view.getGroupsCount(); group++) {
+      for (var node : survey.view.getGroups(group).getReplicasList()) {
+        survey.awaited.add(new Replica(group, node));
+      }
+    }
+    survey.start(Probe.getDefaultInstance());
+  }
+
+  /** Gives a report for each of this node's replicas. */
+  static void ofThisNode(AdminJobs jobs, Probe probe, Consumer<List<ReplicaReport>> then) {
+    var self = jobs.nodeState.self().getNode();
+    var mine =
+        Views.groupsOn(jobs.router.view(), self).stream()
+            .map(group -> new Replica(group, self))
+            .toList();
+    var survey =
+        new ReplicaSurvey(
+            jobs, false, done -> then.accept(mine.stream().map(done::report).toList()));
+    survey.awaited.addAll(mine);
+    survey.start(probe);
+  }
+
+  private void start(Probe probe) {
+    job.listen((node, packet) -> onReport(node, packet.getReport()));
+    job.repeat(ROUND_MILLIS, () -> awaited.forEach(replica -> send(replica, probe)));
+    jobs.loop.soon(this::endIfComplete);
+  }
+
+  private void send(Replica replica, Probe probe) {
+    var packet = Packet.newBuilder().setGroup(replica.group()).setProbe(probe);
+    jobs.router.send(replica.node(), packet.setId(job.id).setReplyLane(jobs.lane).build());
+  }
+
+  private void onReport(String node, ReplicaReport report) {
+    var replica = new Replica(report.getGroup(), node);
+    if (awaited.remove(replica)) {
+      reports.put(replica, report);
+      if (withCensus && report.getLeading() && report.getGroup() != Groups.CONTROL) {
+        askCensus(report.getGroup());
+      }
+      if (withCensus) {
+        askAgainIfUnled(report.getGroup());
+      }
+      endIfComplete();
+    }
+  }
+
+  /** A lead that changes hands between two reports is in neither. The next round will find it. */
+  private void askAgainIfUnled(int group) {
+    var replicas =
+        view.getGroups(group).getReplicasList().stream()
+            .map(node -> new Replica(group, node))
+            .toList();
+    if (leader(group) == null && replicas.stream().noneMatch(awaited::contains)) {
+      awaited.addAll(replicas);
+    }
+  }
+
+  private void askCensus(int group) {
+    awaitedCensuses++;
+    var request = Request.newBuilder().setCensus(Census.getDefaultInstance()).build();
+    var pending =
+        jobs.router.ask(
+            group,
+            request,
+            response -> {
+              censuses.put(group, response.getCensus());
+              awaitedCensuses--;
+              endIfComplete();
+            });
+    job.atEnd(pending::cancel);
+  }
+
+  private void endIfComplete() {
+    if (awaitedCensuses == 0 && awaited.stream().noneMatch(this::isWorthWaitingFor)) {
+      job.end(this);
+    }
+  }
+
+  /** The view may be wrong about who is down, so those count too while they might be leading. */
+  private boolean isWorthWaitingFor(Replica replica) {
+    return !withCensus || Views.isUp(view, replica.node()) || leader(replica.group()) == null;
+  }
+
+  private ReplicaReport report(Replica replica) {
+    var report = reports.get(replica);
+    return report != null
+        ? report
+        : ReplicaReport.newBuilder().setGroup(replica.group()).setWaitingFor("no answer").build();
+  }
+
+  private @Nullable String leader(int group) {
+    return view.getGroups(group).getReplicasList().stream()
+        .filter(node -> report(new Replica(group, node)).getLeading())
+        .max(comparingLong(node -> report(new Replica(group, node)).getTerm()))
+        .orElse(null);
+  }
+
+  private ClusterOverview overview() {
+    if (!Views.isFounded(view)) {
+      var nobody =
+          new ClusterOverview.Group(
+              -1, null, List.of(), Census.getDefaultInstance(), Map.of(), Map.of(), Map.of());
+      return new ClusterOverview(view, nobody, List.of());
+    }
+    var shards = IntStream.range(0, Groups.shardCount(view)).map(Groups::ofShard);
+    return new ClusterOverview(view, group(Groups.CONTROL), shards.mapToObj(this::group).toList());
+  }
+
+  private ClusterOverview.Group group(int group) {
+    var replicas = view.getGroups(group).getReplicasList();
+    var waiting = byNode(group, ReplicaReport::getWaitingFor);
+    var damage = byNode(group, ReplicaReport::getDamage);
+    var census = censuses.getOrDefault(group, Census.getDefaultInstance());
+    return new ClusterOverview.Group(
+        Groups.shardOfGroup(group), leader(group), replicas, census, waiting, damage, lag(group));
+  }
+
+  /** One text of each replica's report, where that is not empty. */
+  private Map<String, String> byNode(int group, Function<ReplicaReport, String> text) {
+    var texts = new LinkedHashMap<String, String>();
+    for (var node : view.getGroups(group).getReplicasList()) {
+      texts.put(node, text.apply(report(new Replica(group, node))));
+    }
+    texts.values().removeIf(String::isEmpty);
+    return texts;
+  }
+
+  private Map<String, Long> lag(int group) {
+    var lag = new LinkedHashMap<String, Long>();
+    for (var node : view.getGroups(group).getReplicasList()) {
+      var report = reports.get(new Replica(group, node));
+      if (report != null) {
+        lag.put(node, report.getAppliedIndex());
+      }
+    }
+    long furthest = lag.values().stream().reduce(0L, Math::max);
+    lag.replaceAll((_, applied) -> furthest - applied);
+    return lag;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.fermata.core.cluster;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.schema.Gossip;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Asks a starting node's seeds which cluster they are in. One that differs may have the wrong
+ * folder itself, so this node gives way only if most of them do.
+ */
+final class SeedDiscovery {
+  private static final int MAX_ASKED = 5;
+  private static final int ROUNDS = 40;
+
+  private final NodeState nodeState;
+  private final List<String> jury;
+  private final Set<String> answered = new HashSet<>();
+  private int foreign;
+  private int rounds;
+
+  SeedDiscovery(NodeState nodeState, RandomGenerator random) {
+    this.nodeState = nodeState;
+    var seeds = new ArrayList<>(nodeState.settings().seeds());
+    Collections.shuffle(seeds, random);
+    this.jury = List.copyOf(seeds.subList(0, Math.min(MAX_ASKED, seeds.size())));
+  }
+
+  /** Whom to ask in this round. A node without a view goes on asking for as long as it takes. */
+  List<String> due() {
+    if (Views.isFounded(nodeState.view()) && ++rounds > ROUNDS) {
+      return List.of();
+    }
+    return jury.stream().filter(seed -> !answered.contains(seed)).toList();
+  }
+
+  void onAnswer(Gossip answer) {
+    var mine = nodeState.view().getCluster();
+    var theirs = answer.getCluster();
+    if (mine.isEmpty() || theirs.isEmpty() || !jury.contains(answer.getAskedAs())) {
+      return;
+    }
+    if (answered.add(answer.getAskedAs()) && !theirs.equals(mine) && 2 * ++foreign > jury.size()) {
+      nodeState.refuse(
+          ("This data folder belongs to cluster %s, but the seed at %s and most others are in"
+                  + " another cluster, %s. Give the node its own folder, or an empty one.")
+              .formatted(mine, answer.getAskedAs(), theirs));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.fermata.core.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.shard.Shard;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What a node is told when it starts.
+ *
+ * @param self its id, addresses, zone and roles
+ * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
+ * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
+ * @param dropAbsentAfterMillis how long one voter of three may be down before the others go on as
+ *     two
+ * @param loader turns a JAR into a program
+ * @param hunchAfter how many looks in a row must have found enough before a worker guesses the next
+ */
+public record Settings(
+    NodeInfo self,
+    List<String> seeds,
+    Lanes lanes,
+    long rebuildAfterMillis,
+    long dropAbsentAfterMillis,
+    Shard.Settings shard,
+    Function<ByteString, LoadResult> loader,
+    int hunchAfter,
+    Budgets budgets) {
+  public static final long REBUILD_AFTER_MILLIS = 20_000;
+
+  /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
+  public static final long DROP_ABSENT_AFTER_MILLIS = 20_000;
+
+  /** A wrong hunch costs about as much as ten right ones save. */
+  public static final int HUNCH_AFTER = 32;
+
+  public Settings {
+    if (self.getId().isEmpty() || self.getId().contains(":")) {
+      throw new IllegalArgumentException("a node needs an id, without a colon: " + self.getId());
+    }
+    if (self.getMaxFormat() == 0) {
+      self = self.toBuilder().setMaxFormat(Formats.NEWEST).build();
+    }
+    self = self.toBuilder().setVersion(Formats.VERSION).build();
+    var peer = self.getPeer();
+    seeds = seeds.stream().filter(seed -> !seed.equals(peer)).distinct().toList();
+  }
+
+  public static Settings of(NodeInfo self, List<String> seeds, Lanes lanes) {
+    return new Settings(
+        self,
+        seeds,
+        lanes,
+        REBUILD_AFTER_MILLIS,
+        DROP_ABSENT_AFTER_MILLIS,
+        Shard.Settings.DEFAULT,
+        LoadResult::of,
+        HUNCH_AFTER,
+        Budgets.DEFAULT);
+  }
+
+  public Settings withRebuildAfterMillis(long millis) {
+    return new Settings(
+        self, seeds, lanes, millis, dropAbsentAfterMillis, shard, loader, hunchAfter, budgets);
+  }
+
+  public Settings withDropAbsentAfterMillis(long millis) {
+    return new Settings(
+        self, seeds, lanes, rebuildAfterMillis, millis, shard, loader, hunchAfter, budgets);
+  }
+
+  public Settings withShard(Shard.Settings other) {
+    return new Settings(
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        other,
+        loader,
+        hunchAfter,
+        budgets);
+  }
+
+  public Settings withLoader(Function<ByteString, LoadResult> other) {
+    return new Settings(
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        shard,
+        other,
+        hunchAfter,
+        budgets);
+  }
+
+  public Settings withHunchAfter(int looks) {
+    return new Settings(
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        shard,
+        loader,
+        looks,
+        budgets);
+  }
+
+  public Settings withBudgets(Budgets other) {
+    return new Settings(
+        self,
+        seeds,
+        lanes,
+        rebuildAfterMillis,
+        dropAbsentAfterMillis,
+        shard,
+        loader,
+        hunchAfter,
+        other);
+  }
+}
