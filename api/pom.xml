@@ -10,4 +10,9 @@
 
   <artifactId>fermata-api</artifactId>
   <description>What a workflow's author imports.</description>
+
+  <!-- An application on Java 17 shares its records and channels with its workflows. -->
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
 </project>

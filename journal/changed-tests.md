@@ -63,3 +63,4 @@ version was never committed, the one that stands was judged against the design a
 | `OddServicesTest`, headers that are too large | They have 70,000 bytes, not 9,000, since the limit rose from 8 to 64 KiB. A new test sends 20,000. | Not yet checked |
 | `WireMockIT`, the payment | One 401 now earns a keyed call another attempt. The authorization gets one and succeeds; the capture gets two, and is kept as failed as before. | Not yet checked |
 | `RetryTest.newCallsWaitWhileTheirServiceIsDown` | It allows 30 probes in 5 s, not 25, since new calls now probe as well as those that wait. | Not yet checked |
+| `HomesTest` (no test had failed) | The map of homes moved from the stubs to the client. It gives URLs in place of indexes, takes parsed JSON, and is also compared with `ShardMap` at every step of resharding. | Not yet checked |

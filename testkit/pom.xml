@@ -58,5 +58,12 @@
       <version>2.6</version>
       <scope>test</scope>
     </dependency>
+    <!-- To check that the client writes the same JSON as a workflow. -->
+    <dependency>
+      <groupId>dev.fermata</groupId>
+      <artifactId>fermata-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

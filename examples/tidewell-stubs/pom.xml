@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.fermata</groupId>
+      <artifactId>fermata-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.fermata</groupId>
       <artifactId>fermata-http</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -19,7 +19,7 @@ public record Matched(List<Part<?>> parts) {
     if (found.isEmpty()) {
       throw new NoSuchElementException("Another alternative was chosen. Ask has() first.");
     }
-    return found.getFirst().tuple();
+    return found.get(0).tuple();
   }
 
   public <T extends Record> List<Copies<T>> all(Match.Want<T> want) {

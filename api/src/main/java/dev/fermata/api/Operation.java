@@ -51,7 +51,7 @@ public record Operation<Q extends Record, A extends Record>(
 
   /** Fails as {@link CallFailed.Kind#TIMED_OUT} unless some attempt is answered in this time. */
   public <R extends Q> Operation<R, A> within(Duration timeout) {
-    if (!timeout.isPositive()) {
+    if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("A timeout must be positive, but is " + timeout + ".");
     }
     return new Operation<>(service, name, answer, resent, timeout, options);

@@ -34,7 +34,7 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
   /**
    * Those whose field equals {@code value}, or passes it if it is an {@link Is}.
    *
-   * @param field a reference to an accessor, such as {@code Submission::buyer}
+   * @param field a reference to an accessor, such as {@code Order::buyer}
    */
   default Pattern<T> where(Function<T, ?> field, Object value) {
     // The loader gives each method reference a text that names its method.

@@ -31,7 +31,9 @@ public record Retry(
     if (statuses.size() > 300 || statuses.stream().anyMatch(code -> code < 300 || code > 599)) {
       throw new IllegalArgumentException("Only statuses from 300 to 599 can be retried.");
     }
-    if (!firstBackoff.isPositive() || longestBackoff.compareTo(firstBackoff) < 0) {
+    if (firstBackoff.isNegative()
+        || firstBackoff.isZero()
+        || longestBackoff.compareTo(firstBackoff) < 0) {
       throw new IllegalArgumentException(
           "The first backoff must be positive, and the longest at least as long.");
     }

@@ -38,10 +38,10 @@ class ArchitectureTest {
     "warmup,        api core memory replication",
     "http,          ''",
     "node,          continuations core replication warmup http",
-    "client,        ''",
+    "client,        api",
     "testkit,       api continuations core memory",
     "examples,      api",
-    "stubs,         http",
+    "stubs,         http client",
     "verification,  api continuations core memory replication http node client examples stubs",
   })
   void eachModuleUsesOnlyThoseAboveIt(String module, String allowed) {

@@ -120,9 +120,8 @@ public final class Admin {
 
   /** Stops all writes and returns after the last commit, or lets the cluster take writes again. */
   public void setReadOnly(boolean readOnly) {
-    var _ =
-        requests.ask(
-            readOnly ? "PUT" : "DELETE", "/v1/admin/read-only", null, TO_ANSWER, JsonNode.class);
+    requests.ask(
+        readOnly ? "PUT" : "DELETE", "/v1/admin/read-only", null, TO_ANSWER, JsonNode.class);
   }
 
   /** Has the cluster raise its number of shards, and says how many serve so far. */

@@ -1,52 +1,50 @@
 package dev.fermata.client;
 
+import static dev.fermata.client.Futures.block;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.TO_WORK;
 import static dev.fermata.client.Requests.encode;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fermata.client.Snapshot.Row;
+import dev.fermata.api.Channel;
+import dev.fermata.api.Copies;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster, reached through any of its nodes. It is safe for many threads, and its calls block.
+ * A cluster, reached through any of its nodes. It is safe for many threads. Its calls block, and
+ * {@link #async} has calls that do not. Values travel as {@linkplain
+ * dev.fermata.client.json.JsonValues the JSON that a workflow would write}.
  *
  * <p>A call whose outcome is unknown is repeated on another node, which is safe because the caller
  * chooses the ids. It ends in an answer, a {@link RefusedException} or, once its patience has run
- * out, an {@link UnknownOutcomeException}. While it is in use, the client leaves a node that fails
- * its readiness probe for one that passes.
+ * out, an {@link UnknownOutcomeException}. While it is in use, the client learns which node leads
+ * each workflow's home and asks that node first. It leaves a node that fails its readiness probe
+ * for one that passes.
  *
- * {@snippet :
+ * <pre>{@code
  * try (var client = Client.of(List.of("http://127.0.0.1:7100", "http://127.0.0.1:7102"))) {
- *   client.start("po-17", "purchase", order);
- *   if (client.await("po-17").committed()) { ship(order); }
+ *   Order order = client.run("po-17", "purchase", request, Order.class);
  * }
- * }
+ * }</pre>
  */
 public final class Client implements AutoCloseable {
-  private record Start(String type, @Nullable Object input) {}
-
-  private record Read(List<Query> queries, int limit, @Nullable String after) {}
-
-  private record Page(String position, List<List<Row>> results, @Nullable String next) {}
-
   private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration LONG_POLL = Duration.ofSeconds(20);
-  private static final int PAGE_ROWS = 10_000;
   private static final int PAGE_WORKFLOWS = 250;
   private final Nodes nodes;
   private final Requests requests;
+  private final AsyncClient async;
 
   private Client(Nodes nodes) {
     this.nodes = nodes;
     this.requests = new Requests(nodes);
+    this.async = new AsyncClient(requests);
   }
 
+  /** A client that repeats a request for up to a minute. It connects at its first call. */
   public static Client of(List<String> urls) {
     return of(urls, USUAL_TIMEOUT);
   }
@@ -61,6 +59,7 @@ public final class Client implements AutoCloseable {
     return of(urls, USUAL_TIMEOUT, credentials);
   }
 
+  /** A client of a secured cluster that stops repeating a request after this long. */
   public static Client of(List<String> urls, Duration patience, Credentials credentials) {
     return new Client(new Nodes(urls, patience, credentials));
   }
@@ -70,69 +69,89 @@ public final class Client implements AutoCloseable {
     nodes.onDelay(listener);
   }
 
-  /** Returns once the workflow is durable. The same id and input again are the same workflow. */
-  public Status start(String id, String type, @Nullable Object input) {
-    return requests.ask("PUT", workflow(id), new Start(type, input), TO_ANSWER, Status.class);
+  /**
+   * Lets the client go straight to any node that the cluster names, and not only to those that it
+   * was given. An address that it cannot reach is never used, since it fails its readiness probe.
+   */
+  public void useAdvertisedAddresses() {
+    nodes.useAdvertisedAddresses();
   }
 
+  /** The same calls, returning futures. They share this client's connections. */
+  public AsyncClient async() {
+    return async;
+  }
+
+  /** Returns once the workflow is durable. The same id and input again are the same workflow. */
+  public Status start(String id, String type, @Nullable Object input) {
+    return block(async.start(id, type, input));
+  }
+
+  /**
+   * Starts a workflow, waits for it however long that takes, and returns its result. It is safe to
+   * call again with the same id and input.
+   *
+   * @throws WorkflowAbortedException if it aborted
+   */
+  public <T> T run(String id, String type, @Nullable Object input, Class<T> result) {
+    return block(async.run(id, type, input, result));
+  }
+
+  /** How a workflow or a transaction stands now. Refused with 404 if there is none. */
   public Status status(String id) {
-    return await(id, Duration.ZERO);
+    return block(async.status(id));
   }
 
   /** Waits for the workflow to end, but no longer than given, which is at most a minute. */
   public Status await(String id, Duration wait) {
-    var path = workflow(id) + "?wait=" + wait.toMillis() + "ms";
-    return requests.ask("GET", path, null, TO_ANSWER.plus(wait), Status.class);
+    return block(async.await(id, wait));
   }
 
   /** Waits for the workflow to end, however long that takes. */
   public Status await(String id) {
-    Status status;
-    do {
-      status = await(id, LONG_POLL);
-    } while (status.running());
-    return status;
+    return block(async.await(id));
+  }
+
+  /**
+   * Waits for the workflow to end, however long that takes, and returns its result.
+   *
+   * @throws WorkflowAbortedException if it aborted
+   */
+  public <T> T result(String id, Class<T> type) {
+    return block(async.result(id, type));
   }
 
   /** Aborts the workflow unless it has ended, and says how it did end. */
   public Status cancel(String id) {
-    return requests.ask("DELETE", workflow(id), null, TO_ANSWER, Status.class);
+    return block(async.cancel(id));
   }
 
+  /**
+   * Makes one atomic change that never waits for tuples, and returns its final status. The same id
+   * and change again are the same transaction.
+   */
   public Status transact(String id, Transaction transaction) {
-    return requests.ask(
-        "PUT", "/v1/transactions/" + encode(id), transaction.body(), TO_ANSWER, Status.class);
+    return block(async.transact(id, transaction));
   }
 
   /** Reads all that the queries match, page after page, from one snapshot. */
   public Snapshot read(Query... queries) {
-    var results = new ArrayList<List<Row>>();
-    while (results.size() < queries.length) {
-      results.add(new ArrayList<>());
-    }
-    String after = null;
-    while (true) {
-      var read = new Read(List.of(queries), PAGE_ROWS, after);
-      var page = requests.ask("POST", "/v1/reads", read, TO_ANSWER, Page.class);
-      for (int query = 0; query < queries.length; query++) {
-        results.get(query).addAll(page.results().get(query));
-      }
-      after = page.next();
-      if (after == null) {
-        return new Snapshot(page.position(), results);
-      }
-    }
+    return block(async.read(queries));
+  }
+
+  /** Reads all tuples of one channel, as the channel's record. */
+  public <T extends Record> List<Copies<T>> read(Channel<T> channel) {
+    return block(async.read(channel));
   }
 
   /** Answers a call that a service had accepted with 202. Refused with 410 if it comes too late. */
   public void reply(String token, Object answer) {
-    requests.ask("POST", "/v1/replies/" + encode(token), answer, TO_ANSWER, JsonNode.class);
+    block(async.reply(token, answer));
   }
 
-  /** Answers such a call with a failure. */
+  /** Answers such a call with a failure, which has this HTTP status. */
   public void replyFailure(String token, int status, Object answer) {
-    var path = "/v1/replies/" + encode(token) + "?status=" + status;
-    requests.ask("POST", path, answer, TO_ANSWER, JsonNode.class);
+    block(async.replyFailure(token, status, answer));
   }
 
   /** Nodes, shards and leaders, as {@code GET /v1/cluster} gives them. */
@@ -193,14 +212,11 @@ public final class Client implements AutoCloseable {
     return new Admin(requests);
   }
 
-  private static String workflow(String id) {
-    return "/v1/workflows/" + encode(id);
-  }
-
   private static String parameter(String name, @Nullable String value) {
     return value == null ? "" : "&" + name + "=" + encode(value);
   }
 
+  /** Ends all open calls with an {@link UnknownOutcomeException}, and lets go of connections. */
   @Override
   public void close() {
     nodes.close();

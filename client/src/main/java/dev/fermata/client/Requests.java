@@ -2,18 +2,15 @@ package dev.fermata.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import dev.fermata.client.Nodes.Request;
+import dev.fermata.client.json.JsonValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Spells requests and reads answers, as the API has them. */
+/** Writes requests and reads answers, as the HTTP API has them. */
 record Requests(Nodes nodes) {
   /** How long one node may take over a usual request. */
   static final Duration TO_ANSWER = Duration.ofSeconds(15);
@@ -21,31 +18,39 @@ record Requests(Nodes nodes) {
   /** The same, for one that makes it load or run a program. */
   static final Duration TO_WORK = Duration.ofSeconds(90);
 
-  static final ObjectMapper JSON =
-      new ObjectMapper()
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-
-  /** JSON both ways. */
+  /** JSON both ways. It blocks. */
   <T> T ask(String method, String path, @Nullable Object body, Duration timeout, Class<T> answer) {
-    try {
-      var bytes = body == null ? new byte[0] : JSON.writeValueAsBytes(body);
-      return parse(send(method, path, "application/json", bytes, timeout), answer);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("Cannot write this as JSON: " + e.getMessage(), e);
-    }
+    return Futures.block(askAsync(null, method, path, body, timeout, answer));
+  }
+
+  /**
+   * JSON both ways. A body that has no JSON is refused at once, and not through the future.
+   *
+   * @param workflow the one that the request is about, or null
+   */
+  <T> CompletableFuture<T> askAsync(
+      @Nullable String workflow,
+      String method,
+      String path,
+      @Nullable Object body,
+      Duration timeout,
+      Class<T> answer) {
+    var bytes = body == null ? new byte[0] : JsonValues.print(JsonValues.toJson(body));
+    var request = new Request(method, path, "application/json", bytes, timeout, workflow);
+    return Futures.map(nodes.ask(request), response -> parse(response, answer));
   }
 
   byte[] send(String method, String path, String type, byte[] body, Duration timeout) {
-    return nodes.ask(new Request(method, path, type, body, timeout));
+    return Futures.block(nodes.ask(new Request(method, path, type, body, timeout, null)));
   }
 
+  /** A record that is read from an answer marks each number that may be absent as Omittable. */
   static <T> T parse(byte[] body, Class<T> type) {
     try {
-      return JSON.readValue(body, type);
-    } catch (IOException e) {
-      throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
+      return JsonValues.fromJson(JsonValues.parse(body), type);
+    } catch (IllegalArgumentException e) {
+      throw new UncheckedIOException(
+          "That is not a Fermata node's answer: " + e.getMessage(), new IOException(e));
     }
   }
 

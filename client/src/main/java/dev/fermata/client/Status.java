@@ -1,14 +1,25 @@
 package dev.fermata.client;
 
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.api.Omittable;
+import dev.fermata.client.json.JsonValues;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a workflow or a transaction stands.
  *
+ * @param id the id that it was started with
  * @param state {@code running}, {@code committed} or {@code aborted}; the last two never change
  * @param position its place in the serial order; positions sort as text
+ * @param result what it returned, once it has committed. {@link #result(Class)} gives it a type
+ * @param reason why it aborted
  * @param detail more about an abort, for people
+ * @param worker the node that ran it last
+ * @param events the length of its journal
+ * @param rewinds how often a conflict made it run again from an earlier match
+ * @param resumes how often it was loaded from storage
+ * @param mostReplayed the most journal events that one of those loads ran again
  * @param paused null unless it is paused
  */
 public record Status(
@@ -19,21 +30,59 @@ public record Status(
     @Nullable String reason,
     @Nullable String detail,
     @Nullable String worker,
-    long events,
-    int rewinds,
-    int resumes,
-    int mostReplayed,
+    @Omittable long events,
+    @Omittable int rewinds,
+    @Omittable int resumes,
+    @Omittable int mostReplayed,
     @Nullable Paused paused) {
 
-  /** Why a running workflow is set aside until a person acts. */
+  /**
+   * Why a running workflow is set aside until a person acts.
+   *
+   * @param reason a word for programs
+   * @param detail a sentence for people
+   */
   public record Paused(String reason, String detail) {}
 
+  /** Whether it has not ended yet. A paused workflow is running. */
   public boolean running() {
     return state.equals("running");
   }
 
-  /** The commit ack. */
+  /** Whether it has committed. This is the commit ack. */
   public boolean committed() {
     return state.equals("committed");
+  }
+
+  /** Whether it has ended and changed nothing. {@link #reason} says why. */
+  public boolean aborted() {
+    return state.equals("aborted");
+  }
+
+  /**
+   * What the workflow returned, as the type that it declares or one with some of the same fields.
+   *
+   * @throws WorkflowAbortedException if it aborted
+   * @throws IllegalStateException if it is still running
+   * @throws IllegalArgumentException if the result is null or does not fit the type
+   */
+  public <T> T result(Class<T> type) {
+    return JsonValues.fromJson(committedResult(), type);
+  }
+
+  /** The same for a generic type, as in {@code result(new TypeReference<List<Order>>() {})}. */
+  @SuppressWarnings("unchecked")
+  public <T> T result(TypeReference<T> type) {
+    return (T) JsonValues.fromJson(committedResult(), type.getType());
+  }
+
+  private JsonNode committedResult() {
+    if (running()) {
+      throw new IllegalStateException(id + " is still running, and has no result yet. Await it.");
+    }
+    if (!committed()) {
+      throw new WorkflowAbortedException(this);
+    }
+    return result;
   }
 }

@@ -1,22 +1,45 @@
 package dev.fermata.client;
 
+import dev.fermata.api.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Takes and puts that happen together or not at all. Tuples are whatever Jackson can write. */
+/**
+ * Takes and puts that happen together or not at all. A tuple is a record, a map, or anything else
+ * that {@link dev.fermata.client.json.JsonValues} writes as an object.
+ */
 public final class Transaction {
   private final List<Map<String, Object>> takes = new ArrayList<>();
   private final List<Map<String, Object>> puts = new ArrayList<>();
 
+  /** A transaction that does nothing yet. */
+  public Transaction() {}
+
+  /**
+   * Adds a take of so many copies. The transaction aborts as {@code no-match} if there are fewer.
+   *
+   * @param match the fields that must be equal; an empty map matches any tuple
+   */
   public Transaction take(String channel, String key, Object match, long count) {
     takes.add(Map.of("channel", channel, "key", key, "match", match, "count", count));
     return this;
   }
 
+  /** Adds a take of so many copies of one tuple, from a channel that a program declares. */
+  public <T extends Record> Transaction take(Channel<T> channel, T tuple, long count) {
+    return take(channel.name(), channel.key(), tuple, count);
+  }
+
+  /** Adds a put of so many copies of a tuple. */
   public Transaction put(String channel, String key, Object tuple, long count) {
     puts.add(Map.of("channel", channel, "key", key, "tuple", tuple, "count", count));
     return this;
+  }
+
+  /** Adds a put of so many copies of a tuple, on a channel that a program declares. */
+  public <T extends Record> Transaction put(Channel<T> channel, T tuple, long count) {
+    return put(channel.name(), channel.key(), tuple, count);
   }
 
   Object body() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,6 +38,7 @@ class ClientTest {
           exchange.sendResponseHeaders(ready ? 200 : 503, -1);
           exchange.close();
         });
+    server.createContext("/v1/cluster", HttpExchange::close);
     server.createContext(
         "/",
         exchange -> {

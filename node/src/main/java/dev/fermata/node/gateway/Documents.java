@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
@@ -149,6 +150,8 @@ final class Documents {
             json.writeEndObject();
           }
           json.writeEndArray();
+          int initialShards = Views.isFounded(view) ? ShardMap.of(view).initial() : 0;
+          json.writeNumberField("initialShards", initialShards);
           json.writeArrayFieldStart("shards");
           for (var shard : overview.shards()) {
             json.writeStartObject();

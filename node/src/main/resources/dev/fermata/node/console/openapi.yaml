@@ -878,6 +878,9 @@ components:
         id: { type: [string, 'null'] }
         format: { type: integer, description: The newest format that is switched on. }
         readOnly: { type: boolean }
+        initialShards:
+          type: integer
+          description: The shards that it was founded with. Linear hashing needs this to find a key's shard.
         nodes:
           type: array
           items:

@@ -1,5 +1,9 @@
 package dev.fermata.stubs.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fermata.client.Homes;
+import dev.fermata.client.json.JsonValues;
 import io.vertx.core.Context;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
@@ -12,10 +16,11 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -71,9 +76,17 @@ public final class AnyNode implements AutoCloseable {
         send(Request.get("/v1/cluster"))
             .thenAccept(
                 layout -> {
-                  homes = Homes.of(layout, nodes);
+                  homes = homesIn(layout);
                   vertx.setTimer(MILLIS_BETWEEN_LAYOUTS, _ -> preferHomes());
                 });
+  }
+
+  private static Homes homesIn(Response layout) {
+    try {
+      return Homes.of(JsonValues.parse(layout.body().getBytes(UTF_8)));
+    } catch (IllegalArgumentException notJson) {
+      return Homes.UNKNOWN;
+    }
   }
 
   /** Whether a request about this workflow had to be repeated because its connection was lost. */
@@ -143,6 +156,7 @@ public final class AnyNode implements AutoCloseable {
   private final class Lane {
     private final Context context;
     private final List<Link> links;
+    private final Map<String, Link> linksByUrl = new HashMap<>();
     private int turn;
     private int probed;
 
@@ -151,6 +165,9 @@ public final class AnyNode implements AutoCloseable {
       var client = newClient();
       this.links =
           nodes.stream().map(node -> new Link(client, node, apiPaths, access.token())).toList();
+      for (int i = 0; i < nodes.size(); i++) {
+        linksByUrl.put(nodes.get(i).toString(), links.get(i));
+      }
       vertx.setPeriodic(Link.TICK_MILLIS, _ -> links.forEach(Link::tick));
       if (apiPaths == ApiPaths.FERMATA && links.size() > 1) {
         vertx.setPeriodic(PROBE_MILLIS, _ -> probeSome());
@@ -224,11 +241,11 @@ public final class AnyNode implements AutoCloseable {
     }
 
     private Link bestLink(Request request) {
-      var home =
-          request.workflow() == null ? OptionalInt.empty() : homes.nodeFor(request.workflow());
-      return home.isEmpty() || !links.get(home.getAsInt()).isReady()
-          ? nextLink()
-          : links.get(home.getAsInt());
+      return Optional.ofNullable(request.workflow())
+          .flatMap(homes::leaderUrl)
+          .map(linksByUrl::get)
+          .filter(Link::isReady)
+          .orElseGet(this::nextLink);
     }
 
     /** A node that is ready; failing that, one that answers; failing that, any. */

@@ -1,0 +1,153 @@
+package dev.fermata.client;
+
+import static dev.fermata.client.Requests.TO_ANSWER;
+import static dev.fermata.client.Requests.encode;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.api.Channel;
+import dev.fermata.api.Copies;
+import dev.fermata.client.Snapshot.Row;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of {@link Client} that an application makes in numbers, without a thread for each. Get
+ * one from {@link Client#async}.
+ *
+ * <p>A future fails with the exception that the blocking call would throw, except that a value
+ * without JSON is refused at once. Cancelling a future stops the asking, but not what a node has
+ * already been asked to do. A client has at most 100,000 calls open, and fails further ones with a
+ * {@link java.util.concurrent.RejectedExecutionException}. Futures complete on shared threads, so
+ * give an executor to any stage that blocks.
+ *
+ * <pre>{@code
+ * client.async().run("po-17", "purchase", request, Order.class).thenAccept(this::ship);
+ * }</pre>
+ */
+public final class AsyncClient {
+  private record Start(String type, @Nullable Object input) {}
+
+  private record Read(List<Query> queries, int limit, @Nullable String after) {}
+
+  private record Page(String position, List<List<Row>> results, @Nullable String next) {}
+
+  private static final Duration LONG_POLL = Duration.ofSeconds(20);
+  private static final int PAGE_ROWS = 10_000;
+
+  private final Requests requests;
+
+  AsyncClient(Requests requests) {
+    this.requests = requests;
+  }
+
+  /** Starts a workflow, and completes once it is durable. See {@link Client#start}. */
+  public CompletableFuture<Status> start(String id, String type, @Nullable Object input) {
+    var start = new Start(type, input);
+    return requests.askAsync(id, "PUT", workflow(id), start, TO_ANSWER, Status.class);
+  }
+
+  /** Starts a workflow, and completes with its result. See {@link Client#run}. */
+  public <T> CompletableFuture<T> run(
+      String id, String type, @Nullable Object input, Class<T> result) {
+    var steps = new ArrayDeque<>(List.of(start(id, type, input)));
+    var ended =
+        Futures.repeat(
+            () -> steps.isEmpty() ? await(id, LONG_POLL) : steps.remove(),
+            status -> !status.running());
+    return Futures.map(ended, status -> status.result(result));
+  }
+
+  /** How a workflow or a transaction stands now. */
+  public CompletableFuture<Status> status(String id) {
+    return await(id, Duration.ZERO);
+  }
+
+  /** Completes when the workflow ends or the wait is over, which is at most a minute. */
+  public CompletableFuture<Status> await(String id, Duration wait) {
+    var path = workflow(id) + "?wait=" + wait.toMillis() + "ms";
+    return requests.askAsync(id, "GET", path, null, TO_ANSWER.plus(wait), Status.class);
+  }
+
+  /** Completes when the workflow ends, however long that takes. */
+  public CompletableFuture<Status> await(String id) {
+    return Futures.repeat(() -> await(id, LONG_POLL), status -> !status.running());
+  }
+
+  /** Completes with the workflow's result, or fails with a {@link WorkflowAbortedException}. */
+  public <T> CompletableFuture<T> result(String id, Class<T> type) {
+    return Futures.map(await(id), status -> status.result(type));
+  }
+
+  /** Aborts the workflow unless it has ended, and completes with how it did end. */
+  public CompletableFuture<Status> cancel(String id) {
+    return requests.askAsync(id, "DELETE", workflow(id), null, TO_ANSWER, Status.class);
+  }
+
+  /** Makes one atomic change, and completes with its final status. See {@link Client#transact}. */
+  public CompletableFuture<Status> transact(String id, Transaction transaction) {
+    var path = "/v1/transactions/" + encode(id);
+    return requests.askAsync(id, "PUT", path, transaction.body(), TO_ANSWER, Status.class);
+  }
+
+  /** Reads all that the queries match, page after page, from one snapshot. */
+  public CompletableFuture<Snapshot> read(Query... queries) {
+    var pages = new Pages(List.of(queries));
+    var last = Futures.repeat(pages::next, page -> page.next() == null);
+    return Futures.map(last, page -> new Snapshot(page.position(), pages.results));
+  }
+
+  /** Reads all tuples of one channel, as the channel's record. */
+  public <T extends Record> CompletableFuture<List<Copies<T>>> read(Channel<T> channel) {
+    return Futures.map(read(Query.of(channel)), snapshot -> snapshot.tuples(0, channel.type()));
+  }
+
+  /** Answers a call that a service had accepted with 202. See {@link Client#reply}. */
+  public CompletableFuture<?> reply(String token, Object answer) {
+    return reply(token, "", answer);
+  }
+
+  /** Answers such a call with a failure, which has this HTTP status. */
+  public CompletableFuture<?> replyFailure(String token, int status, Object answer) {
+    return reply(token, "?status=" + status, answer);
+  }
+
+  private CompletableFuture<?> reply(String token, String query, Object answer) {
+    var path = "/v1/replies/" + encode(token) + query;
+    var workflow = Homes.workflowOf(token);
+    return requests.askAsync(workflow, "POST", path, answer, TO_ANSWER, JsonNode.class);
+  }
+
+  private static String workflow(String id) {
+    return "/v1/workflows/" + encode(id);
+  }
+
+  /** The pages of one read, which are asked for one after another. */
+  private final class Pages {
+    final List<List<Row>> results = new ArrayList<>();
+    private final List<Query> queries;
+    private @Nullable String after;
+
+    Pages(List<Query> queries) {
+      this.queries = queries;
+      queries.forEach(query -> results.add(new ArrayList<>()));
+    }
+
+    CompletableFuture<Page> next() {
+      var read = new Read(queries, PAGE_ROWS, after);
+      var page = requests.askAsync(null, "POST", "/v1/reads", read, TO_ANSWER, Page.class);
+      return Futures.map(page, this::add);
+    }
+
+    private Page add(Page page) {
+      for (int query = 0; query < queries.size(); query++) {
+        results.get(query).addAll(page.results().get(query));
+      }
+      after = page.next();
+      return page;
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.fermata.client;
+
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
+
+/** Sends one request to one node, once, with the JDK's HTTP client. */
+final class Transport implements AutoCloseable {
+  static final Duration TO_CONNECT = Duration.ofSeconds(1);
+  private static final Duration TO_SHAKE_HANDS = Duration.ofSeconds(3);
+
+  private final Credentials credentials;
+  private final HttpClient http;
+
+  Transport(Credentials credentials, boolean tls) {
+    this.credentials = credentials;
+    var builder = HttpClient.newBuilder().connectTimeout(tls ? TO_SHAKE_HANDS : TO_CONNECT);
+    if (tls && credentials.authority() != null) {
+      builder.sslContext(Credentials.trusting(credentials.authority()));
+    }
+    this.http = builder.build();
+  }
+
+  static boolean isTls(String url) {
+    return url.startsWith("https:");
+  }
+
+  CompletableFuture<HttpResponse<byte[]>> send(String url, Request request) {
+    try {
+      var built =
+          HttpRequest.newBuilder(URI.create(url + request.path()))
+              .method(request.method(), BodyPublishers.ofByteArray(request.body()))
+              .header("Content-Type", request.type())
+              .timeout(request.timeout());
+      if (credentials.token() != null && isTls(url)) {
+        built.header("Authorization", "Bearer " + credentials.token());
+      }
+      return http.sendAsync(built.build(), BodyHandlers.ofByteArray());
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  static String explain(Throwable failure) {
+    if (failure instanceof ConnectException) {
+      return "Nothing listens there. Is the cluster up?";
+    } else if (failure instanceof HttpTimeoutException
+        || failure instanceof CancellationException) {
+      return "It did not answer in time.";
+    } else if (failure instanceof SSLHandshakeException) {
+      return failure.getMessage() + ". Is the client given this cluster's authority.pem?";
+    } else if (failure instanceof SSLException) {
+      return failure.getMessage() + " A node without --security speaks http.";
+    }
+    return "It hung up (%s). A node does so at its peer port, and to http if it is secured."
+        .formatted(failure.getMessage());
+  }
+
+  /** Before Java 21 an HTTP client cannot be closed, and ends when it is garbage. */
+  @Override
+  public void close() {
+    if (Runtime.version().feature() >= 21) {
+      try {
+        HttpClient.class.getMethod("shutdownNow").invoke(http);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("cannot close the HTTP client", e);
+      }
+    }
+  }
+}

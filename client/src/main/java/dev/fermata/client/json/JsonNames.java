@@ -1,0 +1,185 @@
+package dev.fermata.client.json;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The names that one record, enum or sealed interface has in JSON. It obeys the annotations that a
+ * workflow obeys, and knows them by name, so that Gson, JSON-B and Jackson 3 need not be present.
+ */
+final class JsonNames {
+  private static final List<String> LIBRARIES =
+      List.of("com.fasterxml.jackson.", "tools.jackson.", "com.google.gson.", "jakarta.json.");
+  private static final Set<String> NAMING =
+      Set.of("JsonProperty", "SerializedName", "JsonbProperty");
+  private static final Set<String> HARMLESS =
+      Set.of("JsonPropertyOrder", "JsonPropertyDescription", "JsonClassDescription");
+
+  private static final ClassValue<JsonNames> KNOWN =
+      new ClassValue<>() {
+        @Override
+        protected JsonNames computeValue(Class<?> type) {
+          return new JsonNames(type);
+        }
+      };
+
+  private final Class<?> type;
+  private final List<Field> members = new ArrayList<>();
+  private final Map<String, String> names = new HashMap<>();
+  private final Map<String, List<String>> aliases = new HashMap<>();
+  private boolean snakeCase;
+  private boolean custom;
+  private String discriminator = "type";
+  private String typeName;
+
+  private JsonNames(Class<?> type) {
+    this.type = type;
+    typeName = type.getSimpleName();
+    if (type.isRecord()) {
+      Stream.of(type.getRecordComponents()).forEach(each -> members.add(field(each.getName())));
+    } else {
+      Stream.of(type.getDeclaredFields()).filter(Field::isEnumConstant).forEach(members::add);
+    }
+    on(type).forEach(this::onClass);
+    for (var field : type.getDeclaredFields()) {
+      on(field).forEach(annotation -> onMember(field.getName(), annotation));
+    }
+    for (var method : type.getDeclaredMethods()) {
+      on(method).forEach(annotation -> onMember(method.getName(), annotation));
+    }
+    for (var constructor : type.getDeclaredConstructors()) {
+      custom |= on(constructor).findAny().isPresent();
+    }
+    if (type.isRecord()) {
+      var parameters = Records.constructor(type).getParameters();
+      for (int i = 0; i < parameters.length; i++) {
+        var component = members.get(i).getName();
+        on(parameters[i]).forEach(annotation -> onMember(component, annotation));
+      }
+    }
+  }
+
+  static JsonNames of(Class<?> type) {
+    return KNOWN.get(type);
+  }
+
+  /** Whether it has annotations that a deploy would refuse. Such a class is left to Jackson. */
+  boolean isCustom() {
+    return custom;
+  }
+
+  /** The fields of a record's components, in order, or those of an enum's constants. */
+  List<Field> members() {
+    return members;
+  }
+
+  String nameOf(String member) {
+    // As in Jackson, a run of capitals is one word: "userID" becomes "user_id".
+    return names.getOrDefault(
+        member,
+        snakeCase
+            ? member.replaceAll("(?<=[^A-Z_])(?=[A-Z])", "_").toLowerCase(Locale.ROOT)
+            : member);
+  }
+
+  /** The other names that a member is read from, unless another member is written so. */
+  List<String> aliasesOf(String member) {
+    var others = new ArrayList<>(aliases.getOrDefault(member, List.of()));
+    others.add(member);
+    members.forEach(each -> others.remove(nameOf(each.getName())));
+    return others;
+  }
+
+  /** The field that names a sealed interface's variant. */
+  String discriminator() {
+    return discriminator;
+  }
+
+  String nameOfVariant(Class<?> variant) {
+    return Stream.ofNullable(type.getAnnotation(JsonSubTypes.class))
+        .flatMap(all -> Stream.of(all.value()))
+        .filter(each -> each.value() == variant && !each.name().isEmpty())
+        .map(JsonSubTypes.Type::name)
+        .findFirst()
+        .orElse(of(variant).typeName);
+  }
+
+  private void onClass(Annotation annotation) {
+    var value = strings(annotation, "value");
+    switch (annotation.annotationType().getSimpleName()) {
+      case "JsonSubTypes" -> {}
+      case "JsonIgnoreProperties" ->
+          custom |= members.stream().map(Field::getName).anyMatch(value::contains);
+      case "JsonTypeName" -> value.forEach(name -> typeName = name);
+      case "JsonTypeInfo" -> {
+        custom |=
+            !type.isInterface()
+                || !List.of("NAME", "SIMPLE_NAME").containsAll(strings(annotation, "use"))
+                || !strings(annotation, "include").contains("PROPERTY");
+        discriminator = strings(annotation, "property").stream().findFirst().orElse("@type");
+      }
+      case "JsonNaming" -> {
+        var strategy = String.join("", value);
+        snakeCase = type.isRecord() && strategy.endsWith("$SnakeCaseStrategy");
+        custom |= !snakeCase && !strategy.endsWith("$LowerCamelCaseStrategy");
+      }
+      default -> custom = true;
+    }
+  }
+
+  private void onMember(String member, Annotation annotation) {
+    var kind = annotation.annotationType().getSimpleName();
+    var others = aliases.computeIfAbsent(member, any -> new ArrayList<>());
+    if (members.stream().noneMatch(field -> field.getName().equals(member))) {
+      custom |= !kind.equals("JsonIgnore");
+    } else if (NAMING.contains(kind)) {
+      strings(annotation, "value").forEach(name -> names.put(member, name));
+      others.addAll(strings(annotation, "alternate"));
+      custom |= !List.of("AUTO", "READ_WRITE").containsAll(strings(annotation, "access"));
+    } else if (kind.equals("JsonAlias")) {
+      others.addAll(strings(annotation, "value"));
+    } else {
+      custom = true;
+    }
+  }
+
+  private Field field(String component) {
+    try {
+      var field = type.getDeclaredField(component);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError(type.getName() + " is not a proper record", e);
+    }
+  }
+
+  private static Stream<Annotation> on(AnnotatedElement element) {
+    return Stream.of(element.getDeclaredAnnotations())
+        .filter(each -> LIBRARIES.stream().anyMatch(each.annotationType().getName()::startsWith))
+        .filter(each -> !HARMLESS.contains(each.annotationType().getSimpleName()));
+  }
+
+  /** An element's values as text, less the empty ones. None if there is no such element. */
+  private static List<String> strings(Annotation annotation, String element) {
+    try {
+      var value = annotation.annotationType().getMethod(element).invoke(annotation);
+      return (value instanceof Object[] several ? Arrays.stream(several) : Stream.of(value))
+          .map(Objects::toString)
+          .filter(text -> !text.isEmpty())
+          .toList();
+    } catch (ReflectiveOperationException noSuchElement) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.fermata.client.json;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.api.Omittable;
+import java.lang.reflect.Array;
+import java.lang.reflect.InvocationTargetException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns JSON into a value of a declared type, or says at which path it does not fit. */
+final class ValueReader {
+  private ValueReader() {}
+
+  static @Nullable Object read(JsonNode json, JavaType type, String path) {
+    var raw = type.getRawClass();
+    if (raw == JsonNode.class) {
+      return json.isMissingNode() ? null : json;
+    } else if (raw == Optional.class) {
+      return Optional.ofNullable(read(json, type.containedTypeOrUnknown(0), path));
+    } else if (json.isNull() || json.isMissingNode()) {
+      require(!raw.isPrimitive(), path, "is missing or null");
+      return null;
+    } else if (Scalars.includes(raw)) {
+      return scalar(json, raw, path);
+    } else if (raw == List.class) {
+      return items(json, type.getContentType(), path);
+    } else if (raw == Set.class) {
+      return new LinkedHashSet<>(items(json, type.getContentType(), path));
+    } else if (raw == Map.class) {
+      return map(json, type, path);
+    } else if (raw.isRecord() && !JsonNames.of(raw).isCustom()) {
+      return record(json, type, path);
+    } else if (raw.isEnum() && !JsonNames.of(raw).isCustom()) {
+      return constant(json, raw, path);
+    } else if (Records.isSealedInterface(raw) && !JsonNames.of(raw).isCustom()) {
+      return read(json, Records.specialize(type, variant(json, raw, path)), path);
+    }
+    try {
+      return Trees.JACKSON.treeToValue(json, type);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(path + " does not fit: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private static Object scalar(JsonNode json, Class<?> type, String path) {
+    try {
+      return Scalars.read(json, type);
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException(
+          "%s is not a valid %s: %.100s".formatted(path, type.getSimpleName(), json), e);
+    }
+  }
+
+  private static List<@Nullable Object> items(JsonNode json, JavaType type, String path) {
+    require(json.isArray(), path, "must be an array");
+    var items = new ArrayList<@Nullable Object>();
+    json.forEach(item -> items.add(read(item, type, path + "[" + items.size() + "]")));
+    return items;
+  }
+
+  private static Object map(JsonNode json, JavaType type, String path) {
+    require(json.isObject(), path, "must be an object");
+    var map = new LinkedHashMap<@Nullable Object, @Nullable Object>();
+    for (var field : json.properties()) {
+      var inner = path + "." + field.getKey();
+      var key = Scalars.ofKey(field.getKey(), type.getKeyType().getRawClass());
+      map.put(
+          read(key, type.getKeyType(), inner),
+          read(field.getValue(), type.getContentType(), inner));
+    }
+    return map;
+  }
+
+  private static Object record(JsonNode json, JavaType type, String path) {
+    require(json.isObject(), path, "must be an object");
+    var names = JsonNames.of(type.getRawClass());
+    var components = type.getRawClass().getRecordComponents();
+    @Nullable Object[] values = new Object[components.length];
+    for (int i = 0; i < values.length; i++) {
+      var field = names.members().get(i);
+      var name = names.nameOf(field.getName());
+      var value =
+          json.has(name)
+              ? json.get(name)
+              : json.path(
+                  names.aliasesOf(field.getName()).stream()
+                      .filter(json::has)
+                      .findFirst()
+                      .orElse(name));
+      boolean absent = value.isNull() || value.isMissingNode();
+      values[i] =
+          absent
+                  && field.getType().isPrimitive()
+                  && components[i].isAnnotationPresent(Omittable.class)
+              ? Array.get(Array.newInstance(field.getType(), 1), 0)
+              : read(value, Records.typeOf(field, type), path + "." + name);
+    }
+    try {
+      return Records.constructor(type.getRawClass()).newInstance(values);
+    } catch (InvocationTargetException e) {
+      var cause = e.getTargetException();
+      var why = cause.getMessage() == null ? cause : cause.getMessage();
+      throw new IllegalArgumentException(path + " is refused: " + why, e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot construct " + type, e);
+    }
+  }
+
+  private static Object constant(JsonNode json, Class<?> type, String path) {
+    var names = JsonNames.of(type);
+    var written = new ArrayList<String>();
+    for (var constant : type.getEnumConstants()) {
+      var member = ((Enum<?>) constant).name();
+      written.add(names.nameOf(member));
+      if (names.nameOf(member).equals(json.textValue())
+          || names.aliasesOf(member).contains(json.textValue())) {
+        return constant;
+      }
+    }
+    throw new IllegalArgumentException(path + " must be one of " + written);
+  }
+
+  private static Class<?> variant(JsonNode json, Class<?> sealed, String path) {
+    var names = JsonNames.of(sealed);
+    var written = new ArrayList<String>();
+    for (var variant : Records.variants(sealed)) {
+      written.add(names.nameOfVariant(variant));
+      if (names.nameOfVariant(variant).equals(json.path(names.discriminator()).textValue())) {
+        return variant;
+      }
+    }
+    throw new IllegalArgumentException(
+        path + "." + names.discriminator() + " must be one of " + written);
+  }
+
+  private static void require(boolean fits, String path, String problem) {
+    if (!fits) {
+      throw new IllegalArgumentException(path + " " + problem);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.fermata.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A node that answers every request about a workflow alike, and can be made to misbehave. */
+final class FakeNode implements AutoCloseable {
+  final String url;
+  final AtomicInteger asked = new AtomicInteger();
+  volatile String cluster = "{}";
+  volatile String status;
+  volatile boolean ready = true;
+  volatile boolean frozen;
+
+  private final HttpServer server;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  FakeNode(String name) throws IOException {
+    status = "{\"id\": \"a\", \"state\": \"running\", \"worker\": \"" + name + "\"}";
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/health/ready", exchange -> answer(exchange, ready ? 200 : 503, "{}"));
+    server.createContext("/v1/cluster", exchange -> answer(exchange, 200, cluster));
+    server.createContext(
+        "/",
+        exchange -> {
+          asked.incrementAndGet();
+          answer(exchange, 200, status);
+        });
+    server.setExecutor(threads);
+    server.start();
+    url = "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private void answer(HttpExchange exchange, int code, String body) throws IOException {
+    if (!frozen) {
+      exchange.sendResponseHeaders(code, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+      exchange.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdownNow();
+  }
+}
