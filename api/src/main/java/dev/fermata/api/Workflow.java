@@ -27,4 +27,16 @@ public @interface Workflow {
    * program, resumes it or cancels it.
    */
   boolean pauseOnFailure() default false;
+
+  /**
+   * Whether the workflow only reads the space, as a report does. It then sees one snapshot, and is
+   * ordered at that position. It never runs again because of a conflict.
+   *
+   * <p>The snapshot is the one in which its first read of a shared channel ends. That read may wait
+   * for a tuple. A later one cannot, since a snapshot never changes.
+   *
+   * <p>A put or a take on a shared channel throws an {@link IllegalStateException}. Private
+   * channels, calls and timers work as usual.
+   */
+  boolean readOnly() default false;
 }

@@ -2,9 +2,12 @@ package dev.fermata.testkit;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
@@ -143,6 +146,28 @@ public final class TestCluster {
 
   public long count(Channel<?> channel) {
     return readAll(channel).stream().mapToLong(Copies::count).sum();
+  }
+
+  /** All committed changes to the channels of one name so far, as the change feed gives them. */
+  public <T extends Record> List<Change<T>> changes(Channels<T> channels) {
+    var all = new ArrayList<Change<T>>();
+    var after = Position.getDefaultInstance();
+    while (true) {
+      var request = new ChangeFeed.Request(channels.name(), after, ChangeFeed.MAX_LIMIT, 0);
+      ChangeFeed.Page page =
+          cluster.done(then -> cluster.lane().clientService().changes(request, then));
+      if (page.commits().isEmpty()) {
+        return all;
+      }
+      for (var commit : page.commits()) {
+        for (var delta : commit.getDeltasList()) {
+          var tuple = Decoder.TUPLE.decode(delta.getTuple(), channels.type());
+          var key = delta.getChannel().getKey();
+          all.add(new Change<>(commit.getWorkflow(), key, tuple, delta.getChange()));
+        }
+      }
+      after = page.next();
+    }
   }
 
   /** Lets time pass, which takes next to none. */

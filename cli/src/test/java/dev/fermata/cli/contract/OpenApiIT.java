@@ -88,6 +88,8 @@ class OpenApiIT {
     ask(200, "DELETE /v1/workflows/{id}", "described");
     ask(200, "GET /v1/workflows", "?state=committed&limit=2");
     ask(400, "GET /v1/workflows", "?state=asleep");
+    ask(200, "GET /v1/changes", "?channel=orders&limit=1");
+    ask(400, "GET /v1/changes", "");
     ask(200, "POST /v1/reads", "", "{'queries': [{'channel': 'orders', 'match': {}}], 'limit': 1}");
     ask(
         200,

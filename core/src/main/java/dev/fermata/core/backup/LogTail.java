@@ -45,6 +45,7 @@ final class LogTail {
     for (var command : commands) {
       var positions = positionsIn(command).toList();
       passed |= positions.stream().anyMatch(position -> isBefore(cut, position));
+      passed |= isBefore(cut, command.getHome().getAppend().getProgress().getSnapshot());
       // A cancel that won stays, or the decision that it beat would commit after all.
       if (!passed || command.getHome().hasCancel()) {
         kept.add(command);

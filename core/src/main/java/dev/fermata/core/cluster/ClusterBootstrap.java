@@ -2,11 +2,13 @@ package dev.fermata.core.cluster;
 
 import static java.util.Comparator.comparing;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.InitialView;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NodeInfo;
@@ -118,6 +120,7 @@ final class ClusterBootstrap {
         charter =
             charter.toBuilder()
                 .setOrigin(origin)
+                .setTermOffset(termOffsetAfter(origin))
                 .setRestoring(true)
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
                 .build();
@@ -125,6 +128,13 @@ final class ClusterBootstrap {
       arbiter = founders.getFirst().getAskedAs();
       send(arbiter, charter);
     }
+  }
+
+  /** Nodes that do not read the field must all go on without it. */
+  private long termOffsetAfter(Origin backup) {
+    return Formats.isOn(Formats.CHANGE_FEED, charter)
+        ? RestoredPositions.newTermOffset(backup.getPosition(), jobs.loop.random())
+        : 0;
   }
 
   private static NodeInfo founder(Gossip answer) {

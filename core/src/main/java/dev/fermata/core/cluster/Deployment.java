@@ -2,6 +2,7 @@ package dev.fermata.core.cluster;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.ProgramLinter;
@@ -84,7 +85,13 @@ final class Deployment {
   private void proofread(Program program) {
     var known = jobs.router.view().getServicesMap().keySet();
     var reading = new ProgramLinter(program, services.addresses().keySet(), known);
-    if (reading.errors().isEmpty()) {
+    if (program.types().stream().anyMatch(program::isReadOnly)
+        && !Formats.isOn(Formats.CHANGE_FEED, jobs.router.view())) {
+      refuse(
+          List.of(
+              "Read-only workflows need format %d. Upgrade every node first."
+                  .formatted(Formats.CHANGE_FEED)));
+    } else if (reading.errors().isEmpty()) {
       compare(program, reading);
     } else {
       refuse(reading.errors());

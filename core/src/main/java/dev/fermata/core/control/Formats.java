@@ -39,7 +39,10 @@ public final class Formats {
   /** Early retries, stale attempts, rejected access tokens and truncated answers. */
   public static final int ATTEMPT_DETAILS = 4;
 
-  public static final int NEWEST = READ_ONLY_MODE;
+  /** Shards keep their changes, with the workflows' ids, and workflows may be read-only. */
+  public static final int CHANGE_FEED = 5;
+
+  public static final int NEWEST = CHANGE_FEED;
 
   private Formats() {}
 

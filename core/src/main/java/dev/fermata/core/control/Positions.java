@@ -4,6 +4,7 @@ import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
@@ -189,7 +190,7 @@ public final class Positions implements Sequencer {
       }
       send();
       // A restored cluster counts on from its backup's epoch, so that its positions sort later.
-      long term = router.view().getOrigin().getPosition().getTerm() + choice.getReached().getTerm();
+      long term = RestoredPositions.termOffset(router.view()) + choice.getReached().getTerm();
       long tick = choice.getReached().getCounter() - askers.size();
       for (var asker : askers) {
         long counter = ++tick * CounterQuorum.MAX_VOTERS + choice.getVoter();

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
+import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
@@ -52,6 +53,7 @@ public final class ClientService {
   private final BiConsumer<ByteString, Consumer<Program>> library;
   private final Supervisor supervisor;
   private final Snapshots snapshots;
+  private final ChangeFeed feed;
   private final Consumer<Runnable> refreshView;
 
   public ClientService(
@@ -61,6 +63,7 @@ public final class ClientService {
       BiConsumer<ByteString, Consumer<Program>> library,
       Supervisor supervisor,
       Snapshots snapshots,
+      ChangeFeed feed,
       Consumer<Runnable> refreshView) {
     this.router = router;
     this.loop = loop;
@@ -69,6 +72,7 @@ public final class ClientService {
     this.library = library;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
+    this.feed = feed;
     this.refreshView = refreshView;
   }
 
@@ -201,6 +205,14 @@ public final class ClientService {
       Consumer<Outcome<Snapshots.Reading>> then) {
     if (isOpen()) {
       snapshots.read(queries, limit, after, then);
+    } else {
+      then.accept(closed());
+    }
+  }
+
+  public void changes(ChangeFeed.Request request, Consumer<Outcome<ChangeFeed.Page>> then) {
+    if (isOpen()) {
+      feed.read(request, then);
     } else {
       then.accept(closed());
     }

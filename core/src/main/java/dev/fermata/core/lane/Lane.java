@@ -10,6 +10,7 @@ import dev.fermata.core.control.CounterReplica;
 import dev.fermata.core.control.GroupReconciler;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.ViewRefresher;
+import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.migration.Migrator;
@@ -115,6 +116,7 @@ public final class Lane implements Network.Receiver {
             programLoader::load,
             supervisor,
             snapshots,
+            new ChangeFeed(router, loop, scheduler, positions),
             new ViewRefresher(router)::refresh);
     this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.admin = new Admin(jobs, positions, programLoader);

@@ -396,7 +396,7 @@ public final class Router {
   private static boolean mayHaveLargeResponse(Request request) {
     return switch (request.getKindCase()) {
       case HOME -> request.getHome().hasLoad();
-      case SPACE -> request.getSpace().hasRead();
+      case SPACE -> request.getSpace().hasRead() || request.getSpace().hasReadChanges();
       case PROGRAM, BACKUP, INSPECT -> true;
       default -> false;
     };

@@ -2,6 +2,8 @@ package dev.fermata.core.shard;
 
 import dev.fermata.core.rpc.RoutingKeys;
 import dev.fermata.core.rpc.Server;
+import dev.fermata.core.schema.AppliedCommit;
+import dev.fermata.core.schema.ChangePage;
 import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Page;
@@ -71,6 +73,8 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
       case TURN -> response.setTurn(TurnOutcome.newBuilder().setGranted(true));
       case CHECK -> response.setChecked(Checked.newBuilder().setHeldUp(true));
       case READ -> response.setPage(Page.newBuilder().setHeldUp(true));
+      case READ_CHANGES -> response.setChanges(ChangePage.newBuilder().setHeldUp(true));
+      case AWAIT_CHANGE -> response.setChanged(true);
       case SUBSCRIBE -> response.setSubscription(SubscriptionState.getDefaultInstance());
       case FIND, SETTLE, AWAIT_FIRED, KIND_NOT_SET -> response;
     };
@@ -86,6 +90,12 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
           .getPageBuilder()
           .clearRows()
           .addAllRows(rows.filter(row -> owned.owns(row.getKey())).toList());
+    } else if (response.getSpace().hasChanges()) {
+      filtered
+          .getSpaceBuilder()
+          .getChangesBuilder()
+          .clearCommits()
+          .addAllCommits(ownParts(response.getSpace().getChanges().getCommitsList()));
     } else if (response.getInspect().hasBrowsed()) {
       var statuses = response.getInspect().getBrowsed().getWorkflowsList().stream();
       filtered
@@ -95,5 +105,21 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
           .addAllWorkflows(statuses.filter(it -> owned.owns(it.getWorkflow())).toList());
     }
     return filtered.build();
+  }
+
+  /** Both halves keep all changes from before the split, and each reports only its own keys. */
+  private List<AppliedCommit> ownParts(List<AppliedCommit> commits) {
+    return commits.stream()
+        .map(
+            commit ->
+                commit.toBuilder()
+                    .clearDeltas()
+                    .addAllDeltas(
+                        commit.getDeltasList().stream()
+                            .filter(delta -> owned.owns(delta.getChannel().getKey()))
+                            .toList())
+                    .build())
+        .filter(commit -> commit.getDeltasCount() > 0)
+        .toList();
   }
 }

@@ -19,6 +19,7 @@ import dev.fermata.core.program.JarStore;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.CopyStep;
@@ -26,20 +27,31 @@ import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.SplitCommand;
 import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.Space;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. While its replica leads, it also has a {@link ShardLeader}. */
 public final class Shard implements StateMachine<Command, Object> {
   /** What an operator can choose about shards. */
-  public record Settings(HomePolicy homes, Monitor monitor) {
+  public record Settings(HomePolicy homes, ChangeRetention changes, Monitor monitor) {
+    public static final ChangeRetention DEFAULT_CHANGES =
+        ChangeRetention.newBuilder()
+            .setMillis(Duration.ofDays(1).toMillis())
+            .setMaxBytes(1 << 30)
+            .build();
+
     public static final Settings DEFAULT = new Settings(HomePolicy.DEFAULT);
 
     public Settings(HomePolicy homes) {
-      this(homes, Monitor.NONE);
+      this(homes, DEFAULT_CHANGES, Monitor.NONE);
+    }
+
+    public Settings withChanges(ChangeRetention other) {
+      return new Settings(homes, other, monitor);
     }
 
     public Settings watchedBy(Monitor other) {
-      return new Settings(homes, other);
+      return new Settings(homes, changes, other);
     }
   }
 

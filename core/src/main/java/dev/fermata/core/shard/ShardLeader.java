@@ -1,6 +1,7 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.JarStoreLeader;
@@ -8,6 +9,7 @@ import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.function.Consumer;
 
@@ -32,6 +34,7 @@ final class ShardLeader implements Server {
   private final WriteGate gate;
   private final Loop.Timer ticker;
   private long ticks;
+  private boolean hasLoggedRetention;
 
   ShardLeader(Shard shard, long termNumber) {
     this.shard = shard;
@@ -63,6 +66,7 @@ final class ShardLeader implements Server {
 
   /** Apart from the constructor, so that it can be closed if these reads of the store fail. */
   void open() {
+    logChangeRetention();
     gate.open();
     home.open();
     cleaner.resume();
@@ -125,7 +129,21 @@ final class ShardLeader implements Server {
         .build();
   }
 
+  /** Logs this node's setting if the shard has another. The first such entry starts the feed. */
+  private void logChangeRetention() {
+    if (hasLoggedRetention || !Formats.isOn(Formats.CHANGE_FEED, shard.router.view())) {
+      return;
+    }
+    hasLoggedRetention = true;
+    var archive = shard.space.recent.archive;
+    var wanted = shard.settings.changes();
+    if (!archive.isOn() || !archive.retention().equals(wanted)) {
+      term.propose(SpaceCommand.newBuilder().setRetainChanges(wanted).build(), _ -> {});
+    }
+  }
+
   private void tick() {
+    logChangeRetention();
     gate.tick();
     if (gate.isReadOnly()) {
       home.tickReadOnly();

@@ -10,12 +10,15 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.tuple.ChannelHashes;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +90,22 @@ public final class Snapshots {
             stale.accept(checked.getStaleList().stream().map(claims::get).toList());
           }
         });
+  }
+
+  /**
+   * Answers a read-only workflow's look, from a new snapshot if it has none yet. The answer is
+   * empty if the shard no longer keeps the changes since its snapshot.
+   *
+   * @return cancels the look
+   */
+  public Runnable find(Find find, Consumer<Optional<Found>> then) {
+    var look = new SnapshotLook(new ShardRequests(router, loop), loop, find, then);
+    if (find.getSnapshot().equals(Position.getDefaultInstance())) {
+      sequencer.next(look::ask);
+    } else {
+      look.ask(find.getSnapshot());
+    }
+    return look::cancel;
   }
 
   /** Reads at most {@code limit} rows: of a new snapshot, or of the one that gave {@code after}. */

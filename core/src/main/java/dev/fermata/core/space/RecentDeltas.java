@@ -6,9 +6,10 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;
-import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.DeltaSegment;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.SegmentSummary;
 import dev.fermata.core.space.channel.Slice;
@@ -22,6 +23,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>They go to the store in segments, which are cut by shard time so that all replicas have the
  * same. Nearly every snapshot is only milliseconds old, so just the last two segments stay in
  * memory, and a summary of the others. Those that late snapshots need are cached as {@link
- * SegmentIndex indexes}.
+ * SegmentIndex indexes}. Older segments go to the {@link DeltaArchive}.
  */
 public final class RecentDeltas {
   /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
@@ -83,7 +85,7 @@ public final class RecentDeltas {
 
     /**
      * Visits whole segments until the slice is used up, and says whether it has seen all deltas up
-     * to now. They must still {@link #reachBackTo} its position.
+     * to now. They, or else the archive, must still {@link #reachBackTo} its position.
      */
     public boolean advance(Slice slice, Visitor visitor) {
       Visitor charging =
@@ -91,6 +93,9 @@ public final class RecentDeltas {
             slice.spend(tuple.size());
             visitor.visit(key, tuple, change);
           };
+      if (!reachBackTo(position) && !walkArchive(slice, charging)) {
+        return false;
+      }
       int hash = ChannelHashes.of(query);
       for (var segment : segmentsLeft()) {
         if (segment == segments.getLast() && !lastStored.isEmpty()) {
@@ -103,6 +108,26 @@ public final class RecentDeltas {
         nextSegment = segment.number + 1;
       }
       walkBack(open, visitor);
+      return true;
+    }
+
+    private boolean walkArchive(Slice slice, Visitor visitor) {
+      var name = query.getPattern().getChannel().getName();
+      for (var block : archive.blocksFrom(nextSegment, name, position)) {
+        if (slice.isUsedUp()) {
+          return false;
+        }
+        // The summaries are not charged at once, so that each slice reads at least one segment.
+        for (var segment : archive.segmentsOf(block, name, position, Slice.unlimited())) {
+          if (slice.isUsedUp()) {
+            return false;
+          }
+          archive.read(segment.first(), slice).getCommitsList().forEach(it -> visit(it, visitor));
+          nextSegment = segment.end();
+        }
+        slice.spend(block.summary().getSerializedSize() * (int) (block.end() - block.first()));
+        nextSegment = block.end();
+      }
       return true;
     }
 
@@ -119,24 +144,24 @@ public final class RecentDeltas {
     }
 
     private void walkBack(List<Entry> entries, Visitor visitor) {
+      visitBack(entries, position, commit -> visit(commit, visitor));
+    }
+
+    private void visit(AppliedCommit commit, Visitor visitor) {
       var wanted = query.getPattern().getChannel();
-      for (int i = entries.size() - 1;
-          i >= 0 && SerialOrder.isBefore(position, entries.get(i).highest());
-          i--) {
-        var commit = entries.get(i).commit();
-        if (SerialOrder.isBefore(position, commit.getPosition())) {
-          for (var delta : commit.getDeltasList()) {
-            var channel = delta.getChannel();
-            if (channel.getName().equals(wanted.getName())
-                && (query.getEveryKey() || channel.getKey().equals(wanted.getKey()))) {
-              visitor.visit(channel.getKey(), delta.getTuple(), delta.getChange());
-            }
+      if (SerialOrder.isBefore(position, commit.getPosition())) {
+        for (var delta : commit.getDeltasList()) {
+          var channel = delta.getChannel();
+          if (channel.getName().equals(wanted.getName())
+              && (query.getEveryKey() || channel.getKey().equals(wanted.getKey()))) {
+            visitor.visit(channel.getKey(), delta.getTuple(), delta.getChange());
           }
         }
       }
     }
   }
 
+  public final DeltaArchive archive;
   private final Store store;
   private final SequencedMap<Segment, Reread> reread = new LinkedHashMap<>();
   private int rereadBytes;
@@ -154,11 +179,12 @@ public final class RecentDeltas {
 
   RecentDeltas(Store store) {
     this.store = store;
+    this.archive = new DeltaArchive(store);
     var record = store.get(Tables.HORIZON.bytes());
     horizon =
         record == null ? Position.getDefaultInstance() : Stored.parse(Position.parser(), record);
     store.scan(
-        Tables.SUMMARIES.bytes(),
+        Tables.SUMMARIES.and(archive.end()).bytes(),
         Tables.SUMMARIES.end(),
         (key, bytes) -> {
           var summary = Stored.parse(SegmentSummary.parser(), bytes);
@@ -173,11 +199,16 @@ public final class RecentDeltas {
     }
   }
 
-  void add(Position position, List<Delta> deltas, long time) {
+  void add(Position position, Prepare prepare, long time) {
+    var deltas = prepare.getPart().getDeltasList();
     if (deltas.isEmpty()) {
       return;
     }
-    append(AppliedCommit.newBuilder().setPosition(position).addAllDeltas(deltas).build());
+    var commit = AppliedCommit.newBuilder().setPosition(position).addAllDeltas(deltas);
+    if (archive.isOn()) {
+      commit.setWorkflow(prepare.getContender().getWorkflow());
+    }
+    append(commit.build());
     openTime = time;
     openChanged = true;
     if (openBytes > MAX_SEGMENT_BYTES) {
@@ -194,25 +225,74 @@ public final class RecentDeltas {
     return new Walk(position, query);
   }
 
+  /**
+   * Finds what may change a channel of this name above a position, outside the archive: the commits
+   * that are in memory, and the segments that are only stored.
+   */
+  void search(
+      String name,
+      Position above,
+      Consumer<AppliedCommit> inMemory,
+      Consumer<DeltaArchive.Run> stored) {
+    visitBack(open, above, inMemory);
+    for (var segment : segments) {
+      if (segment == segments.getLast() && !lastStored.isEmpty()) {
+        visitBack(lastStored, above, inMemory);
+      } else if (Summaries.mayHave(segment.summary, name, above)) {
+        stored.accept(new DeltaArchive.Run(segment.number, segment.number + 1, segment.summary));
+      }
+    }
+  }
+
+  /** Sets the archive's retention. The first call switches the archive on. */
+  void retain(ChangeRetention retention) {
+    if (!archive.isOn()) {
+      if (!open.isEmpty()) {
+        close();
+      }
+      archive.switchOn(segments.isEmpty() ? 0 : segments.getFirst().number, highest);
+    }
+    archive.retain(retention);
+  }
+
   void trim(long time) {
     if (!open.isEmpty() && time / SEGMENT_MILLIS != openTime / SEGMENT_MILLIS) {
       close();
     }
     while (!segments.isEmpty() && segments.getFirst().summary.getTime() + KEEP_MILLIS < time) {
-      var segment = segments.removeFirst();
-      forget(segment);
-      horizon = segment.summary.getHighest();
+      retireFirst();
+    }
+    archive.trim(time);
+  }
+
+  private void retireFirst() {
+    var segment = segments.removeFirst();
+    forget(segment);
+    horizon = segment.summary.getHighest();
+    store.put(Tables.HORIZON.bytes(), horizon.toByteArray());
+    if (archive.isOn()) {
+      archive.add(segment.summary);
+    } else {
       store.delete(Tables.RECENT.and(segment.number).bytes());
       store.delete(Tables.SUMMARIES.and(segment.number).bytes());
-      store.put(Tables.HORIZON.bytes(), horizon.toByteArray());
     }
   }
 
-  /** Ends every snapshot so far. It goes by the segments, as an old backup has no summaries. */
+  /** Ends every client's snapshot so far. The archive keeps the changes, if it is on. */
   void clear() {
     if (!open.isEmpty()) {
       close();
     }
+    if (!archive.isOn()) {
+      deleteSegments();
+    }
+    while (!segments.isEmpty()) {
+      retireFirst();
+    }
+  }
+
+  /** It goes by the segments, as an old backup has no summaries. */
+  private void deleteSegments() {
     var keys = new ArrayList<byte[]>();
     store.scan(
         Tables.RECENT.bytes(),
@@ -235,9 +315,20 @@ public final class RecentDeltas {
     if (openChanged && open.isEmpty()) {
       store.delete(Tables.OPEN_SEGMENT.bytes());
     } else if (openChanged) {
-      store.put(Tables.OPEN_SEGMENT.bytes(), openRecord());
+      store.put(Tables.OPEN_SEGMENT.bytes(), openSegment().toByteArray());
     }
     openChanged = false;
+    archive.save();
+  }
+
+  /** Visits at least the commits above the position, from the last backwards. */
+  private static void visitBack(
+      List<Entry> entries, Position position, Consumer<AppliedCommit> visitor) {
+    for (int i = entries.size() - 1;
+        i >= 0 && SerialOrder.isBefore(position, entries.get(i).highest());
+        i--) {
+      visitor.accept(entries.get(i).commit());
+    }
   }
 
   private SegmentIndex indexOf(Segment segment, Slice slice) {
@@ -271,9 +362,14 @@ public final class RecentDeltas {
   }
 
   private void close() {
-    long number = segments.isEmpty() ? 0 : segments.getLast().number + 1;
-    var summary = SegmentSummary.newBuilder().setTime(openTime).setHighest(highest).build();
-    store.put(Tables.RECENT.and(number).bytes(), openRecord());
+    long number = segments.isEmpty() ? archive.end() : segments.getLast().number + 1;
+    var segment = openSegment();
+    var described = SegmentSummary.newBuilder().setTime(openTime).setHighest(highest);
+    if (archive.isOn()) {
+      Summaries.describe(segment.getCommitsList(), described.setBytes(segment.getSerializedSize()));
+    }
+    var summary = described.build();
+    store.put(Tables.RECENT.and(number).bytes(), segment.toByteArray());
     store.put(Tables.SUMMARIES.and(number).bytes(), summary.toByteArray());
     segments.add(new Segment(number, summary));
     lastStored = open;
@@ -282,9 +378,9 @@ public final class RecentDeltas {
     openChanged = true;
   }
 
-  private byte[] openRecord() {
+  private DeltaSegment openSegment() {
     var segment = DeltaSegment.newBuilder().setTime(openTime);
     open.forEach(entry -> segment.addCommits(entry.commit()));
-    return segment.build().toByteArray();
+    return segment.build();
   }
 }

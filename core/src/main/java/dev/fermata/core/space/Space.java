@@ -57,6 +57,10 @@ public final class Space {
         channels.extend(command.getExtendIndex());
         yield Verdict.SETTLED;
       }
+      case RETAIN_CHANGES -> {
+        recent.retain(command.getRetainChanges());
+        yield Verdict.SETTLED;
+      }
       case KIND_NOT_SET -> throw new Invariants.Broken("the log has a command of a newer version");
     };
   }
@@ -117,7 +121,7 @@ public final class Space {
       var hold = holds.get(decision.getAttempt());
       if (hold != null) {
         if (decision.hasPosition()) {
-          recent.add(decision.getPosition(), hold.prepare().getPart().getDeltasList(), shardTime);
+          recent.add(decision.getPosition(), hold.prepare(), shardTime);
           observer.committed(hold, decision.getPosition());
         }
         release(hold, decision.hasPosition());

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
 import java.util.Arrays;
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link Pattern} means. Its channel is the caller's business; here only tuples count. */
 public final class Patterns {
   private Patterns() {}
+
+  /** All tuples of all the channels that have this name. */
+  public static Query everyKeyOf(String name) {
+    var channel = ChannelId.newBuilder().setName(name).build();
+    return Query.newBuilder().setPattern(any(channel)).setEveryKey(true).build();
+  }
 
   public static Pattern any(ChannelId channel) {
     return Pattern.newBuilder().setChannel(channel).build();

@@ -23,6 +23,15 @@ public final class SerialOrder {
     return isBefore(a, b) ? b : a;
   }
 
+  public static Position earlier(Position a, Position b) {
+    return isBefore(a, b) ? a : b;
+  }
+
+  /** The value just below one that the sequencer has given out, whose counter is never 0. */
+  public static Position previous(Position position) {
+    return position.toBuilder().setCounter(position.getCounter() - 1).build();
+  }
+
   public static String text(Position position) {
     return HEX.toHexDigits(position.getTerm()) + "-" + HEX.toHexDigits(position.getCounter());
   }

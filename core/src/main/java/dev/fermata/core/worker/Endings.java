@@ -11,6 +11,12 @@ final class Endings {
   static final Ending TOO_LARGE =
       failure("too-large", "What it staged or asked in one step is over 12 MiB.");
 
+  static final Ending SNAPSHOT_TOO_OLD =
+      failure(
+          "snapshot-too-old",
+          "This read-only workflow looked at the space after the changes since its snapshot had been"
+              + " dropped. Read before you wait, or raise --change-retention.");
+
   private Endings() {}
 
   static Ending ofBug(RuntimeException bug) {

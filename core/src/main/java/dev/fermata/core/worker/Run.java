@@ -50,6 +50,7 @@ final class Run {
 
   private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
+  private Runnable cancelSnapshotLook = () -> {};
   private String trace = "";
   private long revision;
   private boolean busy;
@@ -79,6 +80,7 @@ final class Run {
     permit.release();
     conflictRetry.leave();
     spaceReads.stop();
+    cancelSnapshotLook.run();
     drop();
   }
 
@@ -169,6 +171,14 @@ final class Run {
   }
 
   private void look(ExecutionHandle execution, Find find) {
+    if (find.hasSnapshot()) {
+      permit.release(); // An old snapshot may take long to read.
+      Runnable tooOld = () -> giveUp(Endings.SNAPSHOT_TOO_OLD);
+      cancelSnapshotLook =
+          worker.snapshots.find(
+              find, then(found -> found.ifPresentOrElse(execution::found, tooOld)));
+      return;
+    }
     var hunch = spaceReads.guess(find);
     if (hunch == null) {
       spaceReads.ask(find, then(execution::found));
@@ -205,6 +215,10 @@ final class Run {
   }
 
   private void commit(ExecutionHandle execution, Pause.Returned returned) {
+    if (returned.ending().hasPosition()) {
+      end(execution, returned.ending()); // It is read-only, and ordered at its snapshot.
+      return;
+    }
     if (returned.deltas().isEmpty()) {
       check(execution, position -> end(execution, Endings.at(position, returned.ending())));
       return;

@@ -153,6 +153,10 @@ final class BranchScheduler {
     var wait = branch.waitingFor;
     var call = wait.awaitedCall();
     if (recorded.hasFinding() && wait instanceof Wait.Matching matching) {
+      if (channels.isOfOtherMode(recorded.getFinding(), matching.wants())) {
+        var mode = channels.isReadOnly() ? "read-only" : "no longer read-only";
+        throw journal.diverged(recorded, "the workflow is " + mode, branch.location());
+      }
       look(branch, matching, recorded.getFinding());
     } else if (call != null && calls.answerTo(call.getCall()) != null) {
       feed(branch);
@@ -175,6 +179,9 @@ final class BranchScheduler {
     long number = journal.position();
     journal.record(branch, event);
     queues.remove(branch);
+    if (finding.hasSnapshot() && !channels.hasSnapshot()) {
+      queues.lookAgain(); // Branches that are blocked may have looked before this snapshot.
+    }
     channels.apply(finding, matching.wants(), branch, number);
     Budget.TUPLE_BYTES.check(channels.weightBytes(), branch::location);
     interpreter.run(

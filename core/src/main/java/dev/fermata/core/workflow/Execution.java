@@ -174,6 +174,10 @@ public final class Execution {
     journal.drainInto(progress);
     log.drainInto(progress);
     interpreter.malformed().drainInto(progress);
+    var snapshot = pageCache().snapshot();
+    if (snapshot != null) {
+      progress.setSnapshot(snapshot);
+    }
     if (end == null) {
       progress.addAllIntents(calls.drainIntents()).addAllCancels(calls.drainCancels());
       if (effort() >= checkpointDue && journal.expected() == null) {
@@ -259,7 +263,14 @@ public final class Execution {
 
   private Pause stop(Stop stop) {
     failed = stop.isFailure();
-    return stop.pause(failed && program.pausesOnFailure(interpreter.start().getType()));
+    var aborted = stop.pause(failed && program.pausesOnFailure(interpreter.start().getType()));
+    return new Pause.Aborted(atSnapshot(aborted.ending().toBuilder()));
+  }
+
+  /** A read-only workflow that has looked at the space ends at the position of its snapshot. */
+  private Ending atSnapshot(Ending.Builder ending) {
+    var snapshot = pageCache().snapshot();
+    return (snapshot == null ? ending : ending.setPosition(snapshot)).build();
   }
 
   private Pause slice(long wallMillis, BooleanSupplier shouldYield) {
@@ -303,10 +314,16 @@ public final class Execution {
   }
 
   private Pause waiting() {
-    if (!calls.anyAwaited() && !interpreter.queues().anyOnSpace()) {
+    boolean onSpace = interpreter.queues().anyOnSpace();
+    if (!calls.anyAwaited() && (!onSpace || interpreter.channels().hasSnapshot())) {
+      var why =
+          onSpace
+              ? "A read-only workflow waits for a tuple that its snapshot lacks. Use tryRead."
+              : "Every branch waits for another, so none can go on.";
       throw new Stop(
           Stop.DEADLOCK,
-          "Every branch waits for another, so none can go on. Nothing was committed.\n"
+          why
+              + " Nothing was committed.\n"
               + interpreter.tree().branches().stream()
                   .limit(20)
                   .map(Execution::plight)
@@ -338,7 +355,7 @@ public final class Execution {
     if (root.sequel != Sequel.getDefaultInstance()) {
       ending.setSequel(AfterCommitActions.startingAt(root.sequel, wallMillis));
     }
-    return new Pause.Returned(ending.build(), interpreter.deltas());
+    return new Pause.Returned(atSnapshot(ending), interpreter.deltas());
   }
 
   /** The journal stays the truth, so a refused save costs only a longer replay. */

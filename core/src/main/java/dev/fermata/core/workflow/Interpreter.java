@@ -61,7 +61,7 @@ final class Interpreter {
   Interpreter(Program program, Start start, KnownCalls calls) {
     this.program = program;
     this.start = start;
-    channels = new OwnChannels(start.getWorkflow());
+    channels = new OwnChannels(start.getWorkflow(), program.isReadOnly(start.getType()));
     malformed = new MalformedTuples(Encoding.of(start));
     queues = new Queues(calls);
     tree = new Tree(channels, queues);

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +71,7 @@ public final class Program {
   private final @Nullable Suspendable code;
   private final SortedMap<String, Entry> workflows;
   private final Map<Class<?>, Entry> tasks = new HashMap<>();
+  private final Set<String> readOnlyTypes = new HashSet<>();
   private final boolean resumesAtEveryWait;
 
   private Program(
@@ -83,6 +85,12 @@ public final class Program {
     this.code = code;
     this.workflows = workflows;
     this.resumesAtEveryWait = resumesAtEveryWait;
+    workflows.forEach(
+        (type, entry) -> {
+          if (entry.method().getAnnotation(Workflow.class).readOnly()) {
+            readOnlyTypes.add(type);
+          }
+        });
     if (code != null) {
       for (var kind : List.of(Fork.Task.class, Fork.Action.class, Fork.Each.class)) {
         tasks.put(kind, code.entry(kind.getMethods()[0]));
@@ -152,6 +160,10 @@ public final class Program {
   boolean pausesOnFailure(String type) {
     var entry = workflows.get(type);
     return entry != null && entry.method().getAnnotation(Workflow.class).pauseOnFailure();
+  }
+
+  public boolean isReadOnly(String type) {
+    return readOnlyTypes.contains(type);
   }
 
   Type resultType(String type) {

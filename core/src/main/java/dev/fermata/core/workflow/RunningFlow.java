@@ -57,6 +57,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public <T extends Record> void put(Channel<T> channel, T tuple, long copies) {
+    refuseIfReadOnly("put a tuple on", channel);
     var bytes = Requests.tuple(tuple, interpreter.encoding());
     burn(bytes.size());
     if (Requests.copies(copies) > 0) {
@@ -258,9 +259,19 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   private Want want(int alternative, Verb verb, Match.Want<?> asked) {
     var want = Requests.want(alternative, verb, asked, interpreter.encoding());
     if (want.takes()) {
+      refuseIfReadOnly("take a tuple from", asked.pattern().channel());
       interpreter.channelTypes().takes(asked.pattern().channel());
     }
     return want;
+  }
+
+  private void refuseIfReadOnly(String action, Channel<?> channel) {
+    if (interpreter.channels().isReadOnly() && channel.shared()) {
+      throw new IllegalStateException(
+          "A read-only workflow cannot %s '%s'. Leave that to a workflow that it starts with"
+                  .formatted(action, channel.name())
+              + " startAfterCommit, or remove readOnly.");
+    }
   }
 
   private Intent timer(long millis) {

@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
@@ -44,6 +45,7 @@ final class ClientRoutes {
         new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
         new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
         new Route(READ, POST, "/v1/reads", this::read),
+        new Route(READ, GET, "/v1/changes", this::changes),
         new Route(READ, GET, "/v1/placement", this::placement));
   }
 
@@ -110,6 +112,21 @@ final class ClientRoutes {
     var pattern =
         form.has("match") ? Patterns.ofMatch(channel, form.value("match")) : Patterns.any(channel);
     return Query.newBuilder().setPattern(pattern).setEveryKey(!form.has("key")).build();
+  }
+
+  private void changes(Exchange exchange) {
+    var channel = exchange.parameter("channel");
+    if (channel == null) {
+      throw new IllegalArgumentException("Name the channel to follow, as in ?channel=orders.");
+    }
+    var request =
+        new ChangeFeed.Request(
+            Limits.channel(channel, "").getName(),
+            Parameters.after(exchange.parameter("after")),
+            Parameters.limit(exchange.parameter("limit"), USUAL_ROWS),
+            Parameters.waitMillis(exchange.parameter("wait")));
+    clientService.changes(
+        request, exchange.whenDone(page -> exchange.answer(200, Documents.changes(page))));
   }
 
   private void placement(Exchange exchange) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Row;
@@ -111,6 +112,27 @@ final class Documents {
           }
           json.writeEndArray();
           json.writeStringField("next", reading.next());
+        });
+  }
+
+  static ByteString changes(ChangeFeed.Page page) {
+    return object(
+        json -> {
+          json.writeArrayFieldStart("changes");
+          for (var commit : page.commits()) {
+            var position = SerialOrder.text(commit.getPosition());
+            for (var delta : commit.getDeltasList()) {
+              json.writeStartObject();
+              json.writeStringField("position", position);
+              json.writeStringField("workflow", commit.getWorkflow());
+              json.writeStringField("key", delta.getChannel().getKey());
+              writeRaw(json, "tuple", delta.getTuple());
+              json.writeNumberField("count", delta.getChange());
+              json.writeEndObject();
+            }
+          }
+          json.writeEndArray();
+          json.writeStringField("next", SerialOrder.text(page.next()));
         });
   }
 

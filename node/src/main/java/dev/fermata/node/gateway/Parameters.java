@@ -2,6 +2,8 @@ package dev.fermata.node.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.SerialOrder;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -82,6 +84,27 @@ final class Parameters {
           default -> 1_000;
         };
     return Math.min(Math.round(Double.parseDouble(wait.group(1)) * unitMillis), MAX_WAIT_MILLIS);
+  }
+
+  /** Where a read of the change feed begins. Without a position, that is before all commits. */
+  static Position after(@Nullable String text) {
+    if (text == null || text.isEmpty()) {
+      return Position.getDefaultInstance();
+    }
+    try {
+      return SerialOrder.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "'after' must be a position: the 'next' of a page, or the 'position' of a read or a commit.",
+          e);
+    }
+  }
+
+  static int limit(@Nullable String text, int usual) {
+    if (text != null && !text.matches("[0-9]{1,9}")) {
+      throw new IllegalArgumentException("'limit' must be a whole number from 1 to 10000.");
+    }
+    return text == null ? usual : Integer.parseInt(text);
   }
 
   static int replyStatus(@Nullable String text) {

@@ -4,6 +4,7 @@ import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.rpc.Lanes;
+import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.node.sandbox.SandboxPool;
@@ -137,6 +138,20 @@ final class Options {
       converter = Sizes.class,
       description = "The same for outcomes, which it keeps for at least two minutes.")
   long maxOutcomeBytes;
+
+  @Option(
+      names = "--change-retention",
+      paramLabel = "TIME",
+      converter = Times.class,
+      description = "How long the change feed keeps a change. It is at least 45 seconds.")
+  Duration changeRetention = Duration.ofMillis(Shard.Settings.DEFAULT_CHANGES.getMillis());
+
+  @Option(
+      names = "--change-retention-bytes",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description = "The most that each shard keeps of older changes. 0 is no limit.")
+  long maxChangeBytes = Shard.Settings.DEFAULT_CHANGES.getMaxBytes();
 
   @Option(
       names = "--max-format",
@@ -278,9 +293,13 @@ final class Options {
     var homes =
         new HomePolicy(
             journalRetention, outcomeRetention, maxJournalBytes, maxOutcomeBytes, runElsewhere);
+    var changes =
+        ChangeRetention.newBuilder()
+            .setMillis(changeRetention.toMillis())
+            .setMaxBytes(maxChangeBytes);
     return Settings.of(self, addresses, lanes())
         .withRebuildAfterMillis(rebuildAfter.toMillis())
-        .withShard(new Shard.Settings(homes));
+        .withShard(new Shard.Settings(homes).withChanges(changes.build()));
   }
 
   /** Bytes, or with K, M, G or T, powers of 1,024 of them. */

@@ -141,6 +141,53 @@ paths:
                   next: { type: [string, 'null'] }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/changes:
+    get:
+      operationId: changes
+      summary: Read a channel's committed changes, in the serial order
+      description: >-
+        A page has every change above `after` and below its `next`, and never splits a commit.
+        Within a commit, takes come before puts. It is 410 if those changes are no longer kept, or
+        if `after` is from a history that a restore has cut off.
+      parameters:
+        - { name: channel, in: query, required: true, schema: { type: string } }
+        - name: after
+          in: query
+          description: >-
+            The `next` of a page, or the `position` of a read or a commit. Without it, the feed
+            begins with the cluster's first commit.
+          schema: { type: string }
+        - name: limit
+          in: query
+          description: The page ends with the commit that brings it to this many changes.
+          schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
+        - name: wait
+          in: query
+          description: How long to wait while there is no change, such as `30s`. At most 60 s.
+          schema: { type: string }
+      responses:
+        '200':
+          description: One page. It may be shorter than the limit although more follows.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, next]
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [position, workflow, key, tuple, count]
+                      properties:
+                        position: { type: string }
+                        workflow: { type: string, description: The id of the workflow or transaction. }
+                        key: { type: string }
+                        tuple: { type: object }
+                        count: { type: integer, description: Negative for a take. }
+                  next: { type: string, description: Send it as `after` for the next page. }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/replies/{token}:
     post:
       operationId: reply

@@ -75,6 +75,7 @@ public final class Checker {
     serial.sort(Step.SERIAL_ORDER);
     violations.addAll(SerialRun.judge(serial, new CallViews(views, limits.clockErrorMicros())));
     violations.addAll(RealTime.judge(serial, limits.clockErrorMicros()));
+    violations.addAll(ChangePages.judge(history.all(Event.ChangePage.class), serial));
     return conclude(history, repeated, violations);
   }
 

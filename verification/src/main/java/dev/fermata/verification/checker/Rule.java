@@ -8,6 +8,8 @@ public enum Rule {
   SERIAL_ORDER,
   /** What begins after an ack or a read has ended is not ordered before it. */
   REAL_TIME,
+  /** A page of the change feed has exactly the changes between its positions, in their order. */
+  CHANGE_FEED,
   /** A once call is never seen twice. */
   SENT_ONCE,
   /**

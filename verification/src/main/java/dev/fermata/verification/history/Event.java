@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Cancellation.class),
   @JsonSubTypes.Type(Event.Outcome.class),
   @JsonSubTypes.Type(Event.Read.class),
+  @JsonSubTypes.Type(Event.ChangePage.class),
   @JsonSubTypes.Type(Event.Call.class),
   @JsonSubTypes.Type(Event.Reply.class),
   @JsonSubTypes.Type(Event.Fault.class),
@@ -35,6 +36,11 @@ public sealed interface Event {
   record Submission(String workflow, String type, String input, long beganAt)
       implements OfWorkflow {
     public static final String TRANSACTION = "transaction";
+
+    /** The id in the cluster. A story that uses an id again is named with a prime after it. */
+    public static String idOf(String story) {
+      return story.replace("'", "");
+    }
   }
 
   /** Every try at a submission was refused, so that it must have left no trace. */
@@ -69,6 +75,12 @@ public sealed interface Event {
   }
 
   record Row(String key, String tuple, long count) {}
+
+  /** A page of the change feed. */
+  record ChangePage(String channel, String after, String next, List<Change> changes)
+      implements Event {}
+
+  record Change(String position, String workflow, String key, String tuple, long count) {}
 
   /**
    * A request reached an outside service.

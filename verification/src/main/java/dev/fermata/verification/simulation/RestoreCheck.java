@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RestoreCheck(World world, String position) {
   /** The world was not restored, so a call may rightly have been sent by both clusters. */
-  private static final Set<Rule> RULES = EnumSet.of(Rule.ONE_OUTCOME, Rule.SERIAL_ORDER);
+  private static final Set<Rule> RULES =
+      EnumSet.of(Rule.ONE_OUTCOME, Rule.SERIAL_ORDER, Rule.CHANGE_FEED);
 
   void judge(
       History old,

@@ -27,6 +27,8 @@ final class SpaceRules {
       case FIND -> check(request.getFind().getPattern());
       case CHECK -> checkClaims(request.getCheck().getClaimsList());
       case READ -> check(request.getRead().getQuery().getPattern());
+      case READ_CHANGES -> {}
+      case AWAIT_CHANGE -> checkWait(request.getAwaitChange().getWaitMillis());
       case SUBSCRIBE -> {
         checkShard(request.getSubscribe().getHome(), shards);
         request.getSubscribe().getWatchesList().forEach(it -> checkClaims(it.getClaimsList()));

@@ -38,6 +38,12 @@ public final class Tables {
   /** The {@code DeltaSegment} that is still growing. */
   public static final Key OPEN_SEGMENT = Key.of(0x25);
 
+  /** The {@code ArchivedSegments}. */
+  public static final Key ARCHIVE = Key.of(0x28);
+
+  /** Block's number: a {@code SegmentSummary} that covers all its segments. */
+  public static final Key ARCHIVE_BLOCKS = Key.of(0x29);
+
   private Tables() {}
 
   /** The end of the tables, from {@link #CHANNELS} on, whose keys begin with a channel. */

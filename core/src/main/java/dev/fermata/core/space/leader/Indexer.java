@@ -142,7 +142,11 @@ final class Indexer {
                   .toList());
       case TURN -> patternsOf(request.getTurn().getPart().getClaimsList());
       case PREPARE -> patternsOf(request.getPrepare().getPart().getClaimsList());
-      case READ, SETTLE, AWAIT_FIRED, KIND_NOT_SET -> List.of();
+      case READ ->
+          request.getRead().getCountOnly()
+              ? List.of(request.getRead().getQuery().getPattern())
+              : List.of();
+      case SETTLE, AWAIT_FIRED, READ_CHANGES, AWAIT_CHANGE, KIND_NOT_SET -> List.of();
     };
   }
 

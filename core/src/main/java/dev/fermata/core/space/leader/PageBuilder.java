@@ -33,8 +33,8 @@ final class PageBuilder {
   private final RecentDeltas.Walk later;
   private final UndoSet undo;
   private final Page.Builder page = Page.newBuilder();
+  private long laterSum;
 
-  /** The caller has seen to it that no hold below the position is left. */
   PageBuilder(Space space, Read read, Budgets budgets) {
     this.space = space;
     this.read = read;
@@ -48,10 +48,17 @@ final class PageBuilder {
     this.undo = new UndoSet(from, budgets);
   }
 
-  /** Does one slice of work, and returns the page if that has finished it. */
+  /**
+   * Does one slice of work, and returns the page if that has finished it. The caller has seen to it
+   * that no hold below the position is left.
+   */
   @Nullable Page advance() {
-    if (!space.recent.reachBackTo(read.getPosition())) {
+    if (!space.recent.reachBackTo(read.getPosition())
+        && !(read.getUsesArchive() && space.recent.archive.reachesBackTo(read.getPosition()))) {
       return page.setExpired(true).build();
+    }
+    if (read.getCountOnly()) {
+      return count();
     }
     if (!gatherLaterChanges()) {
       return null;
@@ -63,6 +70,13 @@ final class PageBuilder {
       page.setNext(end.cursor());
     }
     return page.build();
+  }
+
+  /** The current count, less the later changes. */
+  private @Nullable Page count() {
+    boolean done =
+        later.advance(slice(), (_, tuple, change) -> laterSum += matches.test(tuple) ? change : 0);
+    return done ? page.setTotal(space.channels.count(query.getPattern()) - laterSum).build() : null;
   }
 
   private Slice slice() {

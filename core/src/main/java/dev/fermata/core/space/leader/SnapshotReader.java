@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.ChangePage;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
@@ -14,7 +15,9 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.ReadChanges;
 import dev.fermata.core.space.Bounds;
+import dev.fermata.core.space.ChangeScan;
 import dev.fermata.core.space.Hold;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Slice;
@@ -26,6 +29,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers checks and reads at a position, on a leader that has been confirmed since they arrived.
@@ -39,6 +44,19 @@ final class SnapshotReader {
   static final long TIMEOUT_MILLIS = 4_000;
 
   private static final int MAX_WAITING = 50_000;
+
+  private static final Page PAGE_REFUSED = Page.newBuilder().setOverloaded(true).build();
+  private static final ChangePage CHANGES_REFUSED =
+      ChangePage.newBuilder().setOverloaded(true).build();
+
+  /**
+   * The making of one page.
+   *
+   * @param slice does some of the work, and gives the page once that is finished
+   * @param refusal the reply under overload
+   */
+  private record Scan<P>(
+      Query query, long deadline, Supplier<@Nullable P> slice, Consumer<P> reply, P refusal) {}
 
   /** Answers and returns 0, or returns the number of a hold to wait for. */
   private interface Attempt {
@@ -101,11 +119,36 @@ final class SnapshotReader {
   }
 
   void read(Read read, long timeoutMillis, Consumer<Page> reply) {
-    long deadline = deadlines.millis() + (timeoutMillis == 0 ? TIMEOUT_MILLIS : timeoutMillis);
     timestampCache.read(read);
-    start(
-        mark -> tryRead(read, mark, deadline, reply),
+    var pageBuilder = new PageBuilder(space, read, scheduler.budgets());
+    scan(
+        new Scan<>(
+            read.getQuery(), deadline(timeoutMillis), pageBuilder::advance, reply, PAGE_REFUSED),
         () -> reply.accept(Page.newBuilder().setHeldUp(true).build()));
+  }
+
+  /** A page of the change feed is a read of every key of its channel. */
+  void readChanges(ReadChanges read, long timeoutMillis, Consumer<ChangePage> reply) {
+    Runnable heldUp = () -> reply.accept(ChangePage.newBuilder().setHeldUp(true).build());
+    if (!space.recent.archive.isOn()) {
+      heldUp.run();
+      return;
+    }
+    timestampCache.read(read);
+    var budgets = scheduler.budgets();
+    var bounded =
+        read.toBuilder()
+            .setLimit(Math.min(read.getLimit(), budgets.sliceTuples()))
+            .setMaxBytes(Math.min(read.getMaxBytes(), budgets.sliceBytes()));
+    var changes = new ChangeScan(space.recent, bounded.build());
+    scan(
+        new Scan<>(
+            Patterns.everyKeyOf(read.getChannel()),
+            deadline(timeoutMillis),
+            () -> changes.advance(new Slice(budgets.sliceTuples(), budgets.sliceBytes())),
+            reply,
+            CHANGES_REFUSED),
+        heldUp);
   }
 
   void close() {
@@ -143,34 +186,42 @@ final class SnapshotReader {
     }
   }
 
-  private long tryRead(Read read, long mark, long deadline, Consumer<Page> reply) {
-    long awaited = space.holds.youngestOverlapping(read.getQuery(), mark);
-    if (awaited == 0) {
-      pageSoon(new PageBuilder(space, read, scheduler.budgets()), read, deadline, reply);
-    }
-    return awaited;
+  private long deadline(long timeoutMillis) {
+    return deadlines.millis() + (timeoutMillis == 0 ? TIMEOUT_MILLIS : timeoutMillis);
+  }
+
+  private void scan(Scan<?> scan, Runnable giveUp) {
+    start(
+        mark -> {
+          long awaited = space.holds.youngestOverlapping(scan.query, mark);
+          if (awaited == 0) {
+            sliceSoon(scan);
+          }
+          return awaited;
+        },
+        giveUp);
   }
 
   /** Whatever commits meanwhile lies above the read's position, and is undone like the rest. */
-  private void pageSoon(PageBuilder pageBuilder, Read read, long deadline, Consumer<Page> reply) {
+  private <P> void sliceSoon(Scan<P> scan) {
     scheduler.submit(
         Priority.SCAN,
-        ChannelHashes.of(read.getQuery()),
-        Math.max(1, deadline - deadlines.millis()),
-        read.getSerializedSize(),
+        ChannelHashes.of(scan.query),
+        Math.max(1, scan.deadline - deadlines.millis()),
+        scan.query.getSerializedSize(),
         permit -> {
           permit.release();
           if (closed) {
             return;
           }
-          var page = pageBuilder.advance();
+          var page = scan.slice.get();
           if (page == null) {
-            pageSoon(pageBuilder, read, deadline, reply);
+            sliceSoon(scan);
           } else {
-            reply.accept(page);
+            scan.reply.accept(page);
           }
         },
-        _ -> reply.accept(Page.newBuilder().setOverloaded(true).build()));
+        _ -> scan.reply.accept(scan.refusal));
   }
 
   /** Without a position nobody can tell which holds count, so a claim must be sure either way. */

@@ -36,6 +36,7 @@ public final class SpaceLeader {
   private final MatchFinder finder;
   private final TimestampCache timestampCache;
   private final SnapshotReader snapshotReader;
+  private final ChangeWaiters changeWaiters;
   private final Watchers watchers;
   private final Subscribers subscribers;
   private final InDoubtResolver inDoubtResolver;
@@ -59,6 +60,7 @@ public final class SpaceLeader {
     this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader = new SnapshotReader(space, deadlines, scheduler, timestampCache);
+    this.changeWaiters = new ChangeWaiters(space, deadlines);
     this.watchers = new Watchers(space, deadlines);
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
@@ -105,6 +107,16 @@ public final class SpaceLeader {
                       request.getRead(),
                       timeoutMillis,
                       it -> reply.accept(response.setPage(it).build())));
+      case READ_CHANGES ->
+          host.confirm(
+              () ->
+                  snapshotReader.readChanges(
+                      request.getReadChanges(),
+                      timeoutMillis,
+                      it -> reply.accept(response.setChanges(it).build())));
+      case AWAIT_CHANGE ->
+          changeWaiters.await(
+              request.getAwaitChange(), it -> reply.accept(response.setChanged(it).build()));
       case SUBSCRIBE ->
           reply.accept(
               response.setSubscription(subscribers.update(request.getSubscribe())).build());
@@ -159,6 +171,7 @@ public final class SpaceLeader {
       conflictQueue.released(release.hold(), release.committed());
       if (release.committed()) {
         watchers.committed(release.hold());
+        changeWaiters.committed(release.hold());
       }
     }
     conflictQueue.advance();

@@ -4,8 +4,10 @@ import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.ReadChanges;
 import dev.fermata.core.space.Hold;
 import dev.fermata.core.tuple.ChannelHashes;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,10 @@ final class TimestampCache {
 
   void read(Read read) {
     tread(ChannelHashes.of(read.getQuery()), read.getPosition());
+  }
+
+  void read(ReadChanges read) {
+    tread(ChannelHashes.of(Patterns.everyKeyOf(read.getChannel())), read.getPosition());
   }
 
   void checked(Check check) {

@@ -45,7 +45,11 @@ final class UndoSet {
       return;
     }
     bytes += rows.containsKey(row) ? 0 : tuple.size();
-    rows.merge(row, new Copies(tuple, -change), Copies::plus);
+    if (rows.merge(row, new Copies(tuple, -change), Copies::plus).count == 0) {
+      // A tuple that was put and taken again needs no room, which matters to an old snapshot.
+      rows.remove(row);
+      bytes -= tuple.size();
+    }
     while (rows.size() > 1
         && (rows.size() > budgets.sliceTuples() || bytes > budgets.sliceBytes())) {
       var last = rows.pollLastEntry();

@@ -34,8 +34,18 @@ public final class OwnChannels {
   private final Claims claims = new Claims(sizeEstimate);
   private final PageCache pageCache;
 
-  public OwnChannels(String workflow) {
-    pageCache = new PageCache(workflow, staging);
+  public OwnChannels(String workflow, boolean readOnly) {
+    pageCache = new PageCache(workflow, staging, readOnly);
+  }
+
+  /** Until a read-only workflow has its snapshot, it waits for tuples as any other does. */
+  public boolean hasSnapshot() {
+    return pageCache.snapshot() != null;
+  }
+
+  /** A read-only workflow reads one snapshot, and so makes no claims. */
+  public boolean isReadOnly() {
+    return pageCache.isReadOnly();
   }
 
   public Claims claims() {
@@ -64,7 +74,13 @@ public final class OwnChannels {
 
   /** What these wants would find now. It is no observation until it is applied. */
   public Finding match(List<Want> wants, Fit fit) throws PageWanted {
-    return new Matcher(privateTuples, pageCache, wants, fit).match();
+    var finding = new Matcher(privateTuples, pageCache, wants, fit).match();
+    if (!isReadOnly() || wants.stream().noneMatch(Want::shared)) {
+      return finding;
+    }
+    // A match that was decided by its private channels alone may come before the first look.
+    var snapshot = pageCache.pagesAt();
+    return snapshot == null ? finding : finding.toBuilder().setSnapshot(snapshot).build();
   }
 
   /** Makes the claims that a finding rests on, and then takes what it picked. */
@@ -73,7 +89,11 @@ public final class OwnChannels {
     Margins margins =
         (pattern, sign, slack) ->
             staging.margin(observer.number(), inseparable, pattern, sign, slack);
-    claimsBehind(finding, wants, margins).forEach(claim -> claims.add(claim, event));
+    if (finding.hasSnapshot()) {
+      pageCache.readAt(finding.getSnapshot());
+    } else {
+      claimsBehind(finding, wants, margins).forEach(claim -> claims.add(claim, event));
+    }
     for (var pick : finding.getPicksList()) {
       var want = wants.get(pick.getWant());
       if (want.takes()) {
@@ -82,8 +102,18 @@ public final class OwnChannels {
     }
   }
 
+  /** Whether a journaled finding is of a read-only workflow while this is not, or the reverse. */
+  public boolean isOfOtherMode(Finding finding, List<Want> wants) {
+    return isReadOnly()
+        ? !finding.hasSnapshot() && !claimsBehind(finding, wants, (_, _, _) -> 0).isEmpty()
+        : finding.hasSnapshot();
+  }
+
   /** Claims on the space under which a match that has failed would fail again. */
   public List<Claim> blockedOn(Finding failed, List<Want> wants) {
+    if (hasSnapshot()) {
+      return List.of();
+    }
     var taken = wants.stream().filter(Want::takes).map(Want::pattern).toList();
     return claimsBehind(failed, wants, (_, _, _) -> 0).stream()
         .map(claim -> claim.toBuilder().setForTake(taken.contains(claim.getPattern())).build())
@@ -113,12 +143,19 @@ public final class OwnChannels {
   public SavedChannels save() {
     var saved = SavedChannels.newBuilder().addAllPrivateChannels(privateTuples.save());
     staging.save(saved);
+    var snapshot = pageCache.snapshot();
+    if (snapshot != null) {
+      saved.setSnapshot(snapshot);
+    }
     return saved.addAllClaims(claims.save()).build();
   }
 
   public void restore(SavedChannels saved) {
     privateTuples.restore(saved.getPrivateChannelsList());
     staging.restore(saved);
+    if (saved.hasSnapshot()) {
+      pageCache.readAt(saved.getSnapshot());
+    }
     saved.getClaimsList().forEach(each -> claims.add(each.getClaim(), each.getFirstEvent()));
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Pages of committed tuples that a workflow has fetched, so that a run of matches on one channel is
  * not a run of hops. None of this is journaled or trusted: what a match makes of it becomes a
  * claim. It is forgotten whenever the workflow waits, and a rewind starts without it.
+ *
+ * <p>A read-only workflow fetches all its pages from one snapshot, whose position is journaled.
  */
 public final class PageCache {
   /** Well above what a workflow may claim, so only a match that could not be kept gets here. */
@@ -70,9 +73,36 @@ public final class PageCache {
   private @Nullable Request request;
   private long bytes;
 
-  PageCache(String workflow, Staging staging) {
+  private final boolean readOnly;
+
+  /** Null until a match of a read-only workflow has been journaled. */
+  private @Nullable Position snapshot;
+
+  /** Where its pages come from. Before it has a snapshot, this is forgotten with them. */
+  private @Nullable Position pagesAt;
+
+  PageCache(String workflow, Staging staging, boolean readOnly) {
     this.workflow = workflow;
     this.staging = staging;
+    this.readOnly = readOnly;
+  }
+
+  boolean isReadOnly() {
+    return readOnly;
+  }
+
+  /** The position that a read-only workflow reads at, once its first match has ended. */
+  public @Nullable Position snapshot() {
+    return snapshot;
+  }
+
+  void readAt(Position position) {
+    snapshot = position;
+    pagesAt = position;
+  }
+
+  @Nullable Position pagesAt() {
+    return pagesAt;
   }
 
   public @Nullable Find wanted() {
@@ -81,6 +111,9 @@ public final class PageCache {
 
   public void found(Found found) {
     if (request != null) {
+      if (found.hasSnapshot()) {
+        pagesAt = found.getSnapshot();
+      }
       request.then().accept(found);
       request = null;
       bytes += found.getSerializedSize();
@@ -93,6 +126,7 @@ public final class PageCache {
       totals = new HashMap<>();
     }
     samples.clear();
+    pagesAt = snapshot;
     bytes = 0;
   }
 
@@ -205,7 +239,8 @@ public final class PageCache {
           "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
               .formatted(find.getPattern().getChannel().getName()));
     }
-    request = new Request(find, then);
+    var at = pagesAt == null ? Position.getDefaultInstance() : pagesAt;
+    request = new Request(readOnly ? find.toBuilder().setSnapshot(at).build() : find, then);
     return new PageWanted();
   }
 }

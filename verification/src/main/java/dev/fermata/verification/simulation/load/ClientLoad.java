@@ -3,6 +3,7 @@ package dev.fermata.verification.simulation.load;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Histories;
@@ -13,6 +14,7 @@ import dev.fermata.verification.simulation.programs.Accounts;
 import dev.fermata.verification.simulation.programs.Counters;
 import dev.fermata.verification.simulation.programs.Marker;
 import dev.fermata.verification.simulation.programs.Queues;
+import dev.fermata.verification.simulation.programs.Reports;
 import dev.fermata.verification.simulation.programs.Rooms;
 import dev.fermata.verification.simulation.programs.Rota;
 import dev.fermata.verification.simulation.programs.SideEffects;
@@ -42,7 +44,13 @@ public final class ClientLoad {
       Program.pack(List.of(Conflicts.class, Waiting.class, Histories.class));
   private static final List<Class<?>> TRIAL_CLASSES =
       List.of(
-          Accounts.class, Counters.class, SideEffects.class, Queues.class, Rooms.class, Rota.class);
+          Accounts.class,
+          Counters.class,
+          SideEffects.class,
+          Queues.class,
+          Reports.class,
+          Rooms.class,
+          Rota.class);
   private static final ByteString TRIALS = Program.pack(TRIAL_CLASSES);
 
   // These behave as those above, but one more class makes them other programs.
@@ -66,6 +74,7 @@ public final class ClientLoad {
   private final Map<String, Integer> limits;
   private final List<Submission> orders = new ArrayList<>();
   private final List<Submission> children = new ArrayList<>();
+  private final List<FeedReader> feedReaders = new ArrayList<>();
 
   public ClientLoad(SimulatedCluster fleet, Clients clients, Services services) {
     this(
@@ -119,6 +128,13 @@ public final class ClientLoad {
     for (var jar : random.some(List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL))) {
       clients.later("a deploy", random.between(0, millis), () -> repairs.rollOut(jar));
     }
+    for (var channel : inputs.someBusyChannels()) {
+      feedReaders.add(new FeedReader(world, clients, channel));
+      feedReaders.getLast().followFor(millis);
+    }
+    if (random.chance(0.05)) {
+      clients.later("a slow report", random.between(0, millis / 2), () -> reportSlowly(millis));
+    }
     int largestBurst = (int) random.scale(1, 30);
     for (int left = random.between(40, 100); left > 0; ) {
       int at = random.between(0, millis);
@@ -127,6 +143,15 @@ public final class ClientLoad {
       }
       clients.later("a read", at + random.between(0, 60), this::look);
       clients.later("a read", random.between(0, millis), this::look);
+    }
+  }
+
+  /** Transfers after the pause make the shards archive the changes that the report must undo. */
+  private void reportSlowly(int flowMillis) {
+    long pause = RecentDeltas.KEEP_MILLIS + flowMillis;
+    place(inputs.report(pause + 2_000));
+    for (int i = 0; i < 4; i++) {
+      clients.later("a late transfer", pause, () -> place(inputs.transfer()));
     }
   }
 
@@ -143,6 +168,7 @@ public final class ClientLoad {
       orders.forEach(Submission::submit);
     }
     new SnapshotRead(world, clients, inputs.everything(), random.between(20, 500)).insist();
+    inputs.someBusyChannels().forEach(it -> new FeedReader(world, clients, it).followFor(0));
   }
 
   /** The same clients at a restored cluster. They submit all that they ever had once more. */
@@ -155,6 +181,7 @@ public final class ClientLoad {
     // The backup may predate this address.
     moved.deploy(TRIALS, Map.of("archive", "http://archive"));
     services.repeatReplies();
+    feedReaders.forEach(it -> it.resumeIn(newClients, restored.view().getOrigin().getPosition()));
     return moved;
   }
 

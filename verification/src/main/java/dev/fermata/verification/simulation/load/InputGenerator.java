@@ -8,6 +8,7 @@ import dev.fermata.verification.simulation.programs.Accounts;
 import dev.fermata.verification.simulation.programs.Counters;
 import dev.fermata.verification.simulation.programs.Permits;
 import dev.fermata.verification.simulation.programs.Queues;
+import dev.fermata.verification.simulation.programs.Reports;
 import dev.fermata.verification.simulation.programs.Rooms;
 import dev.fermata.verification.simulation.programs.Rota;
 import dev.fermata.verification.simulation.programs.SideEffects;
@@ -99,6 +100,7 @@ final class InputGenerator {
                 () -> List.of(declaration(), transfer(), transaction()),
                 one(() -> new Item("inspect", new Accounts.Inspection(keys))),
                 one(() -> new Item("plead", new SideEffects.Plea(random.scale(5, 1_000)))),
+                () -> List.of(report(random.scale(1, 4_000)), transfer(), increment()),
                 one(() -> new Item("doze", new SideEffects.Nap(random.scale(1, 4_000)))),
                 one(
                     () ->
@@ -202,7 +204,16 @@ final class InputGenerator {
     return items;
   }
 
-  private Item transfer() {
+  Item report(long pauseMillis) {
+    return new Item("summarize", new Reports.Request(random.shuffled(keys), pauseMillis));
+  }
+
+  List<String> someBusyChannels() {
+    var busy = List.of("stock", "orders", "coins", "counters", "reservations");
+    return random.shuffled(busy).subList(0, random.between(0, 2));
+  }
+
+  Item transfer() {
     var pair = pair();
     return new Item(
         "transfer", new Accounts.Transfer(pair.getFirst(), pair.getLast(), random.between(1, 5)));
@@ -217,7 +228,8 @@ final class InputGenerator {
 
   /** Whether a commit of this type always changes some tuple, and so is exact in a backup. */
   static boolean alwaysChangesTuples(String type) {
-    return !List.of("inspect", "declare", "doze", "book", "work", "receive").contains(type);
+    return !List.of("inspect", "declare", "doze", "book", "work", "receive", "summarize")
+        .contains(type);
   }
 
   private Item transaction() {

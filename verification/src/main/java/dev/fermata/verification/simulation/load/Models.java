@@ -10,6 +10,7 @@ import dev.fermata.verification.simulation.programs.Accounts;
 import dev.fermata.verification.simulation.programs.Counters;
 import dev.fermata.verification.simulation.programs.Permits;
 import dev.fermata.verification.simulation.programs.Queues;
+import dev.fermata.verification.simulation.programs.Reports;
 import dev.fermata.verification.simulation.programs.Rooms;
 import dev.fermata.verification.simulation.programs.Rota;
 import dev.fermata.verification.simulation.programs.SideEffects;
@@ -33,6 +34,7 @@ public final class Models {
     models.put("serve", committed(Models::serve));
     models.put("transfer", Models::transfer);
     models.put("inspect", committed(Models::inspect));
+    models.put("summarize", committed(Models::report));
     models.put("declare", new Declarations());
     models.put("doze", committed(Models::doze));
     models.put("plead", new Pleas());
@@ -154,6 +156,23 @@ public final class Models {
             .mapToObj(i -> exactly(coins.get(i), Event.Query.all("coins", accounts.get(i))))
             .toList(),
         List.of());
+  }
+
+  /** All that it saw was true at its position, and it never ran again with other figures. */
+  private static WorkflowEffects report(WorkflowEvidence ended) {
+    var keys = input(ended, Reports.Request.class).keys();
+    var report = result(ended, Reports.Report.class);
+    var told = ended.calls("keyed").stream().map(Event.Call::subject).distinct().toList();
+    if (!told.stream().allMatch(("coins " + report.coins().getFirst())::equals)) {
+      ended.violates(Rule.TRUE_RESULT, "it told %s, and yet returned %s", told, report);
+    }
+    var seen = new ArrayList<WorkflowEffects.Observation>();
+    for (int i = 0; i < keys.size(); i++) {
+      var counter = Json.write(new Counters.Counter(report.counters().get(i)));
+      seen.add(exactly(report.coins().get(i), Event.Query.all("coins", keys.get(i))));
+      seen.add(exactly(1, new Event.Query("counters", keys.get(i), counter)));
+    }
+    return new WorkflowEffects(seen, List.of());
   }
 
   private static final class Declarations implements Model {

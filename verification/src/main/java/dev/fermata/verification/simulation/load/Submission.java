@@ -49,7 +49,7 @@ final class Submission {
       SeededRandom random,
       Event.Submission submission,
       BiConsumer<Submission, Event.Outcome> ended) {
-    this.id = submission.workflow().replace("'", "");
+    this.id = Event.Submission.idOf(submission.workflow());
     this.purges = fleet.purges;
     this.world = fleet.world;
     this.clients = clients;

@@ -49,6 +49,7 @@ public enum CoveragePoint {
   REFUSED_READ,
   COUNTER_STEP,
   NEXT_PAGE,
+  CHANGE_READ,
   DETOUR,
   STATE_COPY,
   MOVE,

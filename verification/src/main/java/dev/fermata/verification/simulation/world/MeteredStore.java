@@ -72,6 +72,12 @@ final class MeteredStore implements Store {
         });
   }
 
+  /** The replica's own image, as in a real node. The default would copy the store in one task. */
+  @Override
+  public Frozen freeze() {
+    return real.freeze();
+  }
+
   private void followTask() {
     if (task != loop.currentTask()) {
       task = loop.currentTask();

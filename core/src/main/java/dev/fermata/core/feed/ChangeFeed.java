@@ -1,0 +1,136 @@
+package dev.fermata.core.feed;
+
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.RestoredPositions;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.AppliedCommit;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One lane's readers of the committed changes to the channels of one name. */
+public final class ChangeFeed {
+  /**
+   * What a client asks for.
+   *
+   * @param after the default position stands before all commits
+   * @param limit the page ends with the commit that brings it to this many changes
+   * @param waitMillis how long to wait while there is no change
+   */
+  public record Request(String channel, Position after, int limit, long waitMillis) {
+    Request continuedAfter(Position position) {
+      return new Request(channel, position, limit, waitMillis);
+    }
+  }
+
+  /**
+   * Every commit that has changed the channel above the request's position and below {@code next}.
+   * Within a commit, takes come before puts.
+   */
+  public record Page(List<AppliedCommit> commits, Position next) {}
+
+  public static final int MAX_LIMIT = 10_000;
+
+  /** A read that gives up stays in the sequencer's queue, so that queue needs a bound here. */
+  private static final int MAX_AWAITING_POSITIONS = 20_000;
+
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  final Router router;
+  final Loop loop;
+  final LaneScheduler scheduler;
+  private final Sequencer sequencer;
+  private final ChangeWatches watches;
+  private int awaitingPositions;
+
+  /** What the open reads have gathered. */
+  long gatheredBytes;
+
+  public ChangeFeed(Router router, Loop loop, LaneScheduler scheduler, Sequencer sequencer) {
+    this.router = router;
+    this.loop = loop;
+    this.scheduler = scheduler;
+    this.sequencer = sequencer;
+    this.watches = new ChangeWatches(router, loop);
+  }
+
+  public void read(Request request, Consumer<Outcome<Page>> then) {
+    var view = router.view();
+    if (request.limit < 1 || request.limit > MAX_LIMIT) {
+      var why = "The limit must be from 1 to %d, but is %d.".formatted(MAX_LIMIT, request.limit);
+      then.accept(new Outcome.Refused<>(Why.INVALID, why));
+    } else if (!Formats.isOn(Formats.CHANGE_FEED, view)) {
+      var why =
+          "The change feed needs format %d. Upgrade every node first."
+              .formatted(Formats.CHANGE_FEED);
+      then.accept(new Outcome.Refused<>(Why.CONFLICT, why));
+    } else if (RestoredPositions.mayBeLost(request.after, view)) {
+      var backup = SerialOrder.text(view.getOrigin().getPosition());
+      then.accept(
+          gone(
+              "This cluster was restored from a backup at %s, and does not continue the history of %s."
+                  .formatted(backup, SerialOrder.text(request.after))));
+    } else {
+      poll(request, loop.millis() + request.waitMillis, then);
+    }
+  }
+
+  /** Reads once more when the wait is over, so that the page's {@code next} is recent. */
+  private void poll(Request request, long waitEnd, Consumer<Outcome<Page>> then) {
+    readOnce(
+        request,
+        outcome -> {
+          long left = waitEnd - loop.millis();
+          if (left > 0
+              && outcome instanceof Outcome.Done<Page>(var page)
+              && page.commits.isEmpty()) {
+            Runnable again = () -> poll(request.continuedAfter(page.next), waitEnd, then);
+            if (!watches.await(request.channel, page.next, left, again)) {
+              then.accept(overloaded());
+            }
+          } else {
+            then.accept(outcome);
+          }
+        });
+  }
+
+  private void readOnce(Request request, Consumer<Outcome<Page>> then) {
+    if (awaitingPositions >= MAX_AWAITING_POSITIONS) {
+      then.accept(overloaded());
+      return;
+    }
+    long deadline = loop.millis() + TIMEOUT_MILLIS;
+    scheduler.submit(
+        Priority.READ,
+        request.channel.hashCode(),
+        TIMEOUT_MILLIS,
+        request.channel.length(),
+        permit -> {
+          var merge = new ChangeMerge(this, request, deadline, permit.releasing(then));
+          awaitingPositions++;
+          sequencer.next(
+              position -> {
+                awaitingPositions--;
+                merge.start(position);
+              });
+        },
+        _ -> then.accept(overloaded()));
+  }
+
+  static Outcome<Page> gone(String why) {
+    return new Outcome.Refused<>(
+        Why.GONE, why + " Read a snapshot, and follow the changes after its position.");
+  }
+
+  static Outcome<Page> overloaded() {
+    var why = "The cluster has no room for this read. Send the same request again shortly.";
+    return new Outcome.Refused<>(Why.OVERLOADED, why);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.fermata.core.feed;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.AwaitChange;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One lane's readers that wait for a change. All who wait on one name share one long poll at each
+ * shard, which stays open while other shards wake them. So a shard where nothing changes is asked
+ * once in a few seconds, however busy the others are.
+ */
+final class ChangeWatches {
+  private static final int MAX_READERS = 20_000;
+
+  /** Each name costs a request at every shard. */
+  private static final int MAX_NAMES = 1_024;
+
+  /** Also the longest that a deposed leader, which sees no commits, can keep a reader waiting. */
+  private static final long SHARD_POLL_MILLIS = 5_000;
+
+  private record Poll(Position after, PendingRequest pending) {}
+
+  private final class Reader {
+    final Runnable wake;
+    final Loop.Timer timer;
+
+    Reader(Watch watch, long waitMillis, Runnable wake) {
+      this.wake = wake;
+      this.timer = loop.after(waitMillis, () -> watch.release(this));
+    }
+  }
+
+  /** The readers and the shards' polls of one name. */
+  private final class Watch {
+    final String name;
+    final Set<Reader> readers = new LinkedHashSet<>();
+    final Map<Integer, Poll> polls = new HashMap<>();
+
+    Watch(String name) {
+      this.name = name;
+    }
+
+    /** A poll above a later position could miss this reader's change, and is replaced. */
+    void cover(Position after) {
+      for (int shard = 0; shard < router.shardMap().count(); shard++) {
+        var open = polls.get(shard);
+        if (open != null && SerialOrder.isBefore(after, open.after)) {
+          open.pending.cancel();
+          open = null;
+        }
+        if (open == null) {
+          poll(shard, after);
+        }
+      }
+    }
+
+    void release(Reader reader) {
+      if (readers.remove(reader)) {
+        count--;
+        reader.timer.cancel();
+        reader.wake.run();
+      }
+    }
+
+    private void poll(int shard, Position after) {
+      var await =
+          AwaitChange.newBuilder()
+              .setChannel(name)
+              .setAfter(after)
+              .setWaitMillis(SHARD_POLL_MILLIS);
+      var request =
+          Request.newBuilder()
+              .setSpace(SpaceRequest.newBuilder().setAwaitChange(await))
+              .setShards(router.shardMap().count());
+      var pending =
+          router.ask(
+              Groups.ofShard(shard),
+              request.build(),
+              SHARD_POLL_MILLIS,
+              response -> onAnswer(shard, after, response.getSpace().getChanged()));
+      polls.put(shard, new Poll(after, pending));
+    }
+
+    private void onAnswer(int shard, Position after, boolean changed) {
+      polls.remove(shard);
+      if (changed) {
+        List.copyOf(readers).forEach(this::release);
+      } else if (!readers.isEmpty()) {
+        poll(shard, after);
+      }
+      if (polls.isEmpty() && readers.isEmpty()) {
+        watches.remove(name, this);
+      }
+    }
+  }
+
+  private final Router router;
+  private final Loop loop;
+  private final Map<String, Watch> watches = new HashMap<>();
+  private int count;
+
+  ChangeWatches(Router router, Loop loop) {
+    this.router = router;
+    this.loop = loop;
+  }
+
+  /**
+   * Calls back once, when there may be a change above the position or the wait is over.
+   *
+   * @return false if too many wait already
+   */
+  boolean await(String name, Position after, long waitMillis, Runnable wake) {
+    if (count == MAX_READERS || (watches.size() == MAX_NAMES && !watches.containsKey(name))) {
+      return false;
+    }
+    var watch = watches.computeIfAbsent(name, Watch::new);
+    count++;
+    watch.readers.add(new Reader(watch, waitMillis, wake));
+    watch.cover(after);
+    return true;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.fermata.core.snapshot;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.schema.SpaceRequest;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One look of a read-only workflow: a page or a count at the position of its snapshot. */
+final class SnapshotLook {
+  private static final long OVERLOAD_PAUSE_MILLIS = 500;
+
+  /** A page of an old snapshot undoes all later changes first, and may take this long for that. */
+  private static final long TIMEOUT_MILLIS = 10 * 60_000;
+
+  private final ShardRequests shards;
+  private final Loop loop;
+  private final Find find;
+  private final Consumer<Optional<Found>> then;
+  private boolean cancelled;
+
+  SnapshotLook(ShardRequests shards, Loop loop, Find find, Consumer<Optional<Found>> then) {
+    this.shards = shards;
+    this.loop = loop;
+    this.find = find;
+    this.then = then;
+  }
+
+  void ask(Position position) {
+    if (cancelled) {
+      return;
+    }
+    long copies = find.getCopies() == 0 ? Snapshots.MAX_ROWS : find.getCopies();
+    var read =
+        Read.newBuilder()
+            .setPosition(position)
+            .setUsesArchive(true)
+            .setQuery(Query.newBuilder().setPattern(find.getPattern()))
+            .setCountOnly(find.getCountOnly())
+            .setLimit(Math.clamp(copies, 1, Snapshots.MAX_ROWS))
+            .setAfter(find.getAfter());
+    shards.ask(
+        shards.of(find.getPattern()),
+        SpaceRequest.newBuilder().setRead(read),
+        TIMEOUT_MILLIS,
+        response -> onPage(response.getPage(), position),
+        () -> ask(position));
+  }
+
+  void cancel() {
+    cancelled = true;
+    shards.cancelAll();
+  }
+
+  private void onPage(Page page, Position position) {
+    if (page.getOverloaded()) {
+      loop.after(OVERLOAD_PAUSE_MILLIS, () -> ask(position));
+    } else if (page.getExpired()) {
+      then.accept(Optional.empty());
+    } else {
+      var found = Found.newBuilder().addAllRows(page.getRowsList()).setNext(page.getNext());
+      then.accept(Optional.of(found.setTotal(page.getTotal()).setSnapshot(position).build()));
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.fermata.core.space;
+
+import static dev.fermata.core.tuple.SerialOrder.isBefore;
+
+import dev.fermata.core.schema.AppliedCommit;
+import dev.fermata.core.schema.ChangePage;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.ReadChanges;
+import dev.fermata.core.space.DeltaArchive.Run;
+import dev.fermata.core.space.channel.Slice;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one shard's page of the change feed, a slice at a time.
+ *
+ * <p>Segments hold commits in the order in which they were applied, and a commit whose coordinator
+ * was down may be applied hours late. So segments are read in the order of their lowest positions.
+ * The page is then complete below the lowest position of the next unread one.
+ */
+public final class ChangeScan {
+  /** A search that finds little ends after this many slices, so that each request is short. */
+  private static final int MAX_SLICES = 16;
+
+  private final RecentDeltas recent;
+  private final ReadChanges read;
+  private final Queue<Run> unread =
+      new PriorityQueue<>(
+          Comparator.comparing((Run run) -> run.summary().getLowest(), SerialOrder::compare)
+              .thenComparingLong(Run::first));
+  private final NavigableMap<Position, AppliedCommit> found = new TreeMap<>(SerialOrder::compare);
+
+  /** Commits from here on are left for a later page. */
+  private Position until;
+
+  private long changes;
+  private long bytes;
+  private int slices;
+
+  /** The caller has seen to it that no hold below the read's position is left. */
+  public ChangeScan(RecentDeltas recent, ReadChanges read) {
+    this.recent = recent;
+    this.read = read;
+    this.until = read.getPosition();
+  }
+
+  /** Does one slice of work, and returns the page if that has finished it. */
+  public @Nullable ChangePage advance(Slice slice) {
+    var archive = recent.archive;
+    if (!archive.reachesBackTo(read.getAfter())) {
+      return ChangePage.newBuilder().setHorizon(archive.horizon()).build();
+    }
+    if (slices++ == 0) {
+      recent.search(read.getChannel(), read.getAfter(), this::offer, unread::add);
+      unread.addAll(archive.blocksFrom(0, read.getChannel(), read.getAfter()));
+    }
+    while (!unread.isEmpty() && isBefore(unread.element().summary().getLowest(), until)) {
+      var lowest = unread.element().summary().getLowest();
+      if (slices > MAX_SLICES && hasAdvancedAt(lowest)) {
+        until = lowest;
+      } else if (slice.isUsedUp()) {
+        return null;
+      } else {
+        open(unread.remove(), slice);
+      }
+    }
+    return ChangePage.newBuilder()
+        .addAllCommits(found.headMap(until).values())
+        .setUntil(until)
+        .build();
+  }
+
+  /** Whether the asker's next read would begin later than this one, if the page ended here. */
+  private boolean hasAdvancedAt(Position end) {
+    return isBefore(read.getAfter(), end) && isBefore(read.getAfter(), SerialOrder.previous(end));
+  }
+
+  private void open(Run run, Slice slice) {
+    if (run.end() - run.first() == 1) {
+      recent.archive.read(run.first(), slice).getCommitsList().forEach(this::offer);
+    } else {
+      unread.addAll(recent.archive.segmentsOf(run, read.getChannel(), read.getAfter(), slice));
+    }
+  }
+
+  /** Keeps the commit's changes to the channel, and gives up the highest if the page is full. */
+  private void offer(AppliedCommit commit) {
+    if (!isBefore(read.getAfter(), commit.getPosition())
+        || !isBefore(commit.getPosition(), until)) {
+      return;
+    }
+    var wanted =
+        commit.getDeltasList().stream()
+            .filter(delta -> delta.getChannel().getName().equals(read.getChannel()))
+            .toList();
+    if (wanted.isEmpty()) {
+      return;
+    }
+    var kept = commit.toBuilder().clearDeltas().addAllDeltas(wanted).build();
+    found.put(kept.getPosition(), kept);
+    changes += kept.getDeltasCount();
+    bytes += kept.getSerializedSize();
+    while (found.size() > 1 && (changes > read.getLimit() || bytes > read.getMaxBytes())) {
+      var last = found.pollLastEntry().getValue();
+      changes -= last.getDeltasCount();
+      bytes -= last.getSerializedSize();
+      until = last.getPosition();
+    }
+  }
+}
