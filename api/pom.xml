@@ -9,10 +9,12 @@
   </parent>
 
   <artifactId>fermata-api</artifactId>
+  <name>Fermata API</name>
   <description>What a workflow's author imports.</description>
 
   <!-- An application on Java 17 shares its records and channels with its workflows. -->
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <doclint>all,-missing</doclint>
   </properties>
 </project>

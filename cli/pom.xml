@@ -80,6 +80,14 @@
         <directory>../examples/template</directory>
         <targetPath>dev/fermata/cli/template</targetPath>
       </resource>
+      <!-- 'fermata new' installs it with the artifacts that inherit from it. -->
+      <resource>
+        <directory>..</directory>
+        <includes>
+          <include>pom.xml</include>
+        </includes>
+        <targetPath>dev/fermata/cli/parent</targetPath>
+      </resource>
     </resources>
     <plugins>
       <plugin>

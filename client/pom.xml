@@ -9,10 +9,12 @@
   </parent>
 
   <artifactId>fermata-client</artifactId>
+  <name>Fermata client</name>
   <description>The Java client.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <doclint>all,-missing</doclint>
   </properties>
 
   <dependencies>

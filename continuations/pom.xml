@@ -9,6 +9,7 @@
   </parent>
 
   <artifactId>fermata-continuations</artifactId>
+  <name>Fermata continuations</name>
   <description>The loader, the frame rewriter and the checkpoint codec.</description>
 
   <dependencies>

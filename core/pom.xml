@@ -9,6 +9,7 @@
   </parent>
 
   <artifactId>fermata-core</artifactId>
+  <name>Fermata core</name>
   <description>The protocols, as single-threaded state machines.</description>
 
   <dependencies>

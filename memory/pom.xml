@@ -9,6 +9,7 @@
   </parent>
 
   <artifactId>fermata-memory</artifactId>
+  <name>Fermata in-memory ports</name>
   <description>The ports, in memory and in virtual time.</description>
 
   <dependencies>

@@ -9,7 +9,12 @@
   </parent>
 
   <artifactId>fermata-testkit</artifactId>
+  <name>Fermata test kit</name>
   <description>A cluster in memory, for authors' tests.</description>
+
+  <properties>
+    <doclint>all,-missing</doclint>
+  </properties>
 
   <dependencies>
     <dependency>

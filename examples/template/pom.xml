@@ -9,25 +9,21 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Fermata is in no public repository yet, so 'fermata new' has put its two JARs here. -->
-    <fermata.lib>${project.basedir}/lib</fermata.lib>
+    <fermata.version>0.1.0-SNAPSHOT</fermata.version>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.fermata</groupId>
       <artifactId>fermata-api</artifactId>
-      <version>0.1.0</version>
-      <scope>system</scope>
-      <systemPath>${fermata.lib}/fermata-api.jar</systemPath>
+      <version>${fermata.version}</version>
+      <scope>provided</scope>
     </dependency>
-    <!-- For tests alone: a program that uses it is refused at deploy. -->
     <dependency>
       <groupId>dev.fermata</groupId>
       <artifactId>fermata-testkit</artifactId>
-      <version>0.1.0</version>
-      <scope>system</scope>
-      <systemPath>${fermata.lib}/fermata-testkit.jar</systemPath>
+      <version>${fermata.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

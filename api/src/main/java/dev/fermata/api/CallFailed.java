@@ -9,6 +9,7 @@ import java.util.TreeMap;
 public final class CallFailed extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** Why there is no usable answer. */
   public enum Kind {
     /** The service answered with an error {@link #status}. */
     REFUSED,
@@ -25,6 +26,7 @@ public final class CallFailed extends RuntimeException {
   private final TreeMap<String, String> headers;
   private final String body;
 
+  /** A failure without headers or a body. */
   public CallFailed(Kind kind, int status, String message) {
     this(kind, status, message, Map.of(), "");
   }
@@ -39,6 +41,7 @@ public final class CallFailed extends RuntimeException {
     this.status = status;
   }
 
+  /** Why there is no usable answer. */
   public Kind kind() {
     return kind;
   }

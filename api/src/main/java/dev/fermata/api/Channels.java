@@ -8,6 +8,7 @@ package dev.fermata.api;
  * }</pre>
  */
 public record Channels<T extends Record>(String name, Class<T> type) {
+  /** The channels with this name, whose tuples are records of this type. */
   public static <T extends Record> Channels<T> named(String name, Class<T> type) {
     return new Channels<>(name, type);
   }

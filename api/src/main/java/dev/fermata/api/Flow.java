@@ -21,14 +21,19 @@ public interface Flow {
   /** A new channel that only this workflow has. Its branches use it to talk to one another. */
   <T extends Record> Channel<T> privateChannel(Class<T> type);
 
+  /** Stages a put of one tuple. Others see it only once the workflow has committed. */
   <T extends Record> void put(Channel<T> channel, T tuple);
 
+  /**
+   * Stages a put of so many copies of a tuple. Copies are counted, so many cost no more than one.
+   */
   <T extends Record> void put(Channel<T> channel, T tuple, long copies);
 
   /** Takes one tuple, waiting for as long as there is none. */
   @Waits
   <T extends Record> T take(Pattern<T> pattern);
 
+  /** Takes one tuple, or returns empty if none has come within the timeout. */
   @Waits
   <T extends Record> Optional<T> take(Pattern<T> pattern, Duration timeout);
 
@@ -44,6 +49,10 @@ public interface Flow {
   @Waits
   boolean tryTake(Pattern<?> pattern, long copies);
 
+  /**
+   * Takes all tuples that match now, which may be none. Any change to them before the commit is a
+   * conflict.
+   */
   @Waits
   <T extends Record> List<Copies<T>> takeAll(Pattern<T> pattern);
 
@@ -51,18 +60,29 @@ public interface Flow {
   @Waits
   <T extends Record> T read(Pattern<T> pattern);
 
+  /** Reads one tuple, or returns empty if none has come within the timeout. */
   @Waits
   <T extends Record> Optional<T> read(Pattern<T> pattern, Duration timeout);
 
+  /** Reads one tuple if there is one now. */
   @Waits
   <T extends Record> Optional<T> tryRead(Pattern<T> pattern);
 
+  /** Reads so many copies, of one tuple or of several, waiting until there are enough. */
   @Waits
   <T extends Record> List<Copies<T>> read(Pattern<T> pattern, long copies);
 
+  /**
+   * Whether at least so many copies match now. If so, a later change is a conflict only if it
+   * leaves fewer.
+   */
   @Waits
   boolean tryRead(Pattern<?> pattern, long copies);
 
+  /**
+   * Reads all tuples that match now, which may be none. Any change to them before the commit is a
+   * conflict.
+   */
   @Waits
   <T extends Record> List<Copies<T>> readAll(Pattern<T> pattern);
 
@@ -74,19 +94,27 @@ public interface Flow {
   @Waits
   Matched await(Match match);
 
+  /** Waits for a join or a choice, or returns empty if it has not matched within the timeout. */
   @Waits
   Optional<Matched> await(Match match, Duration timeout);
 
+  /** Makes a join or a choice if it matches now. Otherwise it takes nothing. */
   @Waits
   Optional<Matched> tryMatch(Match match);
 
   // Branches. One that returns first waits for those of its own that nobody has joined, and fails
   // if one of them has failed.
 
+  /**
+   * Starts a branch that returns a result. The branch must use the flow that it is given, not this
+   * one.
+   */
   <T> Fork<T> fork(Fork.Task<T> task);
 
+  /** Starts a branch that returns nothing. */
   Fork<Void> spawn(Fork.Action action);
 
+  /** Starts one branch for each item. */
   <I, T> Forks<T> forkEach(Iterable<I> items, Fork.Each<I, T> task);
 
   // The outside world.
@@ -99,6 +127,10 @@ public interface Flow {
   @Waits
   <Q extends Record, A extends Record> A call(Operation<Q, A> operation, Q request);
 
+  /**
+   * Suspends this branch for at least this long, on no thread. The timer outlasts restarts and
+   * failovers.
+   */
   @Waits
   void sleep(Duration duration);
 

@@ -5,18 +5,21 @@ public interface Fork<T> {
   /** What a branch does. It gets a copy of all that the lambda captures. */
   @FunctionalInterface
   interface Task<T> {
+    /** Runs the branch, with its own flow, and returns its result. */
     T run(Flow branch);
   }
 
   /** A task without a result. */
   @FunctionalInterface
   interface Action {
+    /** Runs the branch, with its own flow. */
     void run(Flow branch);
   }
 
   /** A task for each of several items. */
   @FunctionalInterface
   interface Each<I, T> {
+    /** Runs the branch for one item, and returns its result. */
     T run(Flow branch, I item);
   }
 

@@ -39,6 +39,7 @@ public final class Http {
   @Retention(RetentionPolicy.RUNTIME)
   @Target(ElementType.RECORD_COMPONENT)
   public @interface Header {
+    /** The header's name. */
     String value();
   }
 

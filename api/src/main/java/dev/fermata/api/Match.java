@@ -23,6 +23,7 @@ public sealed interface Match {
     }
   }
 
+  /** Several joins, of which the first that can match is chosen. */
   record Choice(List<List<Want<?>>> alternatives) implements Match {}
 
   /** The joins to choose from, in order of preference. */

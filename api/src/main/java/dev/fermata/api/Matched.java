@@ -6,6 +6,7 @@ import java.util.NoSuchElementException;
 
 /** What a {@link Match} found: the tuples for each part of the alternative that was chosen. */
 public record Matched(List<Part<?>> parts) {
+  /** One take or read of the chosen alternative, and the tuples that it found. */
   public record Part<T extends Record>(Match.Want<T> want, List<Copies<T>> found) {}
 
   /** Whether this take or read was part of the chosen alternative. */
@@ -22,6 +23,7 @@ public record Matched(List<Part<?>> parts) {
     return found.get(0).tuple();
   }
 
+  /** All tuples that this take or read found. It is empty if another alternative was chosen. */
   public <T extends Record> List<Copies<T>> all(Match.Want<T> want) {
     var type = want.pattern().channel().type();
     var all = new ArrayList<Copies<T>>();

@@ -31,6 +31,7 @@ public record Operation<Q extends Record, A extends Record>(
     private static final Options STANDARD = new Options("POST", Retry.standard(), "", false);
   }
 
+  /** An operation with the standard options. {@link #of} is the usual way to make one. */
   public Operation(String service, String name, Class<A> answer, boolean resent, Duration timeout) {
     this(service, name, answer, resent, timeout, Options.STANDARD);
   }

@@ -17,6 +17,7 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
   /** A test of one field, which is named from the tuple inwards, with dots between the names. */
   record Condition(String field, Is test) {}
 
+  /** The copies of one tuple. Get one from {@link Channel#exactly}. */
   record Exactly<T extends Record>(Channel<T> channel, T tuple) implements Pattern<T> {
     @Override
     public List<Condition> conditions() {
@@ -24,11 +25,14 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
     }
   }
 
+  /** The tuples that pass all of these conditions. Get one from {@link #where(String, Object)}. */
   record Where<T extends Record>(Channel<T> channel, List<Condition> conditions)
       implements Pattern<T> {}
 
+  /** The channel whose tuples it matches. */
   Channel<T> channel();
 
+  /** The conditions that a tuple must pass. An exact pattern has none to give, and throws. */
   List<Condition> conditions();
 
   /**
@@ -58,6 +62,7 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
     return take(1);
   }
 
+  /** A take of so many copies, as part of a join or a choice. */
   default Match.Want<T> take(long copies) {
     return new Match.Want<>(this, copies, true);
   }
@@ -67,6 +72,7 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
     return read(1);
   }
 
+  /** A read of so many copies, as part of a join or a choice. */
   default Match.Want<T> read(long copies) {
     return new Match.Want<>(this, copies, false);
   }

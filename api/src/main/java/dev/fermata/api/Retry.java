@@ -23,6 +23,7 @@ public record Retry(
   private static final Retry STANDARD =
       new Retry(10, List.of(), Duration.ofMillis(100), Duration.ofSeconds(10));
 
+  /** Refuses a policy that could not be followed. */
   public Retry {
     statuses = List.copyOf(statuses);
     if (attempts < 1) {

@@ -51,7 +51,9 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:done", "1:failed, and says why", "2:the command line is wrong"},
-    footer = {"%nAlso: ./fermata build, ./fermata dist, ./fermata test, ./fermata format"},
+    footer = {
+      "%nAlso: ./fermata build, ./fermata dist, ./fermata publish, ./fermata test, ./fermata format"
+    },
     subcommands = {
       NewCommand.class,
       UpCommand.class,

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param token from {@code fermata token}. It is sent only over TLS
  */
 public record Credentials(@Nullable Path authority, @Nullable String token) {
+  /** No token, as for a cluster on loopback. */
   public static final Credentials NONE = new Credentials(null, null);
 
+  /** Refuses a token that is not one word. */
   public Credentials {
     // The JDK would repeat a header that it refuses in its message.
     if (token != null && !token.matches("[!-~]+")) {

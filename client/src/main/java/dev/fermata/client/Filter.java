@@ -24,22 +24,27 @@ public record Filter(
     @Nullable Instant since,
     @Nullable Instant until) {
 
+  /** Selects by state, type and prefix alone. */
   public Filter(@Nullable String state, @Nullable String type, @Nullable String prefix) {
     this(state, type, prefix, false, null, null, null, null);
   }
 
+  /** Leaves out the workflows that are not paused. */
   public Filter onlyPaused() {
     return new Filter(state, type, prefix, true, reason, program, since, until);
   }
 
+  /** Keeps those that were aborted or are paused for this reason. */
   public Filter withReason(@Nullable String reason) {
     return new Filter(state, type, prefix, paused, reason, program, since, until);
   }
 
+  /** Keeps the running workflows whose program has a hash that begins so. */
   public Filter withProgram(@Nullable String program) {
     return new Filter(state, type, prefix, paused, reason, program, since, until);
   }
 
+  /** Keeps those that were started at {@code since} or later, and before {@code until}. */
   public Filter startedBetween(@Nullable Instant since, @Nullable Instant until) {
     return new Filter(state, type, prefix, paused, reason, program, since, until);
   }

@@ -27,6 +27,7 @@ public final class Recording {
     return new Recording(Replay.parse(Files.readAllBytes(file)));
   }
 
+  /** Saves it, so that {@link #read} or {@code fermata replay --from FILE} can read it. */
   public void write(Path file) throws IOException {
     Files.write(file, export.toByteArray());
   }

@@ -32,6 +32,7 @@ public final class Run {
     this.time = time;
   }
 
+  /** The workflow's id. */
   public String id() {
     return id;
   }
@@ -45,6 +46,7 @@ public final class Run {
     return status;
   }
 
+  /** Whether it has not ended yet. */
   public boolean isRunning() {
     return !status().hasEnding();
   }
@@ -84,6 +86,7 @@ public final class Run {
     return ending.getReason();
   }
 
+  /** How it ended, with a commit or an abort. Lets time pass until it has. */
   public Ending ending() {
     var status = endedOrPaused();
     if (status.hasPaused()) {

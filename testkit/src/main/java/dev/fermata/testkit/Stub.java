@@ -42,10 +42,12 @@ public final class Stub<Q extends Record, A extends Record> {
       this.token = token;
     }
 
+    /** What the workflow sent. */
     public Q request() {
       return request;
     }
 
+    /** Answers with a success. */
     public boolean answer(A answer) {
       var response = HttpAnswers.encode(answer);
       return reply(response.getStatus(), response.getBody().toStringUtf8());
@@ -59,6 +61,7 @@ public final class Stub<Q extends Record, A extends Record> {
       return cancelled.contains(token);
     }
 
+    /** Answers with a failure that has this HTTP status. It is final, and is not retried. */
     public boolean fail(int status) {
       return reply(status, "");
     }

@@ -94,6 +94,7 @@ public final class TestCluster {
     return stub;
   }
 
+  /** Starts a workflow of this type under a new id. */
   public Run start(String type, Record input) {
     return start(type + "-" + ++ids, type, json(input).toStringUtf8());
   }
@@ -111,10 +112,12 @@ public final class TestCluster {
     return new Run(id, cluster, time);
   }
 
+  /** Commits one tuple, as another client might. */
   public <T extends Record> void put(Channel<T> channel, T tuple) {
     put(channel, tuple, 1);
   }
 
+  /** Commits so many copies of a tuple, as another client might. */
   public <T extends Record> void put(Channel<T> channel, T tuple, long copies) {
     transact("put", "tuple", channel, tuple, copies);
   }
@@ -144,6 +147,7 @@ public final class TestCluster {
     return all;
   }
 
+  /** How many committed tuples the channel has, counting each copy. */
   public long count(Channel<?> channel) {
     return readAll(channel).stream().mapToLong(Copies::count).sum();
   }
