@@ -9,6 +9,7 @@ import dev.fermata.cli.cluster.DrainCommand;
 import dev.fermata.cli.cluster.InitCommand;
 import dev.fermata.cli.cluster.ReadOnlyCommand;
 import dev.fermata.cli.cluster.ReshardCommand;
+import dev.fermata.cli.cluster.RevokeCommand;
 import dev.fermata.cli.cluster.StatusCommand;
 import dev.fermata.cli.cluster.TokenCommand;
 import dev.fermata.cli.cluster.TrustDiskCommand;
@@ -85,6 +86,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       CertifyCommand.class,
       TokenCommand.class,
+      RevokeCommand.class,
       HelpCommand.class,
     })
 public final class Fermata {

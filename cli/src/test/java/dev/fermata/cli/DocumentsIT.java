@@ -36,7 +36,7 @@ class DocumentsIT {
       #!/usr/bin/env bash
       case $1 in
         jdk) echo "$JAVA_HOME"; exit ;;
-        new | down) ;;
+        new | down | token | revoke) ;;
         up) set -- "$@" --port 0 --jvm-flag=-XX:TieredStopAtLevel=1 ;;
         restore) set -- "$@" --port 0 ;;
         *) set -- "$@" --cluster "$(grep -om1 'http://[0-9.:]*' "$(ls -t ../*/cluster.json | head -1)")" ;;
@@ -87,6 +87,16 @@ class DocumentsIT {
   @Test
   void theGuideLeadsThroughABackupAndARestore() throws IOException {
     assertThat(follow("Backup")).containsSubsequence("is restored", "i7").contains("100");
+  }
+
+  @Test
+  void theGuideTurnsTracingOn() throws IOException {
+    assertThat(follow("Turn tracing on")).contains("n3");
+  }
+
+  @Test
+  void theGuideRevokesAHolderAndFindsThatInTheAuditLog() throws IOException {
+    assertThat(follow("Revoking")).containsPattern("\"holder\":\"shop\".*has been revoked");
   }
 
   @Test

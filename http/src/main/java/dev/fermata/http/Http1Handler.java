@@ -21,6 +21,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -180,6 +181,13 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       this.keepsAliveByDefault = head.protocolVersion().isKeepAliveDefault();
       this.headers = head.headers();
       this.isLast = !HttpUtil.isKeepAlive(head);
+    }
+
+    @Override
+    public @Nullable String remoteHost() {
+      return context.channel().remoteAddress() instanceof InetSocketAddress address
+          ? address.getHostString()
+          : null;
     }
 
     void begin(HttpRequest head) {

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,13 @@ final class Http2Exchange implements Request {
     this.method = method;
     this.target = Objects.toString(headers.path(), "");
     this.headers = headers;
+  }
+
+  @Override
+  public @Nullable String remoteHost() {
+    return codec.context().channel().remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : null;
   }
 
   void begin(boolean whole) {

@@ -46,6 +46,11 @@ public interface Request {
   /** The host that the client thinks it is talking to, and perhaps a port. Kept as headers are. */
   @Nullable String authority();
 
+  /** The address of the other end of the connection, if that is known. */
+  default @Nullable String remoteHost() {
+    return null;
+  }
+
   /** At most once. It does nothing if the client has gone. */
   void respond(Response response);
 

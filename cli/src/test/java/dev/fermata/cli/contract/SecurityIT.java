@@ -11,6 +11,7 @@ import dev.fermata.client.Transaction;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.Role;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,6 +21,9 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -28,6 +32,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -171,6 +176,75 @@ class SecurityIT {
     assertThat(fermata("node", "--id", "n", "--data", data, "--bind", "0.0.0.0").fails())
         .contains("--security", "--insecure");
     assertThat(data).doesNotExist();
+  }
+
+  @Test
+  @Timeout(60)
+  void aRevocationTakesEffectOnAnOpenConnectionAndIsAudited() throws Exception {
+    var token = authority.token(Role.READ, "mallory", Duration.ofHours(1));
+    var request =
+        HttpRequest.newBuilder(URI.create(url() + "/v1/cluster"))
+            .header("Authorization", "Bearer " + token)
+            .build();
+    assertThat(https.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+
+    fermata("revoke", "--dir", dir.resolve("cluster/security"), "--holder", "mallory").succeeds();
+    while (https.send(request, BodyHandlers.ofString()).statusCode() != 401) {
+      Thread.sleep(50);
+    }
+
+    assertThat(audited("refusals", "mallory"))
+        .contains("\"from\":\"127.0.0.1\"", "/v1/cluster", "has been revoked")
+        .doesNotContain(token);
+    assertThat(audited("actions", "mallory")).contains("security loaded");
+  }
+
+  @Test
+  @Timeout(60)
+  void aRenewedCertificateIsServedWithoutARestart() throws Exception {
+    var file = authority.certify("127.0.0.1", Authority.NODE_LIFETIME).resolve("node.pem");
+    var renewed =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(Files.readAllBytes(file)));
+    for (var url : cluster.urls()) {
+      while (!certificateAt(url).equals(renewed)) {
+        Thread.sleep(100);
+      }
+    }
+    assertThat(send(Role.READ, "GET", "/v1/workflows", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  @Timeout(60)
+  void aDeployIsAuditedInAPrivateFolder() throws Exception {
+    var record = Http.parse(audited("actions", "\"hash\""));
+
+    assertThat(record.path("holder").asText()).isEqualTo("operator");
+    assertThat(record.path("path").asText()).isEqualTo("/v1/admin/programs");
+    assertThat(record.path("query").asText()).contains("credit");
+    assertThat(record.at("/result/types").toString()).contains("purchase");
+    assertThat(Files.getPosixFilePermissions(Path.of(cluster.members().getFirst().data())))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  private static Certificate certificateAt(String url) throws Exception {
+    try (var fresh = HttpClient.newBuilder().sslContext(authority.trust()).build()) {
+      var request = HttpRequest.newBuilder(URI.create(url + "/health/live")).build();
+      var response = fresh.send(request, BodyHandlers.discarding());
+      return response.sslSession().orElseThrow().getPeerCertificates()[0];
+    }
+  }
+
+  /** Waits for the first node's audit log to have a line with this text. */
+  private static String audited(String log, String text) throws Exception {
+    var file = Path.of(cluster.members().getFirst().data(), "audit", log + ".jsonl");
+    while (true) {
+      var found = Files.readAllLines(file).stream().filter(it -> it.contains(text)).findFirst();
+      if (found.isPresent()) {
+        return found.get();
+      }
+      Thread.sleep(50);
+    }
   }
 
   private static HttpResponse<String> send(Role role, String method, String path, String body)

@@ -50,6 +50,20 @@ public interface CallTransport {
           HttpOptions.getDefaultInstance());
     }
 
+    public Post withTrace(String newTrace) {
+      return new Post(
+          service,
+          baseUrl,
+          operation,
+          workflow,
+          idempotencyKey,
+          replyToken,
+          newTrace,
+          body,
+          timeoutMillis,
+          http);
+    }
+
     public String method() {
       return http.getMethod().isEmpty() ? "POST" : http.getMethod();
     }

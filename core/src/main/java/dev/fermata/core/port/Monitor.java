@@ -2,6 +2,8 @@ package dev.fermata.core.port;
 
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Measurement;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Status;
 import java.util.List;
 
 /** Where leaders report, for metrics. Every lane calls it, and nothing depends on what it does. */
@@ -23,6 +25,20 @@ public interface Monitor {
   default void malformed(String channel, long tuples) {}
 
   default void ended(String type, boolean committed) {}
+
+  /**
+   * A workflow at its end.
+   *
+   * @param firstAttemptWallMillis when it first tried to commit; 0 if it never had to
+   */
+  record Ended(Start start, Status status, long firstAttemptWallMillis, long wallMillis) {}
+
+  /** Whether {@link #trace} does anything, so that no one need describe a workflow in vain. */
+  default boolean traces() {
+    return false;
+  }
+
+  default void trace(Ended ended) {}
 
   /** A commit was acknowledged this long after its last answer had reached the first node. */
   default void acknowledged(long millis) {}

@@ -23,6 +23,7 @@ final class Exchange {
   private final IntConsumer answered;
   private ByteString body = ByteString.EMPTY;
   private List<Response.Header> headers = List.of();
+  private Consumer<Response> observer = _ -> {};
   private boolean over;
 
   Exchange(Request request, IntConsumer answered) {
@@ -41,6 +42,10 @@ final class Exchange {
     } finally {
       this.body = ByteString.EMPTY;
     }
+  }
+
+  void onResponse(Consumer<Response> newObserver) {
+    observer = newObserver;
   }
 
   ByteString body() {
@@ -107,7 +112,9 @@ final class Exchange {
     }
     over = true;
     answered.accept(status);
-    request.respond(new Response(status, type, headers, content));
+    var response = new Response(status, type, headers, content);
+    observer.accept(response);
+    request.respond(response);
   }
 
   void apologise(Throwable bug) {

@@ -10,6 +10,7 @@ import dev.fermata.core.sandbox.Guard;
 import dev.fermata.http.Request;
 import dev.fermata.http.Server;
 import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.security.AuditLogs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,6 +24,7 @@ public final class Gateway implements Request.Handler {
 
   private final LaneLoop loop;
   private final AccessMode accessMode;
+  private final RequestAudit audit;
   private final Meters meters;
   private final BodyAggregator bodyAggregator = new BodyAggregator();
   private final List<Route> routes = new ArrayList<>();
@@ -34,6 +36,7 @@ public final class Gateway implements Request.Handler {
   public Gateway(
       LaneLoop loop,
       AccessMode accessMode,
+      AuditLogs auditLogs,
       ClientService clientService,
       Admin admin,
       Inspector inspector,
@@ -42,6 +45,7 @@ public final class Gateway implements Request.Handler {
       Supplier<Guard> guards) {
     this.loop = loop;
     this.accessMode = accessMode;
+    audit = new RequestAudit(auditLogs, accessMode);
     this.meters = meters;
     routes.addAll(new ClientRoutes(clientService).routes());
     routes.addAll(new AdminRoutes(admin).routes());
@@ -84,10 +88,12 @@ public final class Gateway implements Request.Handler {
     openRequests++;
     var objection = RequestAuthorizer.objection(accessMode, request, route.role());
     if (objection != null) {
+      audit.refused(request, route, objection);
       exchange.refuse(objection);
     } else if (openRequests > MAX_OPEN_REQUESTS) {
       exchange.refuse(new Problem(429, "This node holds too many open requests."));
     } else {
+      audit.admitted(request, route, exchange);
       return bodyAggregator.gather(request, route, exchange);
     }
     return Request.Body.IGNORED;

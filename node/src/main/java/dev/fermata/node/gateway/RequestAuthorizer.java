@@ -65,13 +65,28 @@ final class RequestAuthorizer {
         && !NetUtil.isValidIpV6Address(host);
   }
 
-  private static @Nullable Problem tokenObjection(Request request, Tokens tokens, Role needed) {
+  /** Whose token the request carries. Null if it has none of this cluster's. */
+  static @Nullable String holder(AccessMode accessMode, Request request) {
+    var token = tokenOf(request);
+    return token != null && accessMode instanceof AccessMode.Locked(var security)
+        ? security.tokens().holderOf(token)
+        : null;
+  }
+
+  private static @Nullable String tokenOf(Request request) {
     var header = request.header(HttpHeaderNames.AUTHORIZATION);
-    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+    return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? header.substring(BEARER.length()).strip()
+        : null;
+  }
+
+  private static @Nullable Problem tokenObjection(Request request, Tokens tokens, Role needed) {
+    var token = tokenOf(request);
+    if (token == null) {
       return new Problem(
           401, "This needs a token of the role " + needed + ", which 'fermata token' makes.");
     }
-    return switch (tokens.check(header.substring(BEARER.length()).strip(), Instant.now())) {
+    return switch (tokens.check(token, Instant.now())) {
       case Verdict.Invalid(var why) -> new Problem(401, why);
       case Verdict.Valid(var role) ->
           role.includes(needed)

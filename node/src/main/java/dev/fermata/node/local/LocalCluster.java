@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.node.security.Authority;
+import dev.fermata.node.security.PrivateFolders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -92,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     try {
-      Files.createDirectories(dir);
+      PrivateFolders.create(dir);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot make the folder " + dir + ": " + e, e);
     }

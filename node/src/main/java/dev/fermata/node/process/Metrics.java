@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.Slowness.Indicator;
 import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.security.Security;
 import dev.fermata.node.storage.Storage;
 import dev.fermata.node.transport.Transport;
 import io.micrometer.core.instrument.Counter;
@@ -27,10 +28,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The core's figures, for Prometheus. A workflow is counted only by its home's leader, so sums over
@@ -61,6 +64,7 @@ final class Metrics implements Monitor {
   private final Map<ElectionCause, Counter> elections = new EnumMap<>(ElectionCause.class);
   private volatile List<Measurement> measurements = List.of();
   private volatile boolean ready;
+  private volatile @Nullable Consumer<Ended> tracer;
 
   Metrics(MeterRegistry registry) {
     this.registry = registry;
@@ -87,6 +91,27 @@ final class Metrics implements Monitor {
         Counter.builder("fermata.conflicts")
             .description("Attempts to commit that were aborted")
             .register(registry);
+  }
+
+  void traceWith(Consumer<Ended> newTracer) {
+    tracer = newTracer;
+  }
+
+  @Override
+  public boolean traces() {
+    return tracer != null;
+  }
+
+  @Override
+  public void trace(Ended ended) {
+    Objects.requireNonNull(tracer).accept(ended);
+  }
+
+  void watch(Security security) {
+    gauge(
+        "fermata.certificate.expiry.seconds",
+        "When the certificate in use runs out, since the epoch",
+        () -> security.expiry().getEpochSecond());
   }
 
   /** Adds the gauges of the node as a whole. */

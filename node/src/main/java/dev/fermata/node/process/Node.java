@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.lane.Lane;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.schema.View;
 import dev.fermata.http.Port;
 import dev.fermata.http.Server;
@@ -19,7 +20,10 @@ import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.sandbox.Containment;
 import dev.fermata.node.sandbox.Watchdog;
+import dev.fermata.node.security.AuditLogs;
+import dev.fermata.node.security.SecurityWatcher;
 import dev.fermata.node.storage.Storage;
+import dev.fermata.node.tracing.Tracing;
 import dev.fermata.node.transport.Address;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
@@ -40,6 +44,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +73,8 @@ final class Node {
 
   private final Options options;
   private final AccessMode accessMode;
+  private final AuditLogs auditLogs;
+  private final @Nullable Tracing tracing;
   private final ServiceHeaders serviceHeaders;
   private final Directory directory;
   private final NodeState nodeState;
@@ -80,6 +87,7 @@ final class Node {
   Node(Options options) throws IOException {
     this.options = options;
     var settings = options.settings();
+    options.tracing.check();
     NodeState.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
     var own = options.ownAddress();
     accessMode = options.securityOptions.accessMode(own, options.host);
@@ -95,6 +103,7 @@ final class Node {
     threads = new Threads(options.lanes().count(), batchWindow, Halt::because);
 
     var storage = outcomeOf(opening);
+    auditLogs = options.securityOptions.auditLogs(options.data);
     var metrics = new Metrics(outcomeOf(metering).registry());
     replicaMetrics = new ReplicaMetrics(outcomeOf(metering).registry());
     StorageMetrics.register(outcomeOf(metering).registry(), storage);
@@ -104,11 +113,19 @@ final class Node {
     directory = new Directory(options.id, options.peer());
     nodeState = new NodeState(settings, new SecureRandom().nextLong(), storage, news(storage));
     nodeState.setWarming(options.runsWarmup());
+    tracing = options.tracing.start(options.id, this::clusterId, outcomeOf(metering).registry());
+    if (tracing != null) {
+      metrics.traceWith(tracing::ended);
+    }
     directory.trustViewWhile(nodeState::isViewCurrent);
     if (refusal.isDone()) {
       throw new IllegalStateException(refusal.join());
     }
     var security = accessMode instanceof AccessMode.Locked locked ? locked.security() : null;
+    if (security != null) {
+      new SecurityWatcher(security, options.host, auditLogs.actions()).start();
+      metrics.watch(security);
+    }
     var transport = new Transport(threads, options.lanes(), directory, own, security);
     try {
       transport.listen(options.peer().port());
@@ -127,6 +144,10 @@ final class Node {
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }
 
+  private String clusterId() {
+    return nodeState.view().getCluster();
+  }
+
   private Lane startLane(int index, NodeState nodeState, Storage storage, Transport transport) {
     var loop = threads.loops().get(index);
     var started = new CompletableFuture<Lane>();
@@ -136,9 +157,11 @@ final class Node {
           var replication = Settings.DEFAULT.withTrustDiskAfter(options.trustDiskAfterMillis());
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
-          var outside = new HttpCallTransport(loop, serviceHeaders, shareOfSockets());
+          CallTransport http = new HttpCallTransport(loop, serviceHeaders, shareOfSockets());
+          var callTransport = tracing == null ? http : tracing.around(http);
           var lane =
-              new Lane(nodeState, index, loop, network, logs, outside, containment.forLane(loop));
+              new Lane(
+                  nodeState, index, loop, network, logs, callTransport, containment.forLane(loop));
           if (index == 0) {
             lane.announceSuspects(containment.suspects());
           }
@@ -158,6 +181,7 @@ final class Node {
           new Gateway(
               loop,
               accessMode,
+              auditLogs,
               lane.clientService(),
               lane.admin(),
               lane.inspector(),
@@ -259,6 +283,10 @@ final class Node {
     await(
         MAX_REPLICA_STOP_MILLIS,
         IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::stopReplicas)));
+    auditLogs.flush();
+    if (tracing != null) {
+      tracing.flush();
+    }
     LOG.info("{} stops", options.id);
   }
 

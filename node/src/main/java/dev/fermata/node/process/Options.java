@@ -203,6 +203,7 @@ final class Options {
   @Nullable Integer sandboxHeap;
 
   @Mixin SecurityOptions securityOptions = new SecurityOptions();
+  @Mixin TracingOptions tracing = new TracingOptions();
 
   @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
   @Nullable Path log;

@@ -2,20 +2,16 @@ package dev.fermata.node.process;
 
 import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.gateway.AccessMode;
+import dev.fermata.node.security.AuditLogs;
 import dev.fermata.node.security.Security;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** What a node is told about security on its command line. */
 final class SecurityOptions {
-  private static final Duration NOTICE = Duration.ofDays(30);
-
   @Option(
       names = "--security",
       paramLabel = "DIR",
@@ -34,6 +30,16 @@ final class SecurityOptions {
           "Credentials for outside services, as lines of 'BASE_URL NAME: VALUE' or 'BASE_URL oauth"
               + " TOKEN_URL client_id=ID client_secret=SECRET'.")
   private @Nullable Path serviceHeaders;
+
+  @Option(
+      names = "--audit-dir",
+      paramLabel = "DIR",
+      description = "Where admin actions and refused requests are recorded. Default: DATA/audit.")
+  private @Nullable Path auditFolder;
+
+  AuditLogs auditLogs(Path data) {
+    return AuditLogs.in(auditFolder == null ? data.resolve("audit") : auditFolder);
+  }
 
   String scheme() {
     return folder == null ? "http" : "https";
@@ -63,10 +69,6 @@ final class SecurityOptions {
   private static Security load(Path folder, String host) {
     var security = Security.load(folder);
     security.requireFor(host);
-    if (security.expiry().isBefore(Instant.now().plus(NOTICE))) {
-      LoggerFactory.getLogger(SecurityOptions.class)
-          .warn("The certificate expires at {}. Run 'fermata certify' again.", security.expiry());
-    }
     return security;
   }
 }

@@ -2,7 +2,9 @@ package dev.fermata.node.security;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -59,7 +62,53 @@ public final class Authority {
   }
 
   public String token(Role role, String holder, Duration lifetime) {
-    return folder.tokens().issue(role, holder, Instant.now().plus(lifetime));
+    if (folder.revocations().holders().contains(holder)) {
+      throw new IllegalArgumentException(
+          "The holder '%s' is revoked, and so would this token be. Choose another name."
+              .formatted(holder));
+    }
+    return new Tokens(folder.tokensKey(), Set.of())
+        .issue(role, holder, Instant.now().plus(lifetime));
+  }
+
+  public void revokeHolder(String holder) {
+    if (!holder.matches(Tokens.HOLDER)) {
+      throw new IllegalArgumentException("A holder's name has 1 to 64 letters, digits, _ and -.");
+    }
+    revoke(holder);
+  }
+
+  public void revokeCertificate(Path file) {
+    try {
+      var certificate = Pem.certificates(Files.readString(file)).getFirst();
+      if (certificate.getBasicConstraints() >= 0) {
+        throw new GeneralSecurityException("it is an authority's");
+      }
+      certificate.verify(Pem.certificates(folder.read(Folder.AUTHORITY)).getFirst().getPublicKey());
+      revoke(Revocations.lineFor(certificate));
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException(
+          "%s is no node's certificate from the authority in %s (%s)."
+              .formatted(file, folder.path(), e),
+          e);
+    }
+  }
+
+  /** Adds the line to the authority's list and to each host's, keeping what they hold. */
+  private void revoke(String line) {
+    if (!folder.has(Folder.AUTHORITY_KEY)) {
+      throw new IllegalArgumentException(
+          folder.path() + " holds no authority. Give the folder that 'fermata certify' made.");
+    }
+    folder.addRevocations(line);
+    try (var children = Files.list(folder.path())) {
+      children
+          .map(Folder::new)
+          .filter(host -> host.has(Folder.CERTIFICATE))
+          .forEach(host -> host.addRevocations(line));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot list " + folder.path() + ": " + e, e);
+    }
   }
 
   /** Where {@link #certify} puts all that the nodes on a host need. */
@@ -87,6 +136,9 @@ public final class Authority {
     }
     node.write(Folder.AUTHORITY, folder.read(Folder.AUTHORITY));
     node.write(Folder.TOKENS_KEY, folder.read(Folder.TOKENS_KEY));
+    if (folder.has(Folder.REVOKED)) {
+      node.addRevocations(folder.read(Folder.REVOKED));
+    }
     return node.path();
   }
 

@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.Set;
+import java.util.LinkedHashSet;
 
 /** The files of an authority, or of one node. */
 record Folder(Path path) {
@@ -36,20 +36,30 @@ record Folder(Path path) {
   /** Only its owner can read the file, from its first moment on, as with any temporary file. */
   void write(String name, String text) {
     try {
-      var draft = Files.createTempFile(Files.createDirectories(path), name, null);
+      var draft = Files.createTempFile(PrivateFolders.create(path), name, null);
       Files.move(Files.writeString(draft, text), path.resolve(name), ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write " + path.resolve(name) + ": " + e, e);
     }
   }
 
-  Tokens tokens() {
+  void addRevocations(String lines) {
+    var all = new LinkedHashSet<>((has(REVOKED) ? read(REVOKED) : "").lines().toList());
+    if (all.addAll(lines.lines().toList())) {
+      write(REVOKED, String.join("\n", all) + "\n");
+    }
+  }
+
+  byte[] tokensKey() {
     var key = read(TOKENS_KEY).strip();
     if (!key.matches("[0-9a-f]{" + 2 * Tokens.KEY_BYTES + "}")) {
       throw new IllegalStateException(path.resolve(TOKENS_KEY) + " is damaged. Copy it again.");
     }
-    var revoked = has(REVOKED) ? read(REVOKED) : "";
-    return new Tokens(
-        HexFormat.of().parseHex(key), Set.copyOf(revoked.lines().map(String::strip).toList()));
+    return HexFormat.of().parseHex(key);
+  }
+
+  /** None only if the file is known not to exist. One that cannot be looked at is an error. */
+  Revocations revocations() {
+    return Revocations.parse(Files.notExists(path.resolve(REVOKED)) ? "" : read(REVOKED));
   }
 }

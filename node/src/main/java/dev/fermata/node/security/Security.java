@@ -1,52 +1,32 @@
 package dev.fermata.node.security;
 
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
-import org.jspecify.annotations.Nullable;
 
 /** What one node proves itself with, and what it checks others against. All lanes share it. */
 public final class Security {
-  private static final String PROTOCOL = "TLSv1.3";
-  private static final char[] NO_PASSWORD = {};
+  private static final String[] PROTOCOLS = {TlsContexts.PROTOCOL};
   private static final List<String> HTTP_VERSIONS = List.of("h2", "http/1.1");
 
-  private final SSLContext peers;
-
-  /** Apart from that for peers, so that no client's session can be resumed at the peer port. */
-  private final SSLContext clients;
-
-  private final Tokens tokens;
-  private final Instant expiry;
-  private final List<String> hosts;
+  private final Folder folder;
+  private volatile TlsContexts tls;
+  private volatile Tokens tokens;
+  private Revocations revocations;
 
   private Security(Folder folder) throws GeneralSecurityException, IOException {
-    var chain = Pem.certificates(folder.read(Folder.CERTIFICATE));
-    expiry = chain.getFirst().getNotAfter().toInstant();
-    if (expiry.isBefore(Instant.now())) {
-      throw new GeneralSecurityException("its certificate expired at " + expiry);
-    }
-    hosts = hostsIn(chain.getFirst());
-    var key = Pem.key(folder.read(Folder.KEY), chain.getFirst());
-    var store = emptyStore();
-    store.setKeyEntry("node", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
-    var identity = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-    identity.init(store, NO_PASSWORD);
-    peers = context(folder, identity.getKeyManagers());
-    clients = context(folder, identity.getKeyManagers());
-    tokens = folder.tokens();
+    this.folder = folder;
+    revocations = folder.revocations();
+    tls = TlsContexts.of(Identity.read(folder), revocations.certificates());
+    tokens = new Tokens(folder.tokensKey(), revocations.holders());
   }
 
   /** Reads a host's folder, as {@link Authority#certify} has made it. */
@@ -60,10 +40,84 @@ public final class Security {
 
   static SSLContext clientOf(Folder folder) {
     try {
-      return context(folder, null);
-    } catch (GeneralSecurityException | IOException e) {
+      var authorities = Pem.certificates(folder.read(Folder.AUTHORITY));
+      return TlsContexts.context(null, TlsContexts.trusting(authorities, Set.of()));
+    } catch (GeneralSecurityException e) {
       throw unusable(folder.path(), e);
     }
+  }
+
+  /**
+   * Reads the folder again. A file that cannot be used leaves its last good contents in force, and
+   * holds up no other: above all, a bad certificate does not delay a revocation.
+   *
+   * @return what is wrong with the files, for an operator
+   */
+  public synchronized List<String> reload(String host) {
+    var problems = new ArrayList<String>();
+    attempt(problems, () -> revocations = folder.revocations());
+    tokens = tokens.revoking(revocations.holders());
+    attempt(problems, () -> tokens = new Tokens(folder.tokensKey(), revocations.holders()));
+    attempt(problems, () -> use(tls.identity()));
+    attempt(
+        problems,
+        () -> {
+          var identity = Identity.read(folder);
+          identity.requireFor(host);
+          identity.requireTrusted();
+          use(identity);
+        });
+    problems.addAll(warnings());
+    return problems;
+  }
+
+  /** What is wrong with the list of revocations, though it is in force. */
+  public synchronized List<String> warnings() {
+    var warnings = new ArrayList<String>();
+    if (!revocations.unclear().isEmpty()) {
+      warnings.add(
+          "%d lines of '%s' are neither a holder's name nor 'certificate SERIAL', and are ignored"
+              .formatted(revocations.unclear().size(), Folder.REVOKED));
+    }
+    if (revocations.certificates().contains(certificate())) {
+      warnings.add("this node's own certificate is revoked. Run 'fermata certify' again");
+    }
+    return warnings;
+  }
+
+  private interface Step {
+    void run() throws GeneralSecurityException, IOException;
+  }
+
+  private static void attempt(List<String> problems, Step step) {
+    try {
+      step.run();
+    } catch (GeneralSecurityException
+        | IOException
+        | UncheckedIOException
+        | IllegalArgumentException
+        | IllegalStateException e) {
+      problems.add(e.getMessage() + " (what was last read stays in force)");
+    }
+  }
+
+  private void use(Identity identity) throws GeneralSecurityException, IOException {
+    if (!identity.equals(tls.identity()) || !revocations.certificates().equals(tls.revoked())) {
+      tls = TlsContexts.of(identity, revocations.certificates());
+    }
+  }
+
+  Folder folder() {
+    return folder;
+  }
+
+  /** Its certificate, as the file of revocations would name it. */
+  String certificate() {
+    return Revocations.lineFor(tls.identity().chain().getFirst());
+  }
+
+  synchronized Revocations revocations() {
+    return revocations;
   }
 
   public Tokens tokens() {
@@ -72,83 +126,50 @@ public final class Security {
 
   /** When its certificate runs out. */
   public Instant expiry() {
-    return expiry;
+    return tls.identity().expiry();
   }
 
   /** Refuses a host whose peers and clients would all refuse this certificate. */
   public void requireFor(String host) {
-    if (hosts.stream().noneMatch(named -> named.contains("*") || isSame(named, host))) {
-      throw new IllegalArgumentException(
-          "The certificate is for %s, but --host is %s. Give --security that host's own folder."
-              .formatted(String.join(", ", hosts), host));
+    try {
+      tls.identity().requireFor(host);
+    } catch (GeneralSecurityException e) {
+      throw unusable(folder.path(), e);
     }
-  }
-
-  private static boolean isSame(String named, String host) {
-    var address = NetUtil.createByteArrayFromIpAddressString(host);
-    return address == null
-        ? named.equalsIgnoreCase(host)
-        : Arrays.equals(address, NetUtil.createByteArrayFromIpAddressString(named));
-  }
-
-  private static List<String> hostsIn(X509Certificate certificate) throws GeneralSecurityException {
-    var names = certificate.getSubjectAlternativeNames();
-    if (names == null) {
-      throw new GeneralSecurityException("its certificate names no host");
-    }
-    return names.stream().map(name -> String.valueOf(name.get(1))).toList();
   }
 
   /** TLS for a peer that has called, and that must show a node's certificate. */
   public SslHandler answering() {
-    var engine = peers.createSSLEngine();
+    var contexts = tls;
+    var engine = contexts.peers().createSSLEngine();
     engine.setUseClientMode(false);
     engine.setNeedClientAuth(true);
-    engine.setEnabledProtocols(new String[] {PROTOCOL});
-    return new SslHandler(engine);
+    engine.setEnabledProtocols(PROTOCOLS);
+    return new PeerTlsHandler(engine, contexts, () -> tls);
   }
 
   /** TLS for a call to a peer, whose certificate must name the host that was dialled. */
   public SslHandler calling(String host, int port) {
-    var engine = peers.createSSLEngine(host, port);
+    var contexts = tls;
+    var engine = contexts.peers().createSSLEngine(host, port);
     engine.setUseClientMode(true);
     var parameters = engine.getSSLParameters();
-    parameters.setProtocols(new String[] {PROTOCOL});
+    parameters.setProtocols(PROTOCOLS);
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     engine.setSSLParameters(parameters);
-    return new SslHandler(engine);
+    return new PeerTlsHandler(engine, contexts, () -> tls);
   }
 
   /** TLS for the HTTP port, which offers HTTP/2 and asks for no certificate. */
   public Supplier<SslHandler> serving() {
     return () -> {
-      var engine = clients.createSSLEngine();
+      var engine = tls.clients().createSSLEngine();
       engine.setUseClientMode(false);
-      engine.setEnabledProtocols(new String[] {PROTOCOL});
+      engine.setEnabledProtocols(PROTOCOLS);
       engine.setHandshakeApplicationProtocolSelector(
           (_, offered) -> HTTP_VERSIONS.stream().filter(offered::contains).findFirst().orElse(""));
       return new SslHandler(engine);
     };
-  }
-
-  private static SSLContext context(Folder folder, KeyManager @Nullable [] identity)
-      throws GeneralSecurityException, IOException {
-    var store = emptyStore();
-    for (var authority : Pem.certificates(folder.read(Folder.AUTHORITY))) {
-      store.setCertificateEntry("authority " + store.size(), authority);
-    }
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(store);
-    var context = SSLContext.getInstance(PROTOCOL);
-    context.init(identity, trust.getTrustManagers(), null);
-    return context;
-  }
-
-  /** It never leaves memory, and PKCS #12 would spend a while encrypting the key for nothing. */
-  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
-    var store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
   }
 
   private static IllegalStateException unusable(Path folder, Exception why) {

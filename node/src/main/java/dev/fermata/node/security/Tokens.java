@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.Set;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes and checks tokens of the form {@code ROLE.HOLDER.EXPIRY.SEAL}. The seal is an HMAC of the
@@ -24,6 +25,7 @@ public final class Tokens {
   }
 
   static final int KEY_BYTES = 32;
+  static final String HOLDER = "[A-Za-z0-9_-]{1,64}";
 
   private static final String HMAC = "HmacSHA256";
   private static final Base64.Encoder TEXT = Base64.getUrlEncoder().withoutPadding();
@@ -41,8 +43,18 @@ public final class Tokens {
     this.revoked = Set.copyOf(revoked);
   }
 
+  private Tokens(ThreadLocal<Mac> macs, Set<String> revoked) {
+    this.macs = macs;
+    this.revoked = revoked;
+  }
+
+  /** Under the same key, but with these holders revoked. */
+  Tokens revoking(Set<String> holders) {
+    return new Tokens(macs, holders);
+  }
+
   public String issue(Role role, String holder, Instant expiry) {
-    if (role == Role.ANYONE || !holder.matches("[A-Za-z0-9_-]{1,64}")) {
+    if (role == Role.ANYONE || !holder.matches(HOLDER)) {
       throw new IllegalArgumentException(
           "A token needs a role, and a holder's name of 1 to 64 letters, digits, _ and -.");
     }
@@ -51,14 +63,10 @@ public final class Tokens {
   }
 
   public Verdict check(String token, Instant now) {
-    int dot = token.lastIndexOf('.');
-    var claims = token.substring(0, Math.max(0, dot));
-    var seal = token.substring(dot + 1).getBytes(UTF_8);
-    // Nothing is parsed before the seal is known to be ours.
-    if (!MessageDigest.isEqual(TEXT.encode(seal(claims)), seal)) {
+    var parts = claimsOf(token);
+    if (parts == null) {
       return new Verdict.Invalid("That is not a token of this cluster.");
     }
-    var parts = claims.split("\\.", -1);
     if (revoked.contains(parts[1])) {
       return new Verdict.Invalid("The token has been revoked.");
     }
@@ -66,6 +74,20 @@ public final class Tokens {
       return new Verdict.Invalid("The token has expired. Make another with 'fermata token'.");
     }
     return new Verdict.Valid(Role.parse(parts[0]));
+  }
+
+  /** Whose it is, even if it has expired or is revoked. Null if it is not of this cluster. */
+  public @Nullable String holderOf(String token) {
+    var parts = claimsOf(token);
+    return parts == null ? null : parts[1];
+  }
+
+  /** Null unless the seal is ours. Nothing is parsed before that is known. */
+  private String @Nullable [] claimsOf(String token) {
+    int dot = token.lastIndexOf('.');
+    var claims = token.substring(0, Math.max(0, dot));
+    var seal = token.substring(dot + 1).getBytes(UTF_8);
+    return MessageDigest.isEqual(TEXT.encode(seal(claims)), seal) ? claims.split("\\.", -1) : null;
   }
 
   private byte[] seal(String claims) {

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.NodeRecords;
+import dev.fermata.node.security.PrivateFolders;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
@@ -85,7 +86,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
    */
   public static Storage open(Path dataFolder, LongConsumer rest) {
     try {
-      Path folder = Files.createDirectories(dataFolder).toRealPath();
+      Path folder = PrivateFolders.createOrRestrict(dataFolder).toRealPath();
       FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
       try {
         if (lock.tryLock() == null) {

@@ -64,6 +64,31 @@ class MutualTlsTest {
     assertRefused(peer("a", certified("ours", HOST)), peer("b", certified("ours", "127.0.0.9")));
   }
 
+  @Test
+  void aRevokedCertificateLosesItsOpenLinksUntilItIsRenewed() throws Exception {
+    var folder = certified("ours", HOST);
+    var honest = Security.load(folder);
+    var stolenCertificate =
+        Files.copy(certified("ours", HOST).resolve("node.pem"), dir.resolve("x"));
+    var stolen = Security.load(folder);
+    var a = new Peer("a", Peer.freeAddress(), stolen);
+    var b = new Peer("b", Peer.freeAddress(), honest);
+    peers.addAll(List.of(a, b));
+    introduce(a, b);
+    assertThat(deliver(() -> a.send("b", SMALL), b)).isEqualTo(SMALL);
+
+    a.losses.clear();
+    new Authority(dir.resolve("ours")).revokeCertificate(stolenCertificate);
+    certified("ours", HOST);
+    assertThat(honest.reload(HOST)).isEmpty();
+    a.losses.take();
+    b.arrivals.clear();
+    assertRefused(a, b);
+
+    assertThat(stolen.reload(HOST)).isEmpty();
+    assertThat(deliver(() -> a.send("b", SMALL), b)).isEqualTo(SMALL);
+  }
+
   /** Any packet may be lost, as it is when a first handshake takes long on a busy machine. */
   private static Packet deliver(Runnable send, Peer to) throws InterruptedException {
     while (true) {

@@ -12,12 +12,14 @@ import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
+import dev.fermata.node.security.AuditLogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ final class HttpTarget implements Target {
   private static final int INPUTS_A_CLUSTER = 20_000;
   private static final long TIMEOUT_SECONDS = 30;
   private static final Meters METERS = new Meters();
+  private static final AuditLogs AUDIT = AuditLogs.in(Path.of("target", "fuzz-audit"));
   private static final Pattern LENGTH = Pattern.compile("\r\ncontent-length: (\\d+)");
 
   private static final List<String> METHODS = List.of("PUT", "POST", "DELETE", "OPTIONS");
@@ -196,6 +199,7 @@ final class HttpTarget implements Target {
         new Gateway(
             loop(),
             door,
+            AUDIT,
             lane.clientService(),
             lane.admin(),
             lane.inspector(),

@@ -109,6 +109,14 @@ final class HomeMetrics implements LeaderTask {
   void ended(WorkflowState workflow) {
     boolean committed = workflow.hasCommitted();
     monitor.ended(workflow.start().getType(), committed);
+    if (monitor.traces()) {
+      monitor.trace(
+          new Monitor.Ended(
+              workflow.start(),
+              workflow.status(),
+              workflow.firstAttemptWallMillis(),
+              loop.wallMillis()));
+    }
     if (!committed) {
       current.aborts++;
       return;

@@ -58,6 +58,7 @@ public final class WorkflowState {
 
   private final Status.Builder status;
   private final Journal journal;
+  private long firstAttemptWallMillis;
   private final LargeFields largeFields;
   private final CallTable calls;
 
@@ -192,6 +193,11 @@ public final class WorkflowState {
   /** The flow in which its answers and wakes are queued. */
   public int flow() {
     return record.getFlow();
+  }
+
+  /** Known only just after its end, since it is not stored. 0 if it made no attempt. */
+  public long firstAttemptWallMillis() {
+    return firstAttemptWallMillis;
   }
 
   public Contender contender() {
@@ -363,6 +369,7 @@ public final class WorkflowState {
   public void end(Ending ending, long time) {
     invariant(!hasEnded(), "%s ends twice", id);
     status.setEnding(ending.hasSequel() ? ending.toBuilder().clearSequel().build() : ending);
+    firstAttemptWallMillis = record.getContender().getSince();
     record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
     status.clearPaused();
     record.clearLastCallAt().clearRewound();

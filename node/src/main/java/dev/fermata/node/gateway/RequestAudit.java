@@ -1,0 +1,78 @@
+package dev.fermata.node.gateway;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.fermata.http.Request;
+import dev.fermata.http.Response;
+import dev.fermata.node.security.AuditLog;
+import dev.fermata.node.security.AuditLogs;
+import dev.fermata.node.security.Role;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Records every request that needs the admin role, and every request that is refused for who sent
+ * it. No record holds a token or a request's body, which may be secret.
+ */
+final class RequestAudit {
+  private static final int MAX_TARGET_CHARS = 2_000;
+  private static final int MAX_RESULT_BYTES = 2_000;
+  private static final AtomicLong REQUESTS = new AtomicLong();
+
+  private final AuditLogs logs;
+  private final AccessMode accessMode;
+
+  RequestAudit(AuditLogs logs, AccessMode accessMode) {
+    this.logs = logs;
+    this.accessMode = accessMode;
+  }
+
+  /** It names the route and not the path, which a stranger chooses and may hold a reply token. */
+  void refused(Request request, Route route, Problem problem) {
+    ObjectNode record = AuditLog.newRecord("refused").setAll(describe(request, route.template()));
+    logs.refusals().add(record.put("status", problem.status()).put("why", problem.detail()));
+  }
+
+  /** Records the request now, since it may take effect without an answer, and then its answer. */
+  void admitted(Request request, Route route, Exchange exchange) {
+    if (route.role() != Role.ADMIN) {
+      return;
+    }
+    var target = clipped(request.target());
+    var path = Parameters.path(target);
+    var facts = describe(request, path).put("request", REQUESTS.incrementAndGet());
+    logs.actions().add(AuditLog.newRecord("requested").setAll(facts));
+    exchange.onResponse(
+        response -> {
+          ObjectNode record = AuditLog.newRecord("answered").setAll(facts);
+          record.put("status", response.status());
+          // A query that is refused may hold a password. What a GET returns is data, not an action.
+          if (response.status() < 300 && !route.method().name().equals("GET")) {
+            addDetails(record, target, response);
+          }
+          logs.actions().add(record);
+        });
+  }
+
+  private static void addDetails(ObjectNode record, String target, Response response) {
+    if (target.contains("?")) {
+      record.put("query", target.substring(target.indexOf('?') + 1));
+    }
+    if ("application/json".contentEquals(response.type())
+        && response.body().size() <= MAX_RESULT_BYTES) {
+      record.putRawValue("result", new RawValue(response.body().toStringUtf8()));
+    }
+  }
+
+  private ObjectNode describe(Request request, String path) {
+    var facts = JsonNodeFactory.instance.objectNode();
+    facts
+        .put("holder", RequestAuthorizer.holder(accessMode, request))
+        .put("from", request.remoteHost());
+    return facts.put("method", request.method()).put("path", path);
+  }
+
+  private static String clipped(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_TARGET_CHARS));
+  }
+}

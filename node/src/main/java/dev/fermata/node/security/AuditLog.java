@@ -1,0 +1,133 @@
+package dev.fermata.node.security;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One file of audit records, a JSON object a line. A thread of its own writes and syncs them, so
+ * that no lane waits for the disk. Records that find no room are counted, and the file says how
+ * many. It is safe for many threads.
+ */
+public final class AuditLog {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+  private static final int OLD_FILES = 7;
+
+  /** Records are written in batches, so that a flood costs the disk a few syncs a second. */
+  private static final long BATCH_MILLIS = 100;
+
+  private final Path file;
+  private final long maxFileBytes;
+  private final BlockingQueue<ObjectNode> queue;
+  private final AtomicLong dropped = new AtomicLong();
+  private boolean failing;
+
+  AuditLog(Path file, int maxQueued, long maxFileBytes) {
+    this.file = file;
+    this.maxFileBytes = maxFileBytes;
+    queue = new ArrayBlockingQueue<>(maxQueued);
+    try {
+      FileChannel.open(file, CREATE, APPEND).close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot write the audit log %s: %s. Check --audit-dir.".formatted(file, e), e);
+    }
+  }
+
+  /** Starts a record of this moment, for the caller to fill in. */
+  public static ObjectNode newRecord(String event) {
+    var record = JsonNodeFactory.instance.objectNode();
+    return record.put("time", Instant.now().toString()).put("event", event);
+  }
+
+  public void add(ObjectNode record) {
+    if (queue.offer(record)) {
+      synchronized (queue) {
+        queue.notifyAll();
+      }
+    } else {
+      dropped.incrementAndGet();
+    }
+  }
+
+  AuditLog start() {
+    Thread.ofPlatform().daemon().name("audit").start(this::keepWriting);
+    return this;
+  }
+
+  private void keepWriting() {
+    try {
+      while (true) {
+        synchronized (queue) {
+          while (queue.isEmpty() && dropped.get() == 0) {
+            queue.wait();
+          }
+        }
+        flush();
+        Thread.sleep(BATCH_MILLIS);
+      }
+    } catch (InterruptedException _) {
+      // Nothing interrupts it but the end of the process.
+    }
+  }
+
+  /** Writes what is queued. It opens the file each time, so another program may move it away. */
+  synchronized void flush() {
+    var records = new ArrayList<ObjectNode>();
+    queue.drainTo(records);
+    int count = records.size();
+    long missing = dropped.getAndSet(0);
+    if (missing > 0) {
+      records.add(newRecord("dropped").put("records", missing));
+    }
+    var lines = new StringBuilder();
+    records.forEach(record -> lines.append(record).append('\n'));
+    try {
+      rotateIfFull();
+      try (var channel = FileChannel.open(file, CREATE, APPEND)) {
+        var bytes = StandardCharsets.UTF_8.encode(lines.toString());
+        while (bytes.hasRemaining()) {
+          channel.write(bytes);
+        }
+        channel.force(false);
+      }
+      failing = false;
+    } catch (IOException e) {
+      dropped.addAndGet(count + missing);
+      if (!failing) {
+        LOG.warn("Audit records are dropped, since {} cannot be written: {}", file, e.toString());
+      }
+      failing = true;
+    }
+  }
+
+  private void rotateIfFull() throws IOException {
+    if (Files.exists(file) && Files.size(file) >= maxFileBytes) {
+      for (int age = OLD_FILES - 1; age >= 0; age--) {
+        if (Files.exists(ofAge(age))) {
+          Files.move(ofAge(age), ofAge(age + 1), REPLACE_EXISTING);
+        }
+      }
+    }
+  }
+
+  private Path ofAge(int age) {
+    return age == 0 ? file : file.resolveSibling(file.getFileName() + "." + age);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.fermata.node.security;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** A node's certificate and key, and the authorities that it trusts. */
+record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Certificate> authorities) {
+  static Identity read(Folder folder) throws GeneralSecurityException {
+    var chain = Pem.certificates(folder.read(Folder.CERTIFICATE));
+    var key = Pem.key(folder.read(Folder.KEY), chain.getFirst());
+    var identity = new Identity(chain, key, Pem.certificates(folder.read(Folder.AUTHORITY)));
+    if (identity.expiry().isBefore(Instant.now())) {
+      throw new GeneralSecurityException("its certificate expired at " + identity.expiry());
+    }
+    if (chain.getFirst().getSubjectAlternativeNames() == null) {
+      throw new GeneralSecurityException("its certificate names no host");
+    }
+    identity.requireMatchingKey();
+    return identity;
+  }
+
+  Instant expiry() {
+    return chain.getFirst().getNotAfter().toInstant();
+  }
+
+  /** Refuses a host whose peers and clients would all refuse this certificate. */
+  void requireFor(String host) throws GeneralSecurityException {
+    var hosts =
+        chain.getFirst().getSubjectAlternativeNames().stream()
+            .map(name -> String.valueOf(name.get(1)))
+            .toList();
+    if (hosts.stream().noneMatch(named -> named.contains("*") || isSame(named, host))) {
+      throw new IllegalArgumentException(
+          "The certificate is for %s, but --host is %s. Give --security that host's own folder."
+              .formatted(String.join(", ", hosts), host));
+    }
+  }
+
+  /** Refuses a certificate that peers with the same authorities would refuse. */
+  void requireTrusted() throws GeneralSecurityException, IOException {
+    try {
+      TlsContexts.trusting(authorities, Set.of())
+          .checkClientTrusted(chain.toArray(X509Certificate[]::new), key.getAlgorithm());
+    } catch (GeneralSecurityException e) {
+      throw new GeneralSecurityException(
+          "its certificate is not valid under " + Folder.AUTHORITY, e);
+    }
+  }
+
+  private void requireMatchingKey() throws GeneralSecurityException {
+    var kind = key.getAlgorithm();
+    var signature =
+        Signature.getInstance(
+            switch (kind) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
+              default -> kind;
+            });
+    signature.initSign(key);
+    var signed = signature.sign();
+    signature.initVerify(chain.getFirst().getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new GeneralSecurityException("its key is not its certificate's");
+    }
+  }
+
+  private static boolean isSame(String named, String host) {
+    var address = NetUtil.createByteArrayFromIpAddressString(host);
+    return address == null
+        ? named.equalsIgnoreCase(host)
+        : Arrays.equals(address, NetUtil.createByteArrayFromIpAddressString(named));
+  }
+
+  @Override
+  public String toString() {
+    return Revocations.lineFor(chain.getFirst()); // Never the key.
+  }
+}

@@ -1,0 +1,92 @@
+package dev.fermata.node.security;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reloads a node's certificates and revocations when their files change. It compares contents,
+ * which works also where a mounted secret is replaced through a link. It waits until two readings
+ * agree, so that a file which is half copied revokes no less than the last one.
+ */
+public final class SecurityWatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(SecurityWatcher.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+  private static final Duration BETWEEN_NOTICES = Duration.ofDays(1);
+
+  private final Security security;
+  private final String host;
+  private final AuditLog audit;
+  private List<String> lastRead = List.of();
+  private List<String> loaded = List.of();
+  private Instant nextNotice = Instant.MIN;
+
+  public SecurityWatcher(Security security, String host, AuditLog audit) {
+    this.security = security;
+    this.host = host;
+    this.audit = audit;
+  }
+
+  public void start() {
+    Thread.ofPlatform().daemon().name("security-watcher").start(this::keepWatching);
+  }
+
+  private void keepWatching() {
+    try {
+      while (true) {
+        poll();
+        Thread.sleep(INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      // Nothing interrupts it but the end of the process.
+    }
+  }
+
+  void poll() {
+    var contents =
+        Stream.of(
+                Folder.CERTIFICATE, Folder.KEY, Folder.AUTHORITY, Folder.TOKENS_KEY, Folder.REVOKED)
+            .map(this::contentsOf)
+            .toList();
+    if (contents.equals(lastRead) && !contents.equals(loaded)) {
+      reload(loaded.isEmpty());
+      loaded = contents;
+    }
+    lastRead = contents;
+    var now = Instant.now();
+    if (security.expiry().isBefore(now.plus(EXPIRY_NOTICE)) && now.isAfter(nextNotice)) {
+      LOG.warn("The certificate expires at {}. Run 'fermata certify' again.", security.expiry());
+      nextNotice = now.plus(BETWEEN_NOTICES);
+    }
+  }
+
+  /** The first time, it only catches a change since the node's start. */
+  private void reload(boolean first) {
+    var folder = security.folder().path();
+    var problems = security.reload(host);
+    problems.forEach(problem -> LOG.warn("In {}: {}", folder, problem));
+    if (!first) {
+      LOG.info("Read {} again. The certificate expires at {}", folder, security.expiry());
+    }
+    var record = AuditLog.newRecord("security loaded").put("own", security.certificate());
+    var revocations = security.revocations();
+    Stream.concat(revocations.holders().stream(), revocations.certificates().stream())
+        .sorted()
+        .forEach(record.putArray("revoked")::add);
+    problems.forEach(record.putArray("problems")::add);
+    audit.add(record);
+  }
+
+  private String contentsOf(String name) {
+    try {
+      return security.folder().read(name);
+    } catch (UncheckedIOException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.fermata.node.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditLogTest {
+  @TempDir private Path dir;
+
+  @Test
+  void recordsThatFindNoRoomAreCounted() throws IOException {
+    var log = new AuditLog(dir.resolve("a"), 2, 1 << 20);
+    for (int i = 0; i < 5; i++) {
+      log.add(AuditLog.newRecord("refused").put("path", "/two\nlines"));
+    }
+    log.flush();
+
+    var lines = Files.readAllLines(dir.resolve("a"));
+    assertThat(lines).hasSize(3);
+    assertThat(lines.getLast()).contains("\"event\":\"dropped\",\"records\":3");
+  }
+
+  @Test
+  void theOldestFileIsDeleted() throws IOException {
+    var log = new AuditLog(dir.resolve("a"), 2, 1);
+    for (int i = 0; i < 20; i++) {
+      log.add(AuditLog.newRecord("event " + i));
+      log.flush();
+    }
+
+    assertThat(dir.resolve("a")).content().contains("event 19");
+    assertThat(dir.resolve("a.7")).content().contains("event 12");
+    assertThat(dir.resolve("a.8")).doesNotExist();
+  }
+
+  @Test
+  void aFailedWriteIsReportedByTheNext() throws IOException {
+    var file = dir.resolve("a");
+    var log = new AuditLog(file, 2, 1 << 20);
+    Files.delete(file);
+    Files.createDirectory(file);
+    log.add(AuditLog.newRecord("lost"));
+    log.flush();
+    Files.delete(file);
+    log.flush();
+
+    assertThat(file).content().contains("\"records\":1");
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeNamesTheOption() throws IOException {
+    var file = Files.createFile(dir.resolve("file"));
+    assertThatThrownBy(() -> AuditLogs.in(file)).hasMessageContaining("--audit-dir");
+  }
+}
