@@ -57,6 +57,9 @@ final class Guard implements Engine.Listener {
     /** Its state is damaged, or is a fresh copy that has not caught up with its log. */
     boolean isRepairing();
 
+    /** See {@link Log#setNewGroup}. */
+    boolean isNewGroup();
+
     /** The present leadership, if any. A guard that was replaced still has its old one. */
     @Nullable Leadership leadership();
   }

@@ -163,6 +163,13 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void setNewGroup(boolean isNew) {
+    if (replica != null) {
+      replica.setNewGroup(isNew);
+    }
+  }
+
+  @Override
   public void vouch() {
     host.loop.soon(
         () -> {

@@ -64,6 +64,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private LogPosition committed;
 
   private boolean loadingEntries;
+  private boolean newGroup;
   private long standsWithoutStateAt;
 
   /** While a copy is being installed, and for good after leaving a token or closing. */
@@ -144,6 +145,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         restartEngine();
       }
       trustDiskIfDue();
+      foundAloneIfNew();
       log.tick();
       attendToDamage();
       withState(this::saveAndFlushIfDue);
@@ -247,6 +249,23 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       host.count(ReplicaEvent.DISK_TRUSTED);
       log.prove();
     }
+  }
+
+  /** A lone voter holds no election in which {@link ElectionGuard} could allow this. */
+  private void foundAloneIfNew() {
+    boolean blank = log.standing() == Standing.LOST && log.last() == StateStore.GENESIS;
+    if (newGroup && blank && guard.engine.isLoneVoter()) {
+      vouch();
+    }
+  }
+
+  void setNewGroup(boolean isNew) {
+    newGroup = isNew;
+  }
+
+  @Override
+  public boolean isNewGroup() {
+    return newGroup;
   }
 
   void prepareToStop(Runnable done) {

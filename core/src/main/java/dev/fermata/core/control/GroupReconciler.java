@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.StateMachine;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlRequest;
@@ -99,6 +100,8 @@ public final class GroupReconciler {
     eagerTicks = Math.max(0, eagerTicks - 1);
     var info = router.view().getGroups(group);
     downtime.tick(router.view(), info.getReplicasList());
+    // A shard that resharding adds serves nobody until its parent has filled and activated it.
+    log.setNewGroup(Groups.shardOfGroup(group) >= Groups.shardCount(router.view()));
     var now = term;
     if (now == null) {
       return;

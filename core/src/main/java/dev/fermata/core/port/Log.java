@@ -103,6 +103,13 @@ public interface Log<C, R> {
   /** On the leader: tries to hand the lead to a voter that is proven and has caught up. */
   void handOver(String node);
 
+  /**
+   * Says whether the group is so new that all its replicas may have missed its founding. While it
+   * is, blank replicas that are unanimous begin the log without an operator. That is only for a
+   * machine which serves nobody from an empty state.
+   */
+  default void setNewGroup(boolean isNew) {}
+
   /** An operator's word that this replica's disk has everything that it ever acknowledged. */
   void vouch();
 

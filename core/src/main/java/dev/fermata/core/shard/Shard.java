@@ -184,7 +184,9 @@ public final class Shard implements StateMachine<Command, Object> {
     if (!step.hasActivate()) {
       return copyTarget.apply(step);
     }
-    invariant(copyTarget.isLoading(), "shard %s is activated without a copy", number);
+    if (!copyTarget.isLoading()) {
+      return CopyProgress.getDefaultInstance(); // All its disks were lost. It never serves.
+    }
     copyTarget.finish();
     clock.advanceTo(step.getShardTime());
     load();
