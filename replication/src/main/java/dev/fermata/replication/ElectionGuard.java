@@ -277,15 +277,14 @@ final class ElectionGuard {
 
   /**
    * Then a commit may have been on lost disks alone. The exception is a founder that knows of no
-   * commit, whose fellows missed the founding and have never held anything. In a new group, the
-   * candidate may have missed it too.
+   * commit, whose fellows missed the founding and have never held anything. In a new group, any
+   * replica may have missed it.
    */
   boolean isMostlyLost() {
-    boolean founder =
-        (log.standing() != Standing.LOST || guard.owner.isNewGroup())
-            && engine.commit() == StateStore.GENESIS;
+    boolean founder = log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
     return count(Standing.LOST) >= engine.majority()
         && !founder
+        && !guard.owner.isNewGroup()
         && !isVouchedFor()
         && host.enforces(Rule.LOST_MAJORITY_WAITS);
   }

@@ -100,7 +100,7 @@ public final class GroupReconciler {
     eagerTicks = Math.max(0, eagerTicks - 1);
     var info = router.view().getGroups(group);
     downtime.tick(router.view(), info.getReplicasList());
-    // A shard that resharding adds serves nobody until its parent has filled and activated it.
+    // A shard that resharding adds serves nobody until its parent has found its copy complete.
     log.setNewGroup(Groups.shardOfGroup(group) >= Groups.shardCount(router.view()));
     var now = term;
     if (now == null) {

@@ -104,9 +104,9 @@ public interface Log<C, R> {
   void handOver(String node);
 
   /**
-   * Says whether the group is so new that all its replicas may have missed its founding. While it
-   * is, blank replicas that are unanimous begin the log without an operator. That is only for a
-   * machine which serves nobody from an empty state.
+   * Says whether the group is so new that its replicas may be blank because they missed its
+   * founding. While it is, a unanimous vote counts even if most of them are. That is only for a
+   * machine which notices by itself if it has lost data.
    */
   default void setNewGroup(boolean isNew) {}
 

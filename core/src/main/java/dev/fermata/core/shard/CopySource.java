@@ -70,6 +70,11 @@ final class CopySource {
     return closed;
   }
 
+  /** What the new shard has once it has applied all that was sent. */
+  CopyProgress progress() {
+    return CopyProgress.newBuilder().setCopy(copy).setSteps(steps).build();
+  }
+
   long bytes() {
     return bytes;
   }

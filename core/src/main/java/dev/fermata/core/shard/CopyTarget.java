@@ -46,6 +46,15 @@ final class CopyTarget {
     return store.get(PROGRESS) != null;
   }
 
+  boolean hasLoaded(CopyProgress needed) {
+    var stored = store.get(PROGRESS);
+    if (stored == null) {
+      return false;
+    }
+    var progress = Stored.parse(CopyProgress.parser(), stored);
+    return progress.getCopy() >= needed.getCopy() && progress.getSteps() >= needed.getSteps();
+  }
+
   /** Applies a step if it is the next of the latest copy, and says how far that has got. */
   CopyProgress apply(CopyStep step) {
     var stored = store.get(PROGRESS);

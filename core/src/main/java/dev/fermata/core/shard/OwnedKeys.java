@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.Ownership;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ final class OwnedKeys {
   /** The number of shards just after its last split, or 0 if it has had none. */
   int shards() {
     return ownership == null ? 0 : ownership.getShards();
+  }
+
+  /** What the new shard of its last split had loaded by then. */
+  CopyProgress copied() {
+    return ownership == null ? CopyProgress.getDefaultInstance() : ownership.getCopied();
   }
 
   boolean owns(String keyOrId) {

@@ -184,8 +184,8 @@ public final class Shard implements StateMachine<Command, Object> {
     if (!step.hasActivate()) {
       return copyTarget.apply(step);
     }
-    if (!copyTarget.isLoading()) {
-      return CopyProgress.getDefaultInstance(); // All its disks were lost. It never serves.
+    if (!copyTarget.hasLoaded(step.getActivate().getCopied())) {
+      return CopyProgress.getDefaultInstance(); // Most of its disks were lost. It never serves.
     }
     copyTarget.finish();
     clock.advanceTo(step.getShardTime());

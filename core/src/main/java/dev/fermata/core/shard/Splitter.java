@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SplitCommand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -233,10 +234,11 @@ final class Splitter implements Server {
   private void logSplit() {
     phase = Phase.LOGGING_SPLIT;
     pauseLimit.cancel();
-    long bytes = copy == null ? 0 : copy.bytes();
+    long bytes = Objects.requireNonNull(copy).bytes();
+    var half = ownership(shard.number).setCopied(copy.progress());
     closeCopy();
     propose(
-        SplitCommand.newBuilder().setSplit(ownership(shard.number)).build(),
+        SplitCommand.newBuilder().setSplit(half).build(),
         () -> {
           LOG.info(
               "shard {}: shard {} takes half of its keys, after a copy of {} KiB and a pause of {} ms",
@@ -257,8 +259,9 @@ final class Splitter implements Server {
       return;
     }
     invariant(target.parentOf(child()) == shard.number, "shard %s is no parent", shard.number);
+    var half = ownership(child()).setCopied(shard.owned.copied());
     var step =
-        CopyStep.newBuilder().setActivate(ownership(child())).setShardTime(shard.clock.applied());
+        CopyStep.newBuilder().setActivate(half).setShardTime(shard.clock.applied());
     var request = Request.newBuilder().setCopy(step).build();
     pending = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
   }

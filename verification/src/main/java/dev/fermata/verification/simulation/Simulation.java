@@ -10,6 +10,7 @@ import dev.fermata.verification.simulation.load.BackupClient;
 import dev.fermata.verification.simulation.load.ClientLoad;
 import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
+import dev.fermata.verification.simulation.load.ReadOnlyPeriod;
 import dev.fermata.verification.simulation.load.Services;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
@@ -42,6 +43,7 @@ public final class Simulation {
   private final FinalStateCheck finalStateCheck;
   private final Services services;
   private final BackupClient backup;
+  private final ReadOnlyPeriod readOnly;
 
   private Simulation(World world, ClusterShape shape) {
     this.services = new Services(world);
@@ -55,6 +57,7 @@ public final class Simulation {
     this.finalStateCheck = new FinalStateCheck(fleet);
     this.largeChannel = new LargeChannel(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
+    this.readOnly = new ReadOnlyPeriod(fleet, clients);
   }
 
   public static Report run(long seed) {
@@ -77,6 +80,7 @@ public final class Simulation {
     finish(clientLoad::tail);
     finish(clientLoad::audit);
     if (!world.hasFailed()) {
+      clientLoad.outcomes().forEach(readOnly::check);
       finalStateCheck.hold(random.chance(0.05));
     }
     if (!world.hasFailed() && fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
@@ -94,7 +98,7 @@ public final class Simulation {
     services.moveTo(newClients);
     var newInquest = new FinalStateCheck(restored);
     Consumer<Runnable> finish = phase -> finish(phase, newClients, newInquest);
-    finish.accept(() -> restored.found(newClients, origin));
+    finish.accept(() -> restored.found(newClients, backup.manifest().getShards(), origin));
     finish.accept(
         () -> {
           backup.restoreThrough(newClients);
@@ -103,7 +107,7 @@ public final class Simulation {
           }
         });
     var moved = clientLoad.movedTo(restored, newClients);
-    finish.accept(() -> {});
+    finish.accept(fleet.shape.reshards() ? () -> reshard(newClients) : () -> {});
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
       newInquest.hold(false);
@@ -129,14 +133,17 @@ public final class Simulation {
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));
     }
-    if (fleet.shape.theme() == ClusterShape.Theme.RESHARDING) {
-      clients.later("the resharding", random.between(0, millis / 2), this::reshard);
+    if (fleet.shape.reshards()) {
+      clients.later("the resharding", random.between(0, millis / 2), () -> reshard(clients));
+    }
+    if (fleet.shape.becomesReadOnly()) {
+      readOnly.beginAfter(random.between(0, millis));
     }
     weather(injector, millis);
   }
 
   /** Asks until it is done. It is refused while too few nodes are up. */
-  private void reshard() {
+  private void reshard(Clients clients) {
     int shards = fleet.shape.finalShards();
     clients.<Integer>insist(
         "the resharding",
@@ -145,7 +152,7 @@ public final class Simulation {
           if (outcome instanceof Outcome.Done<Integer>(var serving) && serving == shards) {
             world.reach(CoveragePoint.RESHARDED);
           } else {
-            clients.later("the resharding", RESHARD_POLL_MILLIS, this::reshard);
+            clients.later("the resharding", RESHARD_POLL_MILLIS, () -> reshard(clients));
           }
         });
   }

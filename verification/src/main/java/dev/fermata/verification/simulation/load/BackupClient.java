@@ -35,7 +35,7 @@ public final class BackupClient {
 
   /** Begins after a while, and starts again until one backup is whole. */
   public void backUpAfter(long millis) {
-    clients.later("a backup", millis, () -> new Attempt().open());
+    clients.later("a backup", millis, () -> new Attempt().begin());
   }
 
   public Manifest manifest() {
@@ -45,7 +45,7 @@ public final class BackupClient {
   /** Loads the backup into a cluster that was founded for it, and lets that serve. */
   public void restoreThrough(Clients target) {
     var backup = Objects.requireNonNull(whole);
-    onEveryShard(
+    backup.onEveryShard(
         (shard, done) -> load(target, backup.pieces.get(shard), 0, done),
         () -> demand(target, BackupRequest.newBuilder().setFinish(backup.manifest), () -> {}));
   }
@@ -72,9 +72,25 @@ public final class BackupClient {
     return BackupRequest.newBuilder().setShard(shard);
   }
 
+  private final class Attempt {
+    private final long number = fleet.world.micros();
+    private final Map<Integer, BackupResponse> images = new TreeMap<>();
+    private final List<List<Piece>> pieces = new ArrayList<>();
+    private Manifest manifest = Manifest.getDefaultInstance();
+    private int shards;
+    private boolean failed;
+
+    void begin() {
+      describe(
+          first -> {
+            shards = first.getShards();
+            open();
+          });
+    }
+
   private void onEveryShard(BiConsumer<Integer, Runnable> work, Runnable then) {
-    int[] left = {fleet.shape.shards()};
-    for (int shard = 0; shard < fleet.shape.shards(); shard++) {
+    int[] left = {shards};
+    for (int shard = 0; shard < shards; shard++) {
       work.accept(
           shard,
           () -> {
@@ -85,14 +101,7 @@ public final class BackupClient {
     }
   }
 
-  private final class Attempt {
-    private final long number = fleet.world.micros();
-    private final Map<Integer, BackupResponse> images = new TreeMap<>();
-    private final List<List<Piece>> pieces = new ArrayList<>();
-    private Manifest manifest = Manifest.getDefaultInstance();
-    private boolean failed;
-
-    void open() {
+    private void open() {
       onEveryShard(
           (shard, done) -> {
             pieces.add(new ArrayList<>());
@@ -111,6 +120,10 @@ public final class BackupClient {
     }
 
     private void seal(Manifest described) {
+      if (described.getShards() != shards) {
+        startAgain();
+        return;
+      }
       manifest = described;
       var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition());
       onEveryShard(
@@ -144,6 +157,9 @@ public final class BackupClient {
     private void finish() {
       whole = this;
       fleet.world.reach(CoveragePoint.BACKUP);
+      if (shards > fleet.shape.shards()) {
+        fleet.world.reach(CoveragePoint.RESHARDED_BACKUP);
+      }
       close();
     }
 

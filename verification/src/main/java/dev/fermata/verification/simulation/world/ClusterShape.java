@@ -64,7 +64,17 @@ public record ClusterShape(
 
   /** The number of shards at the end of the run. */
   public int finalShards() {
-    return theme == Theme.RESHARDING ? shards + 1 + (stores + workers + maxLanes) % 4 : shards;
+    return reshards() ? shards + 1 + (stores + workers + maxLanes) % 4 : shards;
+  }
+
+  /** Besides its own theme, resharding joins a third of the runs that purge or back up. */
+  public boolean reshards() {
+    return theme == Theme.RESHARDING || (theme != Theme.PLAIN && (shards + stores) % 3 == 1);
+  }
+
+  /** In a quarter of the runs, the cluster is read-only for a while. */
+  public boolean becomesReadOnly() {
+    return (shards + stores + workers + maxLanes) % 4 == 0;
   }
 
   /** The shard of a key or an id throughout the run; empty if resharding moves it. */

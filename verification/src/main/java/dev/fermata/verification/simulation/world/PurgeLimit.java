@@ -1,6 +1,7 @@
 package dev.fermata.verification.simulation.world;
 
 import dev.fermata.core.port.Log;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeResponse;
@@ -88,6 +89,10 @@ public final class PurgeLimit {
       return;
     }
     shardTimes.merge(group, command.getTime(), Math::max);
+    if (command.getSplit().hasSplit()) {
+      int child = Groups.ofShard(command.getSplit().getSplit().getShards() - 1);
+      neededIn(group).forEach(neededIn(child)::putIfAbsent);
+    }
     var home = command.getHome();
     if (home.hasChildrenStarted()) {
       parents.add(home.getChildrenStarted());

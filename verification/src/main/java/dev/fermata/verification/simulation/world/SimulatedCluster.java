@@ -59,10 +59,14 @@ public final class SimulatedCluster {
 
   /** Given an origin, the cluster waits to be loaded from that backup. */
   public void found(Clients clients, @Nullable Origin origin) {
+    found(clients, shape.shards(), origin);
+  }
+
+  public void found(Clients clients, int shards, @Nullable Origin origin) {
     clients.<String>demand(
         "the founding",
         (lane, then) ->
-            lane.admin().found(addresses(), shape.shards(), shape.replicas(), origin, then),
+            lane.admin().found(addresses(), shards, shape.replicas(), origin, then),
         _ -> {});
   }
 
