@@ -36,6 +36,9 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   /** How much is appended again in one batch, for which the replicas' next sync must wait. */
   private static final int MOVE_BYTES = 128 << 10;
 
+  /** See {@link Disk#logHasGap}. */
+  final boolean hasGap;
+
   private final Path folder;
   private final DamageReports damageReports;
   private final int segmentBytes;
@@ -66,6 +69,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     for (var segment : files.list()) {
       replay.read(segment);
     }
+    hasGap = replay.foundGap();
     writer = new SegmentWriter(io, index, files.create(), replay.lastBatch());
     cleaner = new LogCleaner(folder, this, index, files, segmentBytes);
     cleaner.start();

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A segment's last batch is dropped unless it is whole, since a crash may have torn it. Every
  * start begins a new segment, so that batch stays the last. Any other frame that is missing is
- * damage, and is skipped. That can leave a replica with an older head, or with a gap in its
- * entries. It detects both, as it would on a disk that was put back from a copy.
+ * damage, and is skipped. That can leave a replica with an older head, with a gap in its
+ * entries, or with entries that it had replaced. Its recovery detects all three.
  */
 final class LogReplay {
   private record Found(long at, long end, LogFrame frame) {}
@@ -24,6 +24,7 @@ final class LogReplay {
   private final LogIndex index;
   private final DamageReports damageReports;
   private long lastBatch;
+  private boolean foundGap;
 
   LogReplay(DirectIo io, LogIndex index, DamageReports damageReports) {
     this.io = io;
@@ -33,6 +34,10 @@ final class LogReplay {
 
   long lastBatch() {
     return lastBatch;
+  }
+
+  boolean foundGap() {
+    return foundGap;
   }
 
   /** Must be given the segments in order. */
@@ -80,6 +85,7 @@ final class LogReplay {
   private void apply(LogSegment segment, List<Found> batch) {
     long number = batch.getFirst().frame.batch();
     if (!isWhole(batch) || (lastBatch > 0 && number != lastBatch + 1)) {
+      foundGap = true;
       damageReports.report(segment.path, "records are missing before byte " + batch.getLast().end);
     }
     batch.forEach(found -> index.apply(segment, found.at, found.frame.changes()));

@@ -224,6 +224,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     }
 
     @Override
+    public boolean logHasGap() {
+      return log.hasGap;
+    }
+
+    @Override
     public void syncLog(List<Change> changes, Runnable durable) {
       logSyncs.submit(changes, loop, durable);
     }

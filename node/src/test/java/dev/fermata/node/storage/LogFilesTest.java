@@ -130,6 +130,7 @@ class LogFilesTest {
       open();
       assertThat(contents()).isEqualTo(expected());
       assertThat(damageReports.count()).isEqualTo(at - BLOCK + 1);
+      assertThat(log.hasGap).isTrue();
       close();
     }
     open();

@@ -48,6 +48,12 @@ public interface Disk {
 
   Reader log();
 
+  /**
+   * Whether this start found records of the log missing. Nobody knows which keys they had, so any
+   * key may have an earlier value than its last.
+   */
+  boolean logHasGap();
+
   /** Changes the log, and calls back once that would survive a power cut. */
   void syncLog(List<Change> changes, Runnable durable);
 

@@ -9,6 +9,7 @@ import dev.fermata.replication.schema.Mark;
 import dev.fermata.replication.schema.StateHead;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,13 +30,16 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryDisk {
   /** A copy of the data folder. */
   public static final class Image {
-    public static final Image EMPTY = new Image(new MemoryMap(), new MemoryMap(), Set.of());
+    public static final Image EMPTY = new Image(new MemoryMap(), new MemoryMap(), Set.of(), false);
 
     private final MemoryMap log;
     private final MemoryMap state;
     private final Set<Generation> rotten;
 
-    private Image(MemoryMap log, MemoryMap state, Set<Generation> rotten) {
+    private final boolean logHasGap;
+
+    private Image(MemoryMap log, MemoryMap state, Set<Generation> rotten, boolean logHasGap) {
+      this.logHasGap = logHasGap;
       this.rotten = rotten;
       this.log = log;
       this.state = state;
@@ -43,7 +47,7 @@ public final class MemoryDisk {
 
     /** This image's log beside another's state, as a copy made while the node ran may have. */
     public Image withStateOf(Image other) {
-      return new Image(log, other.state, other.rotten);
+      return new Image(log, other.state, other.rotten, logHasGap);
     }
   }
 
@@ -72,6 +76,9 @@ public final class MemoryDisk {
   private final Map<Generation, Disk.Damage> damageFound = new HashMap<>();
   private final Set<Integer> logLosses = new HashSet<>();
 
+  /** The entries that the latest write to replace any has replaced. */
+  private List<Change> replacedEntries = List.of();
+
   /** What the scrubber would find. A generation stays damaged until it is deleted. */
   private Set<Generation> rotten = new LinkedHashSet<>();
 
@@ -81,6 +88,7 @@ public final class MemoryDisk {
   private long logWrites;
   private long syncMillis = 1;
   private boolean failing;
+  private boolean logHasGap;
   private Runnable onFailure = () -> {};
   private int process;
 
@@ -124,13 +132,15 @@ public final class MemoryDisk {
 
   /** What is durable now. */
   public Image image() {
-    return new Image(log.copy(), flushedState.copy(), new LinkedHashSet<>(rotten));
+    return new Image(log.copy(), flushedState.copy(), new LinkedHashSet<>(rotten), logHasGap);
   }
 
   /** The process dies, and its data folder is replaced. The marks stay. */
   public void restore(Image image) {
     crash();
     log = image.log.copy();
+    logHasGap = image.logHasGap;
+    replacedEntries = List.of();
     rotten = new LinkedHashSet<>(image.rotten);
     flushedState = image.state.copy();
     state = flushedState.copy();
@@ -140,6 +150,29 @@ public final class MemoryDisk {
   public void corruptLog() {
     crash();
     log.corrupt(random);
+  }
+
+  /**
+   * The process dies, and the latest records that replaced entries are damaged. The log's files are
+   * append-only, so the next start finds the replaced entries in their place.
+   */
+  public void loseReplacements() {
+    crash();
+    log.apply(replacedEntries);
+    logHasGap = true;
+  }
+
+  private void noteReplacedEntries(List<Change> changes) {
+    var replaced = new ArrayList<Change>();
+    for (Change change : changes) {
+      if (change instanceof Change.Put(var key, var value) && Generation.of(key).number != 0) {
+        byte[] old = log.get(key);
+        if (old != null && !Arrays.equals(old, value)) {
+          replaced.add(new Change.Put(key, old));
+        }
+      }
+    }
+    replacedEntries = replaced.isEmpty() ? replacedEntries : replaced;
   }
 
   /**
@@ -330,8 +363,14 @@ public final class MemoryDisk {
     }
 
     @Override
+    public boolean logHasGap() {
+      return logHasGap;
+    }
+
+    @Override
     public void syncLog(List<Change> changes, Runnable durable) {
       if (owner == process) {
+        noteReplacedEntries(changes);
         unsyncedLog.add(changes);
         long upTo = ++logWrites;
         sync(syncs, () -> persist(unsyncedLog, logWrites - upTo, log), durable);

@@ -32,6 +32,10 @@ public final class Recovery {
   private final StateHead state;
   private final LogHead.Builder head;
   private final List<Entry> tail = new ArrayList<>();
+
+  /** Entries that were read after a gap in the files, and may since have been replaced. */
+  private final List<Entry> unconfirmed = new ArrayList<>();
+
   private final boolean founds;
   private long reached;
   private int reachedTerm;
@@ -120,28 +124,45 @@ public final class Recovery {
     }
     head.setCommit(reached - tail.size());
     var log = new DurableLog(host, group, head.build(), tail, afterSync);
+    if (host.disk.logHasGap()) {
+      log.trimUpTo(applied); // These entries were not read, so they are not confirmed either.
+    }
     if (founds || !host.enforces(Rule.DISTRUST_DISKS)) {
       log.prove();
     }
     return log;
   }
 
+  /**
+   * After a gap in the files, an entry may be one that a later leader had replaced. It is confirmed
+   * by an entry of the log's last term, since those have never been replaced, and neither have the
+   * entries that they continue.
+   */
   private boolean take(long index, @Nullable Entry entry, Consumer<Entry> apply) {
-    if (entry == null || index != reached + 1) {
+    if (entry == null || index != reached + unconfirmed.size() + 1) {
       return false;
     }
-    diverges = entry.getPriorTerm() != reachedTerm;
-    if (diverges) {
+    int priorTerm = unconfirmed.isEmpty() ? reachedTerm : unconfirmed.getLast().getTerm();
+    if (entry.getPriorTerm() != priorTerm) {
+      diverges = unconfirmed.isEmpty();
       return false;
     }
-    reached = index;
+    unconfirmed.add(entry);
+    if (!host.disk.logHasGap() || entry.getTerm() == head.getLastTerm()) {
+      unconfirmed.forEach(confirmed -> accept(confirmed, apply));
+      unconfirmed.clear();
+    }
+    return true;
+  }
+
+  private void accept(Entry entry, Consumer<Entry> apply) {
+    reached++;
     reachedTerm = entry.getTerm();
-    if (index <= head.getCommit()) {
+    if (reached <= head.getCommit()) {
       apply.accept(entry);
     } else {
       tail.add(entry);
     }
-    return true;
   }
 
   private void cutShort(long applied) {

@@ -107,7 +107,8 @@ final class Disks {
   }
 
   boolean corrupt(ActiveFault active) {
-    return damage(active, active.victim, active.victim.disk::corruptLog);
+    var disk = active.victim.disk;
+    return damage(active, active.victim, active.millis % 2 == 0 ? disk::corruptLog : disk::loseReplacements);
   }
 
   boolean rotState(ActiveFault active) {

@@ -228,7 +228,7 @@ final class InputGenerator {
 
   /** Whether a commit of this type always changes some tuple, and so is exact in a backup. */
   static boolean alwaysChangesTuples(String type) {
-    return !List.of("inspect", "declare", "doze", "book", "work", "receive", "summarize")
+    return !List.of("inspect", "declare", "doze", "book", "work", "receive", "plead", "summarize")
         .contains(type);
   }
 
