@@ -301,6 +301,11 @@ final class Leadership {
     return guard.toldToTakeOverIn == term - 1;
   }
 
+  boolean areAllVotersProven() {
+    return engine.voters().stream()
+        .allMatch(name -> name.equals(host.self) || follower(name).proven);
+  }
+
   long replicationLag() {
     long commit = engine.commit();
     return commit

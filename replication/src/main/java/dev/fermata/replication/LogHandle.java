@@ -108,6 +108,12 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public boolean areAllVotersProven() {
+    ProposalBatcher<C, R> batcher = batcher();
+    return batcher != null && batcher.leadership.areAllVotersProven();
+  }
+
+  @Override
   public long quietMillis() {
     return replica == null ? 0 : replica.quietMillis();
   }

@@ -90,8 +90,9 @@ public final class Backups {
       refuse(Why.CONFLICT, RESTORING);
     } else if (step.hasDescribe()) {
       describe();
-    } else if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(view)) {
-      refuse(Why.INVALID, "There is no shard " + step.getShard() + ".");
+    } else if (step.getShard() >= Groups.shardCount(view)) {
+      // This node may not have heard of a resharding yet.
+      await(ControlRequests.refresh(router, () -> askShard(step)));
     } else {
       askShard(step);
     }
@@ -155,6 +156,10 @@ public final class Backups {
   }
 
   private void askShard(BackupRequest step) {
+    if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(router.view())) {
+      refuse(Why.INVALID, "There is no shard " + step.getShard() + ".");
+      return;
+    }
     await(
         router.ask(
             Groups.ofShard(step.getShard()),

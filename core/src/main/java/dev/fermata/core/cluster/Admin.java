@@ -111,8 +111,12 @@ public final class Admin {
   }
 
   private void askHolderOfImage(BackupRequest step, AdminJobs.Job<Outcome<BackupResponse>> job) {
-    if (step.getShard() < 0 || step.getShard() >= Groups.shardCount(jobs.router.view())) {
+    if (step.getShard() < 0 || step.getShard() >= ShardMap.MAX_SHARDS) {
       job.end(invalid("there is no shard " + step.getShard()));
+      return;
+    }
+    if (step.getShard() >= Groups.shardGroupCount(jobs.router.view())) {
+      job.end(new Outcome.Unknown<>("this node has not heard of shard " + step.getShard()));
       return;
     }
     var packet = Packet.newBuilder().setGroup(Groups.ofShard(step.getShard())).setId(job.id);

@@ -82,6 +82,11 @@ public interface Log<C, R> {
     return 0;
   }
 
+  /** On the leader: whether every other voter was proven when it last answered. */
+  default boolean areAllVotersProven() {
+    return true;
+  }
+
   /** The node that this replica takes for the leader. Cheap, unlike {@link #report}. */
   @Nullable String leader();
 

@@ -4,6 +4,7 @@ import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.CopyProgress;
+import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SplitCommand;
@@ -17,10 +18,12 @@ import org.slf4j.LoggerFactory;
  */
 final class NewShardLeader implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(NewShardLeader.class);
+  private static final long POLL_MILLIS = 50;
+  private static final int POLLS = 20;
 
   private final Shard shard;
   private final Runnable activated;
-  private boolean isActivated;
+  private boolean closed;
 
   NewShardLeader(Shard shard, Runnable activated) {
     this.shard = shard;
@@ -33,20 +36,43 @@ final class NewShardLeader implements Server {
     if (request.hasCensus()) {
       reply.accept(response.setCensus(Census.getDefaultInstance()).build());
     } else if (request.hasCopy()) {
-      var step = SplitCommand.newBuilder().setCopy(request.getCopy());
-      shard.log.propose(
-          Command.newBuilder().setSplit(step).build(),
-          progress -> {
-            if (request.getCopy().hasActivate() && shard.owned.shards() == 0) {
-              LOG.error("Shard {} has lost the data of its split. Restore a backup", shard.number);
-              return;
-            }
-            reply.accept(response.setCopy((CopyProgress) progress).build());
-            if (shard.owned.shards() > 0 && !isActivated) {
-              isActivated = true;
-              activated.run();
-            }
-          });
+      serve(request.getCopy(), POLLS, progress -> reply.accept(response.setCopy(progress).build()));
     }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /**
+   * A copy begins only once every voter is proven. One that has missed the founding counts as a
+   * lost disk, so the shard could not afford to lose another.
+   */
+  private void serve(CopyStep step, int pollsLeft, Consumer<CopyProgress> reply) {
+    if (closed) {
+      return;
+    }
+    if (step.hasActivate() || step.getSequence() > 0 || shard.log.areAllVotersProven()) {
+      propose(step, reply);
+    } else if (pollsLeft > 0) {
+      shard.loop.after(POLL_MILLIS, () -> serve(step, pollsLeft - 1, reply));
+    } else {
+      reply.accept(CopyProgress.getDefaultInstance());
+    }
+  }
+
+  private void propose(CopyStep step, Consumer<CopyProgress> reply) {
+    shard.log.propose(
+        Command.newBuilder().setSplit(SplitCommand.newBuilder().setCopy(step)).build(),
+        progress -> {
+          if (step.hasActivate() && shard.owned.shards() == 0) {
+            LOG.error("Shard {} has lost the data of its split. Restore a backup", shard.number);
+            return;
+          }
+          reply.accept((CopyProgress) progress);
+          if (shard.owned.shards() > 0 && !closed) {
+            activated.run();
+          }
+        });
   }
 }

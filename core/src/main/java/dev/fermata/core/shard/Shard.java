@@ -235,8 +235,9 @@ public final class Shard implements StateMachine<Command, Object> {
       stepDown = restoreLeader::close;
       router.host(Groups.ofShard(number), restoreLeader);
     } else if (number >= ShardMap.of(router.view()).initial() && owned.shards() == 0) {
-      stepDown = () -> {};
-      router.host(Groups.ofShard(number), new NewShardLeader(this, open));
+      var leader = new NewShardLeader(this, open);
+      stepDown = leader::close;
+      router.host(Groups.ofShard(number), leader);
     } else {
       var splitter = new Splitter(this, term);
       stepDown = splitter::close;

@@ -151,7 +151,7 @@ final class Splitter implements Server {
     } else if (phase == Phase.SERVING && map.parentOf(map.count()) == shard.number) {
       beginCopy(map.withCount(map.count() + 1));
     } else if (phase == Phase.COPYING && copy != null && copy.isClosed()) {
-      LOG.warn("shard {}: shard {} has not kept up with its copy", shard.number, child());
+      LOG.warn("shard {}: shard {} lacks a replica, or has not kept up with its copy", shard.number, child());
       phase = Phase.SERVING;
       retryAt = shard.loop.millis() + RETRY_MILLIS;
     } else if (phase == Phase.COPYING && copy != null) {

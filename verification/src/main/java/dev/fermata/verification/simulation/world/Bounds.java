@@ -2,6 +2,7 @@ package dev.fermata.verification.simulation.world;
 
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.space.channel.Tables;
 
 /**
  * The rule that nothing grows with a user's data, as numbers. They follow the run's shrunken
@@ -20,12 +21,21 @@ public record Bounds(Budgets budgets) {
   /** The pieces of a backup have a fixed size, which no run shrinks. */
   private static final int BACKUP_BYTES = 4 << 20;
 
+  private static final int DELTA_SEGMENT_BYTES = 1 << 20;
+
   /** How many records one task, or one command, may read. */
   public int taskSteps() {
     return USUAL_STEPS + STEPS_FOR_EACH_TUPLE_OF_A_SLICE * budgets.sliceTuples();
   }
 
-  int valueBytes() {
+  /** Segments of recent deltas are cut at a fixed size, since all replicas must cut them alike. */
+  int valueBytes(byte[] key) {
+    boolean isSegment =
+        key[0] == Tables.RECENT.bytes()[0] || key[0] == Tables.OPEN_SEGMENT.bytes()[0];
+    return isSegment ? DELTA_SEGMENT_BYTES + ITEM_BYTES : valueBytes();
+  }
+
+  private int valueBytes() {
     return ITEM_BYTES + 2 * budgets.sliceBytes();
   }
 
@@ -37,7 +47,9 @@ public record Bounds(Budgets budgets) {
         packet.hasImageResponse()
             || packet.getRequest().hasBackup()
             || packet.getResponse().hasBackup();
-    int maxBytes = isBackup ? BACKUP_BYTES : valueBytes();
+    var copied = packet.getRequest().getCopy().getEntries().getEntriesList();
+    int itemBytes = copied.size() == 1 ? valueBytes(copied.getFirst().getKey().toByteArray()) : valueBytes();
+    int maxBytes = isBackup ? BACKUP_BYTES : itemBytes;
     return packet.hasReplication()
         || (packet.getSerializedSize() <= maxBytes && rows <= 2 * budgets.sliceTuples());
   }

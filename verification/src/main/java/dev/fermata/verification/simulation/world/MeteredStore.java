@@ -47,7 +47,7 @@ final class MeteredStore implements Store {
   @Override
   public void put(byte[] key, byte[] value) {
     loop.charge(1, value.length);
-    if (value.length > bounds.valueBytes()) {
+    if (value.length > bounds.valueBytes(key)) {
       world.fail(
           Check.BOUNDS,
           "%d bytes were stored under %s".formatted(value.length, HexFormat.of().formatHex(key)));
