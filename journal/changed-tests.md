@@ -65,3 +65,5 @@ version was never committed, the one that stands was judged against the design a
 | `RetryTest.newCallsWaitWhileTheirServiceIsDown` | It allows 30 probes in 5 s, not 25, since new calls now probe as well as those that wait. | Not yet checked |
 | `HomesTest` (no test had failed) | The map of homes moved from the stubs to the client. It gives URLs in place of indexes, takes parsed JSON, and is also compared with `ShardMap` at every step of resharding. | Not yet checked |
 | The simulation's `MeteredStore` | It passes `freeze` on to the replica's store. Before, it used the default for memory, which copies the whole store in one task and so broke the bound on reads (seed 101) where a real node does not. Backups in the simulation now use the real image. | Not yet checked |
+| The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | Not yet checked |
+| The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | Not yet checked |

@@ -359,7 +359,8 @@ final class Simulation extends World {
     victim.stop(
         switch (kind) {
           case 0, 1 -> MemoryDisk::wipe;
-          case 2 -> scheduler.micros() % 2 == 0 ? MemoryDisk::corruptLog : MemoryDisk::loseReplacements;
+          case 2 ->
+              scheduler.micros() % 2 == 0 ? MemoryDisk::corruptLog : MemoryDisk::loseReplacements;
           case 3 -> disk -> disk.restore(current.withStateOf(old));
           case 4 -> disk -> disk.restore(old.withStateOf(current));
           default -> disk -> disk.restore(old);

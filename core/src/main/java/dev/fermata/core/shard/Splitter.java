@@ -151,7 +151,10 @@ final class Splitter implements Server {
     } else if (phase == Phase.SERVING && map.parentOf(map.count()) == shard.number) {
       beginCopy(map.withCount(map.count() + 1));
     } else if (phase == Phase.COPYING && copy != null && copy.isClosed()) {
-      LOG.warn("shard {}: shard {} lacks a replica, or has not kept up with its copy", shard.number, child());
+      LOG.warn(
+          "shard {}: shard {} lacks a replica, or has not kept up with its copy",
+          shard.number,
+          child());
       phase = Phase.SERVING;
       retryAt = shard.loop.millis() + RETRY_MILLIS;
     } else if (phase == Phase.COPYING && copy != null) {
@@ -260,8 +263,7 @@ final class Splitter implements Server {
     }
     invariant(target.parentOf(child()) == shard.number, "shard %s is no parent", shard.number);
     var half = ownership(child()).setCopied(shard.owned.copied());
-    var step =
-        CopyStep.newBuilder().setActivate(half).setShardTime(shard.clock.applied());
+    var step = CopyStep.newBuilder().setActivate(half).setShardTime(shard.clock.applied());
     var request = Request.newBuilder().setCopy(step).build();
     pending = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
   }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A segment's last batch is dropped unless it is whole, since a crash may have torn it. Every
  * start begins a new segment, so that batch stays the last. Any other frame that is missing is
- * damage, and is skipped. That can leave a replica with an older head, with a gap in its
- * entries, or with entries that it had replaced. Its recovery detects all three.
+ * damage, and is skipped. That can leave a replica with an older head, with a gap in its entries,
+ * or with entries that it had replaced. Its recovery detects all three.
  */
 final class LogReplay {
   private record Found(long at, long end, LogFrame frame) {}

@@ -108,7 +108,8 @@ final class Disks {
 
   boolean corrupt(ActiveFault active) {
     var disk = active.victim.disk;
-    return damage(active, active.victim, active.millis % 2 == 0 ? disk::corruptLog : disk::loseReplacements);
+    return damage(
+        active, active.victim, active.millis % 2 == 0 ? disk::corruptLog : disk::loseReplacements);
   }
 
   boolean rotState(ActiveFault active) {

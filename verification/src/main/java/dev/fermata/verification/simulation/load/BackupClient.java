@@ -88,18 +88,18 @@ public final class BackupClient {
           });
     }
 
-  private void onEveryShard(BiConsumer<Integer, Runnable> work, Runnable then) {
-    int[] left = {shards};
-    for (int shard = 0; shard < shards; shard++) {
-      work.accept(
-          shard,
-          () -> {
-            if (--left[0] == 0) {
-              then.run();
-            }
-          });
+    private void onEveryShard(BiConsumer<Integer, Runnable> work, Runnable then) {
+      int[] left = {shards};
+      for (int shard = 0; shard < shards; shard++) {
+        work.accept(
+            shard,
+            () -> {
+              if (--left[0] == 0) {
+                then.run();
+              }
+            });
+      }
     }
-  }
 
     private void open() {
       onEveryShard(

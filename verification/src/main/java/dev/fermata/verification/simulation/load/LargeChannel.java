@@ -47,7 +47,8 @@ public final class LargeChannel {
     int enough = Math.ceilDiv(fleet.shape.bounds().taskSteps() + 1, PUTS_AT_ONCE) * PUTS_AT_ONCE;
     this.crates =
         enough <= MAX_CRATES
-                && (fleet.shape.theme() == ClusterShape.Theme.PLAIN || fleet.shape.theme() == ClusterShape.Theme.RESHARDING)
+                && (fleet.shape.theme() == ClusterShape.Theme.PLAIN
+                    || fleet.shape.theme() == ClusterShape.Theme.RESHARDING)
                 && random.chance(SHARE_OF_RUNS)
             ? enough
             : 0;

@@ -82,7 +82,10 @@ public final class ReadOnlyPeriod {
       long now = world.micros();
       world.record(
           new Event.Fault(
-              Event.Fault.Kind.FREEZE, "read-only", now - POLL_MILLIS * 1_000, now + RELEASE_MICROS));
+              Event.Fault.Kind.FREEZE,
+              "read-only",
+              now - POLL_MILLIS * 1_000,
+              now + RELEASE_MICROS));
       if (isOver()) {
         clients.<Boolean>ask((lane, then) -> lane.admin().setReadOnly(false, then), _ -> {});
       }

@@ -48,7 +48,8 @@ public record Bounds(Budgets budgets) {
             || packet.getRequest().hasBackup()
             || packet.getResponse().hasBackup();
     var copied = packet.getRequest().getCopy().getEntries().getEntriesList();
-    int itemBytes = copied.size() == 1 ? valueBytes(copied.getFirst().getKey().toByteArray()) : valueBytes();
+    int itemBytes =
+        copied.size() == 1 ? valueBytes(copied.getFirst().getKey().toByteArray()) : valueBytes();
     int maxBytes = isBackup ? BACKUP_BYTES : itemBytes;
     return packet.hasReplication()
         || (packet.getSerializedSize() <= maxBytes && rows <= 2 * budgets.sliceTuples());

@@ -65,8 +65,7 @@ public final class SimulatedCluster {
   public void found(Clients clients, int shards, @Nullable Origin origin) {
     clients.<String>demand(
         "the founding",
-        (lane, then) ->
-            lane.admin().found(addresses(), shards, shape.replicas(), origin, then),
+        (lane, then) -> lane.admin().found(addresses(), shards, shape.replicas(), origin, then),
         _ -> {});
   }
 
