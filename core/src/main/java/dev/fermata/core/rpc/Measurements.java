@@ -51,6 +51,11 @@ public final class Measurements {
           : (int) lowerMedian(LongStream.of(roundTrips).toArray());
     }
 
+    long distanceMillis() {
+      long own = (long) shortestMillis;
+      return theirs.hasDistanceMillis() ? Math.min(own, theirs.getDistanceMillis()) : own;
+    }
+
     int lossPermille() {
       return (int) (1_000 * retransmissions / (writes + PRIOR_WRITES));
     }
@@ -73,11 +78,17 @@ public final class Measurements {
         (1 - WEIGHT) * connection.retransmissions + traffic.retransmissions();
   }
 
-  synchronized void onPong(String node, Ping pong, long nowMillis) {
+  /**
+   * Takes a sample of the round trip.
+   *
+   * @param mayBeFurther whether longer round trips may in time be taken for a longer distance
+   */
+  synchronized void onPong(String node, Ping pong, long nowMillis, boolean mayBeFurther) {
     var connection = connections.computeIfAbsent(node, _ -> new Connection());
     long millis = nowMillis - pong.getMillis();
     connection.roundTrips[(int) (connection.samples++ % ROUND_TRIPS_KEPT)] = millis;
-    connection.shortestMillis = Math.min(connection.shortestMillis + DRIFT_MILLIS, (double) millis);
+    double drift = mayBeFurther ? DRIFT_MILLIS : 0;
+    connection.shortestMillis = Math.min(connection.shortestMillis + drift, (double) millis);
     connection.sampledAt = nowMillis;
     connection.theirs = pong;
   }
@@ -89,7 +100,8 @@ public final class Measurements {
     var connection = connections.get(node);
     if (connection != null && nowMillis - connection.sampledAt <= FRESH_MILLIS) {
       pong.setRoundTripMillis(connection.roundTripMillis())
-          .setLossPermille(connection.lossPermille());
+          .setLossPermille(connection.lossPermille())
+          .setDistanceMillis((int) connection.shortestMillis);
     }
   }
 
@@ -100,7 +112,7 @@ public final class Measurements {
     connections.forEach(
         (node, it) -> {
           if (nowMillis - it.sampledAt <= FRESH_MILLIS && it.samples >= ROUND_TRIPS_KEPT) {
-            long distance = inOtherZone.test(node) ? (long) it.shortestMillis : 0;
+            long distance = inOtherZone.test(node) ? it.distanceMillis() : 0;
             roundTrips.add(
                 Math.max(it.roundTripMillis(), it.theirs.getRoundTripMillis()) - distance);
             losses.add(Math.max(it.lossPermille(), it.theirs.getLossPermille()));

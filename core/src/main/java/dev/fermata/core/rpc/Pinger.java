@@ -9,7 +9,6 @@ import dev.fermata.core.schema.Ping;
 import dev.fermata.core.schema.View;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,11 +27,6 @@ public final class Pinger {
 
   /** A node that owes nothing but long polls is left in peace for this long after each packet. */
   private static final int TICKS_OF_REST = 14;
-
-  /**
-   * A node without replicas measures itself against this many of the leaders that it keeps busy.
-   */
-  private static final int SAMPLED_LEADERS = 3;
 
   /** What this lane wants of a node. */
   private static final class Interest {
@@ -55,7 +49,7 @@ public final class Pinger {
   private final FailureDetector detector;
   private final Measurements measurements;
   private final Map<String, Interest> interests = new LinkedHashMap<>();
-  private Set<String> fellows = Set.of();
+  private SampledPeers peers = SampledPeers.NONE;
   private Set<String> suspects = Set.of();
   private Consumer<String> onSuspicion = _ -> {};
   private LongSupplier syncMillis = () -> -1;
@@ -131,14 +125,7 @@ public final class Pinger {
   }
 
   void see(View view) {
-    var nodes = new LinkedHashSet<String>();
-    for (var group : view.getGroupsList()) {
-      if (group.getReplicasList().contains(self.getNode())) {
-        nodes.addAll(group.getReplicasList());
-      }
-    }
-    nodes.remove(self.getNode());
-    fellows = nodes;
+    peers = SampledPeers.of(self.getNode(), view);
   }
 
   void heardFrom(String node) {
@@ -163,7 +150,7 @@ public final class Pinger {
     if (pong.getAsker() == self.getStart()) {
       detector.answered(node, pong.getStart(), pong.getMillis());
       if (pong.getSample()) {
-        measurements.onPong(node, pong, loop.millis());
+        measurements.onPong(node, pong, loop.millis(), peers.mayBeFurther(node));
       }
     }
   }
@@ -179,7 +166,7 @@ public final class Pinger {
     if (ticks % TICKS_BETWEEN_PINGS == 0 && ticks / TICKS_BETWEEN_PINGS % laneCount == lane) {
       sampled().forEach(this::sample);
     }
-    for (var node : fellows) {
+    for (var node : peers.fellows()) {
       if (detector.needsPing(node)) {
         ping(node, false);
       }
@@ -197,12 +184,13 @@ public final class Pinger {
     }
   }
 
+  /** A node without replicas measures itself against leaders that it keeps busy. */
   private Collection<String> sampled() {
-    return !fellows.isEmpty()
-        ? fellows
+    return !peers.fellows().isEmpty()
+        ? peers.sampled()
         : interests.keySet().stream()
             .filter(node -> ticks - interestIn(node).busyAt <= TICKS_OF_INTEREST)
-            .limit(SAMPLED_LEADERS)
+            .limit(SampledPeers.ENOUGH)
             .toList();
   }
 
@@ -220,7 +208,7 @@ public final class Pinger {
     }
     interest.quietTicks++;
     // Only a pong shows a restart, so a watched node must be pinged even while it talks.
-    long count = watched && !fellows.contains(node) ? ticks : interest.quietTicks;
+    long count = watched && !peers.fellows().contains(node) ? ticks : interest.quietTicks;
     if (count % TICKS_BETWEEN_PINGS == 0) {
       ping(node, false);
     }

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.memory.MemoryLoop;
+import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +47,17 @@ class SlowNodeTest {
     fleet.awaitRest();
   }
 
+  private void startInZones(int nodes) {
+    fleet = new Fleet(1, 0);
+    for (int n = 1; n <= nodes; n++) {
+      var info = MemoryNode.info("n" + n).toBuilder().setZone("z" + n % 3).build();
+      fleet.add(info, Fleet.peers("n1", "n2", "n3"));
+    }
+    fleet.found("n1", 3, 3);
+    fleet.awaitRest();
+    fleet.scheduler.runFor(2_000);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "DELAY, 3, false",
@@ -72,6 +84,51 @@ class SlowNodeTest {
     assertThat(leaders()).contains(victim);
     assertThat(unready()).isEmpty();
     load.verify();
+  }
+
+  @Test
+  void aLastingDelayIsNotMistakenForTheDistanceBetweenZonesEvenAfterARestart() {
+    startInZones(3);
+    setSick("n2", Sickness.DELAY, true);
+    fleet.scheduler.runFor(330_000);
+    assertThat(unready()).containsExactly("n2");
+
+    fleet.kill("n2");
+    fleet.start("n2");
+    fleet.scheduler.runFor(30_000);
+    assertThat(unready()).containsExactly("n2");
+  }
+
+  @Test
+  void aWholeZoneThatIsFurtherAwayThanBeforeReturnsToService() {
+    startInZones(6);
+    List.of("n2", "n5").forEach(node -> fleet.extraDelayMillis.put(node, 30L));
+    fleet.scheduler.runFor(10_000);
+    assertThat(unready()).containsExactly("n2", "n5");
+    fleet.awaitThat("the zone is back", () -> unready().isEmpty());
+  }
+
+  @Test
+  void aNodeIsNotBlamedForTwoSlowNodesThatShareAllItsGroups() {
+    startInZones(9);
+    var groups = fleet.view().getGroupsList();
+    var sound =
+        fleet.machines.keySet().stream()
+            .filter(node -> !groups.getFirst().getReplicasList().contains(node))
+            .findFirst()
+            .orElseThrow();
+    var slow =
+        groups.stream()
+            .filter(group -> group.getReplicasList().contains(sound))
+            .flatMap(group -> group.getReplicasList().stream())
+            .filter(node -> !node.equals(sound))
+            .distinct()
+            .toList();
+    assertThat(slow).hasSize(2);
+
+    slow.forEach(node -> setSick(node, Sickness.DELAY, true));
+    fleet.scheduler.runFor(10_000);
+    assertThat(unready()).containsExactlyInAnyOrderElementsOf(slow);
   }
 
   @Test

@@ -1,0 +1,67 @@
+package dev.fermata.core.rpc;
+
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.View;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The nodes that this one measures its connections to, according to one view.
+ *
+ * @param fellows those that share a group with it
+ * @param sampled the fellows, and enough other nodes with replicas
+ * @param outliers the slow nodes, except those of a zone whose several nodes are all slow
+ */
+record SampledPeers(String self, Set<String> fellows, Set<String> sampled, Set<String> outliers) {
+  /** With this many peers, the lower median is that of a sound one even if two are slow. */
+  static final int ENOUGH = 4;
+
+  static final SampledPeers NONE = new SampledPeers("", Set.of(), Set.of(), Set.of());
+
+  static SampledPeers of(String self, View view) {
+    var fellows = new LinkedHashSet<String>();
+    for (var group : view.getGroupsList()) {
+      if (group.getReplicasList().contains(self)) {
+        fellows.addAll(group.getReplicasList());
+      }
+    }
+    fellows.remove(self);
+    var outliers =
+        view.getNodesList().stream()
+            .filter(node -> node.hasSlow() && !isWholeZoneSlow(node.getZone(), view))
+            .map(NodeInfo::getId)
+            .collect(Collectors.toSet());
+    return new SampledPeers(self, fellows, withSuccessors(fellows, self, view), outliers);
+  }
+
+  /**
+   * Whether a lasting rise in the round trip may be a longer route between two zones. If it is an
+   * outlier's, taking it for distance would bring that node back while it is still slow.
+   */
+  boolean mayBeFurther(String node) {
+    return !outliers.contains(node) && !outliers.contains(self);
+  }
+
+  /** Adds the nodes that follow this one in the view, so that none is pinged by all. */
+  private static Set<String> withSuccessors(Set<String> fellows, String self, View view) {
+    var nodes = view.getNodesList();
+    int own = nodes.stream().map(NodeInfo::getId).toList().indexOf(self);
+    var sampled = new LinkedHashSet<>(fellows);
+    for (int step = 1; step < nodes.size() && sampled.size() < ENOUGH; step++) {
+      var next = nodes.get((own + step) % nodes.size());
+      if (next.getUp() && next.getStorage()) {
+        sampled.add(next.getId());
+      }
+    }
+    return sampled;
+  }
+
+  private static boolean isWholeZoneSlow(String zone, View view) {
+    var nodes =
+        view.getNodesList().stream()
+            .filter(node -> node.getUp() && node.getZone().equals(zone))
+            .toList();
+    return nodes.size() > 1 && nodes.stream().allMatch(NodeInfo::hasSlow);
+  }
+}
