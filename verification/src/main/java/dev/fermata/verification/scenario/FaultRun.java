@@ -12,7 +12,15 @@ import dev.fermata.verification.driver.Rig;
 import dev.fermata.verification.driver.Setup;
 import dev.fermata.verification.history.Event.Window;
 import dev.fermata.verification.history.History;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.verification.driver.Purchase;
+import dev.fermata.verification.history.Json;
+import dev.fermata.verification.history.WorkflowHistory;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -34,12 +42,18 @@ final class FaultRun implements AutoCloseable {
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
+  /** What a death may add to the p99 of purchases that need none of the dead node's shards. */
+  private static final double BYSTANDER_MILLIS = 50;
+
+  private record LeaderChange(int group, long seenAt) {}
+
   final Rig rig;
   final Window calm;
 
   private final Market market;
+  private final int shards;
   private final CompletableFuture<Void> trading;
-  private final Queue<Long> leaderChanges = new ConcurrentLinkedQueue<>();
+  private final Queue<LeaderChange> leaderChanges = new ConcurrentLinkedQueue<>();
   private @Nullable History history;
 
   FaultRun(Setup setup, Load load) throws IOException {
@@ -52,6 +66,7 @@ final class FaultRun implements AutoCloseable {
       int index = node;
       Await.require("the nodes to be ready", () -> Await.join(rig.driver().isReady(index)));
     }
+    shards = Layout.of(rig.driver()).shards().size();
     load.traffic().tune(rig.stubs());
     market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
     beforeTrading.accept(rig, market);
@@ -71,7 +86,7 @@ final class FaultRun implements AutoCloseable {
         var leader = group.leader().orElse(null);
         var before = leader == null ? null : known.put(group.id(), leader);
         if (before != null && !before.equals(leader)) {
-          leaderChanges.add(rig.now());
+          leaderChanges.add(new LeaderChange(group.id(), rig.now()));
         }
       }
       Await.sleep(BETWEEN_LOOKS);
@@ -79,7 +94,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   long leaderChanges(Window time) {
-    return leaderChanges.stream().filter(time::contains).count();
+    return leaderChanges.stream().filter(change -> time.contains(change.seenAt())).count();
   }
 
   /** The leader of the hottest item's shard, or of the control group. */
@@ -147,24 +162,57 @@ final class FaultRun implements AutoCloseable {
    * or service was talking to the dead node wait for that party's timeout, and are shown apart.
    */
   void judgeDeaths(List<Window> deaths, Scorecard card) {
-    var justAfter =
-        deaths.stream()
-            .map(death -> new Window(death.beganAt(), death.beganAt() + JUST_AFTER_MICROS))
-            .toList();
+    var affected = new ArrayList<WorkflowHistory>();
+    var bystanders = new ArrayList<WorkflowHistory>();
+    var all = new ArrayList<WorkflowHistory>();
+    // A purchase that fell due this long before a death may still have been committing.
+    long committing = (long) (1_000 * calmP99());
     for (int n = 0; n < deaths.size(); n++) {
-      card.note("justAfterDeath" + (n + 1) + "Ms", waits(justAfter.subList(n, n + 1), false));
+      var death = deaths.get(n);
+      long from = death.beganAt() - committing;
+      var lost = shardsWithNewLeaders(death);
+      var justAfter =
+          accepted(new Window(from, death.beganAt() + JUST_AFTER_MICROS)).stream()
+              .collect(Collectors.partitioningBy(story -> shardsOf(story).anyMatch(lost::contains)));
+      var hit = Objects.requireNonNull(justAfter.get(true));
+      card.note("justAfterDeath" + (n + 1) + "Ms", waits(hit, false));
+      affected.addAll(hit);
+      bystanders.addAll(Objects.requireNonNull(justAfter.get(false)));
+      all.addAll(accepted(new Window(from, death.endedAt())));
     }
-    card.note("justAfterMs", waits(justAfter, false));
-    card.note("talkingToTheDeadMs", waits(deaths, true));
-    card.atMost("justAfterP99Ms", waits(justAfter, false).p99(), 500);
-    card.atMost("worstOfTheOthersMs", waits(deaths, false).max(), 1_000);
+    card.note("justAfterMs", waits(affected, false));
+    card.note("bystandersMs", waits(bystanders, false));
+    card.note("talkingToTheDeadMs", waits(all, true));
+    card.atMost("justAfterP99Ms", waits(affected, false).p99(), 500);
+    card.atMost("worstOfTheOthersMs", waits(all, false).max(), 1_000);
+    card.atMost("bystandersP99Ms", waits(bystanders, false).p99(), calmP99() + BYSTANDER_MILLIS);
   }
 
-  private Latency waits(List<Window> times, boolean interrupted) {
+  private Set<Integer> shardsWithNewLeaders(Window time) {
+    return leaderChanges.stream()
+        .filter(change -> time.contains(change.seenAt()))
+        .map(LeaderChange::group)
+        .collect(Collectors.toSet());
+  }
+
+  /** The shards of a purchase's home, its buyer and its items. */
+  private Stream<Integer> shardsOf(WorkflowHistory story) {
+    var purchase = Json.parse(story.submission().orElseThrow().input(), Purchase.class);
+    return Stream.concat(
+            Stream.of(story.id(), purchase.buyer()), purchase.lines().stream().map(Purchase.Line::item))
+        .map(key -> Groups.shardOf(key, shards));
+  }
+
+  private List<WorkflowHistory> accepted(Window due) {
+    return Figures.dueIn(Objects.requireNonNull(history), due).stream()
+        .filter(story -> !story.refused())
+        .toList();
+  }
+
+  private Latency waits(List<WorkflowHistory> purchases, boolean interrupted) {
     return Latency.of(
-        times.stream()
-            .flatMap(time -> Figures.dueIn(Objects.requireNonNull(history), time).stream())
-            .filter(story -> !story.refused() && wasInterrupted(story.id()) == interrupted)
+        purchases.stream()
+            .filter(story -> wasInterrupted(story.id()) == interrupted)
             .mapToLong(Figures::answerToAck));
   }
 
