@@ -98,7 +98,7 @@ public final class ClusterText {
     return cluster
         .path("nodes")
         .valueStream()
-        .filter(node -> node.hasNonNull("slow") && node.path("up").asBoolean())
+        .filter(node -> node.hasNonNull("slow"))
         .map(
             node ->
                 "%s is set aside: %s\n"

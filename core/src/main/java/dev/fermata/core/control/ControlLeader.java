@@ -24,10 +24,12 @@ final class ControlLeader implements Server {
   private final Log<ControlCommand, View> log;
   private final HeartbeatTable heartbeats;
   private final OutlierDetector outliers;
+  private final Loop loop;
   private final Loop.Timer ticker;
   private View view;
   private List<OpenRequest> edits = new ArrayList<>();
-  private long ticks;
+  private long tickedAtMillis;
+  private long judgedAtMillis;
   private boolean revising;
   private boolean planIsDue = true;
 
@@ -36,6 +38,9 @@ final class ControlLeader implements Server {
     this.view = view;
     this.heartbeats = new HeartbeatTable(view, rebuildAfterMillis);
     this.outliers = new OutlierDetector(view);
+    this.loop = loop;
+    this.tickedAtMillis = loop.millis();
+    this.judgedAtMillis = loop.millis();
     this.ticker = loop.every(HeartbeatTable.TICK_MILLIS, this::tick);
   }
 
@@ -102,10 +107,24 @@ final class ControlLeader implements Server {
 
   private void tick() {
     planIsDue |= heartbeats.tick();
-    if (++ticks % (OutlierDetector.ROUND_MILLIS / HeartbeatTable.TICK_MILLIS) == 0) {
+    judgeIfDue();
+    revise();
+  }
+
+  /**
+   * Rounds follow the clock, and a late tick asks for new reports at once. The slow node may be this
+   * one, and counting its ticks would slow down its own verdict.
+   */
+  private void judgeIfDue() {
+    long now = loop.millis();
+    if (now - tickedAtMillis > 2 * HeartbeatTable.TICK_MILLIS) {
+      heartbeats.answerAll();
+    }
+    tickedAtMillis = now;
+    if (now - judgedAtMillis >= OutlierDetector.ROUND_MILLIS) {
+      judgedAtMillis = now;
       planIsDue |= outliers.judge(heartbeats.measurements(), view);
     }
-    revise();
   }
 
   private void revise() {

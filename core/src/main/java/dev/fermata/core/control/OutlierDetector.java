@@ -33,7 +33,10 @@ final class OutlierDetector {
   /** An outlier has this many times the usual value, plus the indicator's tolerance. */
   private static final int FACTOR = 3;
 
-  /** A bad round adds two points and a good one takes one away, so a single pause is forgiven. */
+  /**
+   * A bad round adds two points, and four if the value is over twice its limit. A good one takes one
+   * away. So a single pause is forgiven, and the worst nodes are left soonest.
+   */
   private static final int POINTS_FOR_A_BAD_ROUND = 2;
 
   private static final int POINTS_TO_SET_ASIDE = 4 * POINTS_FOR_A_BAD_ROUND;
@@ -71,6 +74,18 @@ final class OutlierDetector {
     };
   }
 
+  private static double limit(Indicator indicator, int usual) {
+    return (double) FACTOR * usual + tolerance(indicator);
+  }
+
+  private static int pointsFor(@Nullable Slowness worst) {
+    if (worst == null) {
+      return -1;
+    }
+    boolean severe = worst.getValue() > 2 * limit(worst.getIndicator(), worst.getUsual());
+    return severe ? 2 * POINTS_FOR_A_BAD_ROUND : POINTS_FOR_A_BAD_ROUND;
+  }
+
   /** The node, with the present verdict on it. */
   NodeInfo judged(NodeInfo node) {
     var status = standingOf(node.getId());
@@ -93,7 +108,7 @@ final class OutlierDetector {
       var node = report.getKey();
       var status = standingOf(node);
       var worst = worstOutlier(report.getValue(), sorted);
-      int points = status.points + (worst == null ? -1 : POINTS_FOR_A_BAD_ROUND);
+      int points = status.points + pointsFor(worst);
       status.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
       boolean well = status.points <= POINTS_FOR_A_BAD_ROUND;
       status.wellMillis = well ? status.wellMillis + ROUND_MILLIS : 0;
@@ -156,7 +171,7 @@ final class OutlierDetector {
       }
       // For a node above the middle, this is the median of the others.
       int usual = all.get((all.size() - 1) / 2);
-      double excess = measurement.getValue() / ((double) FACTOR * usual + tolerance(indicator));
+      double excess = measurement.getValue() / limit(indicator, usual);
       if (excess > worstExcess) {
         worstExcess = excess;
         worst =

@@ -132,6 +132,23 @@ class SlowNodeTest {
   }
 
   @Test
+  void aControlLeaderWhoseLaneWaitsForItsDiskStillSetsItselfAside() {
+    start(1, 6);
+    var victim = leaders().getFirst();
+    var lane = fleet.node(victim).loops().getFirst();
+    setSick(victim, Sickness.SLOW_DISK, true);
+    Runnable missTheCache =
+        () -> {
+          lane.pause();
+          fleet.scheduler.after(300, lane::resume);
+        };
+    fleet.scheduler.newLoop().every(305, missTheCache);
+
+    fleet.scheduler.runFor(3_000);
+    assertThat(fleet.view().getNodesList()).filteredOn(NodeInfo::hasSlow).hasSize(1);
+  }
+
+  @Test
   void nobodyIsBlamedIfAllAreSlow() {
     start(1, 6);
     fleet.machines.keySet().forEach(node -> setSick(node, Sickness.DELAY, true));
