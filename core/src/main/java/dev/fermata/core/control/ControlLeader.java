@@ -112,8 +112,8 @@ final class ControlLeader implements Server {
   }
 
   /**
-   * Rounds follow the clock, and a late tick asks for new reports at once. The slow node may be this
-   * one, and counting its ticks would slow down its own verdict.
+   * Rounds follow the clock, and a late tick asks for new reports at once. The slow node may be
+   * this one, and counting its ticks would slow down its own verdict.
    */
   private void judgeIfDue() {
     long now = loop.millis();

@@ -34,8 +34,8 @@ final class OutlierDetector {
   private static final int FACTOR = 3;
 
   /**
-   * A bad round adds two points, and four if the value is over twice its limit. A good one takes one
-   * away. So a single pause is forgiven, and the worst nodes are left soonest.
+   * A bad round adds two points, and four if the value is over twice its limit. A good one takes
+   * one away. So a single pause is forgiven, and the worst nodes are left soonest.
    */
   private static final int POINTS_FOR_A_BAD_ROUND = 2;
 

@@ -1,5 +1,7 @@
 package dev.fermata.verification.scenario;
 
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.stubs.Due;
 import dev.fermata.verification.bench.Figures;
 import dev.fermata.verification.bench.Latency;
 import dev.fermata.verification.bench.Load;
@@ -8,28 +10,26 @@ import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Example;
 import dev.fermata.verification.driver.Layout;
 import dev.fermata.verification.driver.Market;
+import dev.fermata.verification.driver.Purchase;
 import dev.fermata.verification.driver.Rig;
 import dev.fermata.verification.driver.Setup;
 import dev.fermata.verification.history.Event.Window;
 import dev.fermata.verification.history.History;
-import dev.fermata.core.rpc.Groups;
-import dev.fermata.verification.driver.Purchase;
 import dev.fermata.verification.history.Json;
 import dev.fermata.verification.history.WorkflowHistory;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Steady trade on a cluster, first calm and then under faults, and the figures for each fault. */
@@ -145,9 +145,12 @@ final class FaultRun implements AutoCloseable {
   /** Judges a time in which a node came back into service. */
   void judgeReturn(Window time, Scorecard card) {
     var figures = figures(time);
+    var bySecond =
+        accepted(time).stream()
+            .collect(Collectors.groupingBy(story -> Due.of(story.id()).orElseThrow() / 1_000_000));
     double worstSecond =
-        LongStream.iterate(time.beganAt(), at -> at < time.endedAt(), at -> at + 1_000_000)
-            .mapToDouble(at -> figures(new Window(at, at + 1_000_000)).answerToAck().p99())
+        bySecond.values().stream()
+            .mapToDouble(due -> Latency.of(due.stream().mapToLong(Figures::answerToAck)).p99())
             .max()
             .orElse(0);
     card.note("returnMs", figures.answerToAck());
@@ -173,7 +176,8 @@ final class FaultRun implements AutoCloseable {
       var lost = shardsWithNewLeaders(death);
       var justAfter =
           accepted(new Window(from, death.beganAt() + JUST_AFTER_MICROS)).stream()
-              .collect(Collectors.partitioningBy(story -> shardsOf(story).anyMatch(lost::contains)));
+              .collect(
+                  Collectors.partitioningBy(story -> shardsOf(story).anyMatch(lost::contains)));
       var hit = Objects.requireNonNull(justAfter.get(true));
       card.note("justAfterDeath" + (n + 1) + "Ms", waits(hit, false));
       affected.addAll(hit);
@@ -199,7 +203,8 @@ final class FaultRun implements AutoCloseable {
   private Stream<Integer> shardsOf(WorkflowHistory story) {
     var purchase = Json.parse(story.submission().orElseThrow().input(), Purchase.class);
     return Stream.concat(
-            Stream.of(story.id(), purchase.buyer()), purchase.lines().stream().map(Purchase.Line::item))
+            Stream.of(story.id(), purchase.buyer()),
+            purchase.lines().stream().map(Purchase.Line::item))
         .map(key -> Groups.shardOf(key, shards));
   }
 
