@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,13 +101,29 @@ class RunawayIT {
       var status = fateOf(id);
       assertThat(status.at("/paused/reason").asText()).as("%s", status).isEqualTo("runaway");
       assertThat(status.at("/paused/detail").asText())
-          .containsPattern("Culprits.java:\\d+: the code used more");
+          .containsPattern("RunawayPrograms.java:\\d+: the code used more");
     }
     for (var id : HALTED) {
-      assertThat(fateOf(id).path("detail").asText()).as(id).containsPattern("Culprits.java:\\d+");
+      assertThat(fateOf(id).path("detail").asText())
+          .as(id)
+          .containsPattern("RunawayPrograms.java:\\d+");
     }
     assertThat(http.get("/v1/inspections/backtrack").is(200).path("replayStopped").asText())
-        .containsPattern("Culprits.java:\\d+");
+        .containsPattern("RunawayPrograms.java:\\d+");
+  }
+
+  @Test
+  void aTransactionWhoseTakesAllCompeteIsAbortedWithoutStoppingItsNode() {
+    var puts =
+        IntStream.range(0, 15_000)
+            .mapToObj(n -> "{'channel': 'jobs', 'key': 'k', 'tuple': {'n': " + n + "}}")
+            .toList();
+    var takes = Collections.nCopies(15_000, "{'channel': 'jobs', 'key': 'k'}");
+    assertThat(http.transact("fill", "{'put': " + puts + "}").path("state").asText())
+        .isEqualTo("committed");
+
+    assertThat(http.transact("drain", "{'take': " + takes + "}").path("reason").asText())
+        .isEqualTo("too-costly");
   }
 
   @Test

@@ -45,15 +45,16 @@ public final class SandboxServer {
     if (request.hasHistory() || request.hasMigration() || request.getLoadOnly()) {
       execution = null;
     }
+    boolean builtIn = request.getHistory().getStart().getType().equals(Program.TRANSACTION);
     try {
-      if (program == null) {
+      if (program == null && execution == null && !builtIn) {
         var limits = new Guard.Limits(maxCpuMillis, Long.MAX_VALUE);
         program = guard.call(new Usage(usage.workflow()), limits, this::load).orElse(null);
       }
       if (request.getLoadOnly()) {
         response.setLoaded(true); // A node finds for itself what the loader refuses.
       } else {
-        response = guard.call(usage, limitsFor(request), () -> run(request));
+        response = guard.call(usage, limitsFor(request), () -> run(request, builtIn));
       }
     } catch (Overrun overrun) {
       response
@@ -101,14 +102,17 @@ public final class SandboxServer {
         : maxCpuMillis + " ms of CPU time";
   }
 
-  private SandboxResponse.Builder run(SandboxRequest request) {
+  private SandboxResponse.Builder run(SandboxRequest request, boolean builtIn) {
     if (request.hasMigration()) {
       var loaded = Objects.requireNonNull(program, "a deployed program was refused");
       return SandboxResponse.newBuilder()
           .setMigration(MigrationCheck.of(loaded, request.getMigration()));
     }
     if (request.hasHistory()) {
-      var loaded = Objects.requireNonNull(program, "a deployed program was refused");
+      var loaded =
+          builtIn
+              ? Program.TRANSACTIONS
+              : Objects.requireNonNull(program, "a deployed program was refused");
       execution = Execution.resume(loaded, request.getHistory());
     }
     var running = Objects.requireNonNull(execution, "the sandbox has no execution");

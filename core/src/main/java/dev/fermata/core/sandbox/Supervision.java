@@ -44,7 +44,7 @@ public final class Supervision {
     usage.clearBytes();
     sandboxed |= supervisor.suspects.contains(usage.workflow());
     var sandbox = supervisor.isolation.sandbox();
-    if (sandboxed && !builtIn && sandbox != null) {
+    if (sandboxed && sandbox != null) {
       return new RemoteExecution(sandbox, this, program, history);
     }
     return new LocalExecution(guarded(() -> Execution.resume(program, history)), this);
@@ -53,6 +53,11 @@ public final class Supervision {
   /** Whether its type has lately overrun, so that it should run only between other work. */
   public boolean isLikelyToOverrun() {
     return !sandboxed && supervisor.hasStrikes(type);
+  }
+
+  /** Whether it is a transaction, which has no code that a person could repair. */
+  public boolean isBuiltIn() {
+    return builtIn;
   }
 
   /** Whether dropping its execution would help a heap that is low. */
@@ -68,9 +73,6 @@ public final class Supervision {
   }
 
   <T> T guarded(Supplier<T> code) {
-    if (builtIn) {
-      return code.get();
-    }
     long cpuMillis = Math.min(supervisor.cpuLimit(type), MAX_LANE_MILLIS - usedMillis());
     long maxBytes = guard.isHeapLow() ? SMALL_BYTES : supervisor.isolation.maxBytes();
     try {
@@ -117,7 +119,11 @@ public final class Supervision {
   private RuntimeException runaway(String location, String what) {
     var where = location.isEmpty() ? lastLocation : location;
     var detail = where.isEmpty() ? what : where + ": " + what;
-    LOG.warn("{}: is a runaway, and will be paused. {}", usage.workflow(), detail);
+    LOG.warn(
+        "{}: is a runaway, and will be {}. {}",
+        usage.workflow(),
+        builtIn ? "aborted" : "paused",
+        detail);
     return new ExecutionHandle.Runaway(detail);
   }
 }

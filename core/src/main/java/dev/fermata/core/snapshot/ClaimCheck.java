@@ -18,6 +18,7 @@ final class ClaimCheck {
   private final Position position;
   private final List<Claim> claims;
   private final BiConsumer<Position, List<Claim>> then;
+  private final Runnable tooCostly;
   private final Runnable startAgain;
   private final Set<Integer> stale = new TreeSet<>();
   private int unanswered;
@@ -27,11 +28,13 @@ final class ClaimCheck {
       Position position,
       List<Claim> claims,
       BiConsumer<Position, List<Claim>> then,
+      Runnable tooCostly,
       Runnable startAgain) {
     this.shards = shards;
     this.position = position;
     this.claims = List.copyOf(claims);
     this.then = then;
+    this.tooCostly = tooCostly;
     this.startAgain = startAgain;
   }
 
@@ -54,6 +57,11 @@ final class ClaimCheck {
   }
 
   private void onChecked(List<Integer> indexes, Checked checked) {
+    if (checked.getTooCostly()) {
+      shards.cancelAll();
+      tooCostly.run();
+      return;
+    }
     if (checked.getExpired()) {
       abandon();
       return;

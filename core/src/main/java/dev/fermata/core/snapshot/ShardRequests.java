@@ -65,7 +65,8 @@ final class ShardRequests {
     Consumer<SpaceResponse> onAnswer =
         answer -> {
           cancellations.remove(number);
-          if (answer.getChecked().getHeldUp() || answer.getPage().getHeldUp()) {
+          var checked = answer.getChecked();
+          if ((checked.getHeldUp() && !checked.getTooCostly()) || answer.getPage().getHeldUp()) {
             cancellations.put(number, loop.after(PAUSE_MILLIS, again)::cancel);
           } else {
             answered.accept(answer);

@@ -54,8 +54,13 @@ public final class Snapshots {
     this.sequencer = sequencer;
   }
 
-  /** Finds which of the claims are false at a new position. Waits for as long as that takes. */
-  public void check(List<Claim> claims, BiConsumer<Position, List<Claim>> stale) {
+  /**
+   * Finds which of the claims are false at a new position. Waits for as long as that takes.
+   *
+   * @param tooCostly is called instead if a shard refuses to count what they match
+   */
+  public void check(
+      List<Claim> claims, BiConsumer<Position, List<Claim>> stale, Runnable tooCostly) {
     sequencer.next(
         position ->
             new ClaimCheck(
@@ -63,7 +68,8 @@ public final class Snapshots {
                     position,
                     claims,
                     stale,
-                    () -> check(claims, stale))
+                    tooCostly,
+                    () -> check(claims, stale, tooCostly))
                 .start());
   }
 
@@ -71,8 +77,8 @@ public final class Snapshots {
    * The same, for whoever need not know the position. Claims on one shard seldom need one at all:
    * if they are true whichever of its holds commit, they are true at the latest position of all.
    */
-  public void verify(List<Claim> claims, Consumer<List<Claim>> stale) {
-    Runnable atPosition = () -> check(claims, (_, found) -> stale.accept(found));
+  public void verify(List<Claim> claims, Consumer<List<Claim>> stale, Runnable tooCostly) {
+    Runnable atPosition = () -> check(claims, (_, found) -> stale.accept(found), tooCostly);
     var shards = new ShardRequests(router, loop);
     if (claims.stream().map(claim -> shards.of(claim.getPattern())).distinct().count() != 1) {
       atPosition.run();
@@ -84,7 +90,9 @@ public final class Snapshots {
         0,
         response -> {
           var checked = response.getChecked();
-          if (checked.getHeldUp()) {
+          if (checked.getTooCostly()) {
+            tooCostly.run();
+          } else if (checked.getHeldUp()) {
             atPosition.run();
           } else {
             stale.accept(checked.getStaleList().stream().map(claims::get).toList());

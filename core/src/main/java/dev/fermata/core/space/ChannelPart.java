@@ -57,7 +57,7 @@ public final class ChannelPart {
   }
 
   /** The copies that it puts, or just over {@link Bounds#MAX} if they are more. */
-  long gains() {
+  public long gains() {
     return gains;
   }
 

@@ -8,7 +8,6 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class PatternMap<V> {
   private record Filed<V>(Predicate<Change> selector, V value) {}
 
-  private final Map<ByteString, V> exact = new HashMap<>(4);
+  private final Map<ByteString, V> exact = new LinkedHashMap<>(4);
 
   /** By the fields that must be equal, and then by their values. */
   private final Map<List<List<String>>, Map<List<ByteString>, Map<Pattern, Filed<V>>>> others =
@@ -50,7 +49,7 @@ public final class PatternMap<V> {
       return;
     }
     others
-        .computeIfAbsent(fields(pattern), _ -> new HashMap<>())
+        .computeIfAbsent(fields(pattern), _ -> new LinkedHashMap<>())
         .computeIfAbsent(values(pattern), _ -> new LinkedHashMap<>(2))
         .put(pattern, new Filed<>(ChannelPart.selector(pattern), value));
   }
@@ -71,28 +70,41 @@ public final class PatternMap<V> {
     }
   }
 
-  /** For each pattern that matches a tuple of the stake, how the stake changes its count. */
+  /** For each pattern that matches a tuple of the part, how the part changes its count. */
   public Map<V, Long> nets(ChannelPart channelPart) {
+    return requireNonNull(nets(channelPart, Long.MAX_VALUE));
+  }
+
+  /** The same, but it gives up and returns null after about so many look-ups and tests. */
+  public @Nullable Map<V, Long> nets(ChannelPart channelPart, long maxSteps) {
     var nets = new LinkedHashMap<V, Long>(4);
+    long steps = 0;
     for (var change : channelPart.changes()) {
-      forEachMatching(change, value -> nets.merge(value, change.amount(), Long::sum));
+      var own = exact.get(change.tuple());
+      if (own != null) {
+        nets.merge(own, change.amount(), Long::sum);
+      }
+      for (var filing : others.entrySet()) {
+        var alike = filing.getValue().getOrDefault(values(change, filing.getKey()), Map.of());
+        steps += filing.getKey().size() + alike.size();
+        if (steps > maxSteps) {
+          return null;
+        }
+        for (var filed : alike.values()) {
+          if (filed.selector().test(change)) {
+            nets.merge(filed.value(), change.amount(), Long::sum);
+          }
+        }
+      }
     }
     return nets;
   }
 
-  private void forEachMatching(Change change, Consumer<V> action) {
-    var own = exact.get(change.tuple());
-    if (own != null) {
-      action.accept(own);
+  public void forEach(Consumer<V> action) {
+    exact.values().forEach(action);
+    for (var byValues : others.values()) {
+      byValues.values().forEach(alike -> alike.values().forEach(it -> action.accept(it.value())));
     }
-    others.forEach(
-        (fields, byValues) -> {
-          for (var filed : byValues.getOrDefault(values(change, fields), Map.of()).values()) {
-            if (filed.selector().test(change)) {
-              action.accept(filed.value());
-            }
-          }
-        });
   }
 
   private static List<List<String>> fields(Pattern pattern) {

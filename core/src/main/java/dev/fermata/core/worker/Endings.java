@@ -10,6 +10,11 @@ final class Endings {
 
   static final Ending TOO_LARGE =
       failure("too-large", "What it staged or asked in one step is over 12 MiB.");
+  static final Ending TOO_COSTLY =
+      failure(
+          "too-costly",
+          "Judging what it took, counted and put would hold up a shard. Split it up, or use fewer"
+              + " patterns with conditions.");
 
   static final Ending SNAPSHOT_TOO_OLD =
       failure(

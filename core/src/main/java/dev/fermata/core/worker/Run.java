@@ -152,7 +152,12 @@ final class Run {
       execution.prepare(worker.loop.wallMillis(), () -> ready.accept(true));
       return;
     }
-    switch (execution.run(worker.loop.wallMillis())) {
+    var pause = execution.run(worker.loop.wallMillis());
+    if (ComparisonCost.isTooHigh(execution, pause)) {
+      giveUp(Endings.TOO_COSTLY);
+      return;
+    }
+    switch (pause) {
       case Pause.Preempted() -> yieldLane();
       case Pause.Looking(var find) -> look(execution, find);
       case Pause.Yielded() -> {
@@ -300,7 +305,11 @@ final class Run {
 
   /** Checks every claim against one snapshot, and rewinds if any is false. */
   private void verify(ExecutionHandle execution, Runnable ifTrue) {
-    worker.snapshots.verify(execution.claims(), then(stale -> judge(execution, stale, ifTrue)));
+    Consumer<Runnable> resume = then(Runnable::run);
+    worker.snapshots.verify(
+        execution.claims(),
+        stale -> resume.accept(() -> judge(execution, stale, ifTrue)),
+        () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
   }
 
   /** The same, for an ending that needs the snapshot's position. */
@@ -309,7 +318,8 @@ final class Run {
     worker.snapshots.check(
         execution.claims(),
         (position, stale) ->
-            resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))));
+            resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))),
+        () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
   }
 
   private void judge(ExecutionHandle execution, List<Claim> stale, Runnable ifTrue) {
@@ -479,7 +489,11 @@ final class Run {
       drop();
       worker.schedule(this);
     } catch (ExecutionHandle.Runaway runaway) {
-      pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage()));
+      if (supervision.isBuiltIn()) {
+        giveUp(Endings.TOO_COSTLY);
+      } else {
+        pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage()));
+      }
     } catch (RuntimeException e) {
       LOG.error("{}: the interpreter failed", id, e);
       giveUp(Endings.ofBug(e));

@@ -12,9 +12,10 @@ import dev.fermata.core.workflow.matching.Want;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The one built-in program: a join of all its takes that never blocks, and then its puts. */
@@ -22,19 +23,24 @@ record Transaction(List<Want> takes, List<Delta> puts) {
   private static final String NO_MATCH = "no-match";
   private static final Json ANY_TUPLE = new Json.Fields(Collections.emptySortedMap());
 
+  /** A hash map would take quadratic time over tuples that were chosen to have equal hashes. */
+  private static final Comparator<Delta> BY_TUPLE =
+      Comparator.comparing((Delta put) -> put.getChannel().getKey())
+          .thenComparing(put -> put.getChannel().getName())
+          .thenComparing(Delta::getTuple, ByteString.unsignedLexicographicalComparator());
+
   /** Throws an {@link IllegalArgumentException} that says what is wrong, and where. */
   static Transaction parse(ByteString input) {
     var body = fields(Json.parse(input), "take", "put");
     var transaction = new Transaction(new ArrayList<>(), new ArrayList<>());
     forEach(body, "take", op -> transaction.takes.add(take(op)));
-    var sums = new HashMap<Delta, Long>();
+    var sums = new TreeMap<Delta, Long>(BY_TUPLE);
     forEach(
         body,
         "put",
         op -> {
           var put = put(op);
-          Limits.copies(
-              sums.merge(put.toBuilder().clearChange().build(), put.getChange(), Long::sum));
+          Limits.copies(sums.merge(put, put.getChange(), Long::sum));
           transaction.puts.add(put);
         });
     return transaction;

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,7 +159,7 @@ class SnapshotsTest {
             .toList();
     var answers = new ArrayList<List<Claim>>();
     rig.depose(2);
-    rig.snapshots.check(claims, (_, stale) -> answers.add(stale));
+    rig.snapshots.check(claims, (_, stale) -> answers.add(stale), Assertions::fail);
 
     assertThat(read(rig, ALL_MONEY, 100, null)).isInstanceOf(Outcome.Unknown.class);
     assertThat(answers).isEmpty();
@@ -175,7 +176,8 @@ class SnapshotsTest {
     for (int least : List.of(6, 7, 11)) {
       rig.snapshots.verify(
           List.of(Messages.atLeast(least, Messages.pattern("money/a1", "{}"))),
-          stale -> answers.add(least + (stale.isEmpty() ? " holds" : " is stale")));
+          stale -> answers.add(least + (stale.isEmpty() ? " holds" : " is stale")),
+          Assertions::fail);
     }
     rig.loop.runFor(100);
     assertThat(answers).containsExactlyInAnyOrder("6 holds", "11 is stale");
@@ -192,7 +194,7 @@ class SnapshotsTest {
     var decide = rig.hold(Messages.delta("money/a1", "{}", -10));
     var answers = new ArrayList<List<Claim>>();
     var claim = Messages.atLeast(1, Messages.pattern("money/a1", "{}"));
-    rig.snapshots.check(List.of(claim), (_, stale) -> answers.add(stale));
+    rig.snapshots.check(List.of(claim), (_, stale) -> answers.add(stale), Assertions::fail);
     rig.loop.after(6_000, decide);
 
     assertThat(readAll(rig, ALL_MONEY, 100).getFirst().results().getFirst()).hasSize(ACCOUNTS);

@@ -138,15 +138,32 @@ public final class Channels {
     return indexedContents == null ? null : indexedContents.lackingIndex(pattern, forRead);
   }
 
-  /** The next step towards a counter, if counting the pattern would take more than a slice. */
-  public @Nullable ExtendIndex lackingCounter(Pattern pattern, int maxTuples, int maxBytes) {
+  /** The next step towards a counter, unless it is complete or the channel is too small for one. */
+  public @Nullable ExtendIndex lackingCounter(Pattern pattern) {
     var indexedContents = manyToSearch(pattern);
-    return indexedContents == null || !indexedContents.lacksCounter(pattern, maxTuples, maxBytes)
+    return indexedContents == null || indexedContents.hasCounter(pattern)
         ? null
         : ExtendIndex.newBuilder()
             .setChannel(pattern.getChannel())
             .addAllCounted(pattern.getConditionsList())
             .build();
+  }
+
+  /** Whether a complete counter makes {@link #count} of this pattern cost nothing. */
+  public boolean hasCounter(Pattern pattern) {
+    var indexedContents = manyToSearch(pattern);
+    return indexedContents != null && indexedContents.hasCounter(pattern);
+  }
+
+  /**
+   * What counting the pattern without a counter costs, in fetches of a small tuple. It is empty if
+   * that would examine more than so many tuples or bytes.
+   */
+  public OptionalLong scanCost(Pattern pattern, int maxTuples, int maxBytes) {
+    var indexedContents = manyToSearch(pattern);
+    return indexedContents == null
+        ? OptionalLong.of(1)
+        : indexedContents.scanCost(pattern, maxTuples, maxBytes);
   }
 
   public void extend(ExtendIndex step) {

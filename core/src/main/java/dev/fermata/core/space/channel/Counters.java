@@ -17,11 +17,11 @@ import java.util.function.Predicate;
  * task. Each is a materialized view: built a step at a time, oldest tuple first, and then kept up
  * to date by every change. The oldest make way for new ones, and are built again when needed.
  */
-final class Counters {
-  private static final int MAX_COUNTERS = 64;
+public final class Counters {
+  public static final int MAX_COUNTERS = 64;
 
   /** They are stored in their channel's record. */
-  private static final int MAX_BYTES = 64 << 10;
+  public static final int MAX_BYTES = 64 << 10;
 
   /**
    * Invariant: it has the matching copies of all tuples whose age is below {@code coveredBelow}.

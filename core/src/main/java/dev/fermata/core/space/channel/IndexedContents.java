@@ -12,6 +12,7 @@ import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * under its age. Fields get {@link Indexes}, and patterns {@link Counters}, on demand.
  */
 final class IndexedContents implements Contents {
+
+  /** Parsing this much takes about as long as fetching a tuple. */
+  private static final int SMALL_TUPLE_BYTES = 1_024;
 
   private final Store store;
   private final Key tuples;
@@ -76,12 +80,20 @@ final class IndexedContents implements Contents {
     return distinct > Indexes.GLANCE ? indexes.lacking(pattern, forRead) : null;
   }
 
-  /** Whether counting the pattern would examine more than so many tuples or bytes. */
-  boolean lacksCounter(Pattern pattern, int maxTuples, int maxBytes) {
+  boolean hasCounter(Pattern pattern) {
+    return counters.count(pattern).isPresent();
+  }
+
+  /** See {@link Channels#scanCost}. */
+  OptionalLong scanCost(Pattern pattern, int maxTuples, int maxBytes) {
     int affordable = Math.clamp(maxBytes / Math.max(largestBytes, 1), 1, maxTuples);
-    return distinct > affordable
-        && counters.count(pattern).isEmpty()
-        && indexes.candidates(pattern).sizeUpTo(affordable + 1) > affordable;
+    long candidates =
+        distinct <= Math.min(affordable, Indexes.GLANCE)
+            ? distinct
+            : indexes.candidates(pattern).sizeUpTo(affordable + 1);
+    return candidates > affordable
+        ? OptionalLong.empty()
+        : OptionalLong.of(1 + candidates * (1 + largestBytes / SMALL_TUPLE_BYTES));
   }
 
   void extendIndex(ExtendIndex index, Slice slice) {

@@ -8,10 +8,14 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.space.channel.Channels;
+import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.tuple.ChannelHashes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +24,16 @@ import org.jspecify.annotations.Nullable;
  * Has the indexes and counters built that a request needs, before it is served. That goes through
  * the log, one slice at a time for the whole shard: no lane is kept from its commits by a large
  * channel, and followers have them by the time that they must judge a claim.
+ *
+ * <p>All the claims of a request are then judged in one task. So a request is refused if they would
+ * together examine too many tuples, or need more counters than a channel keeps.
  */
 final class Indexer {
   /** Nobody waits for the index of a read, so only this bounds how many are asked for. */
   private static final int MAX_CHANNELS_FOR_READS = 1_024;
+
+  /** What the counts of one request may cost, in fetches of a small tuple: some 0.2 s. */
+  static final long MAX_SCAN_COST = 1 << 16;
 
   /**
    * One index or counter.
@@ -41,6 +51,7 @@ final class Indexer {
       new LinkedHashMap<>();
 
   private boolean stepping;
+  private boolean closed;
 
   Indexer(Channels channels, LaneScheduler scheduler, SpaceLeader.Host host) {
     this.channels = channels;
@@ -48,8 +59,8 @@ final class Indexer {
     this.host = host;
   }
 
-  /** Runs the task at once, unless an index or a counter is lacking. */
-  void whenReadyFor(SpaceRequest request, Runnable task) {
+  /** Runs one of the two tasks: at once, unless there is much to look at or to build. */
+  void whenReadyFor(SpaceRequest request, Runnable task, Runnable tooCostly) {
     var query = request.getRead().getQuery();
     // A read scans a page at a time until its index is there. One of every key asks for none.
     if (request.hasRead() && !query.getEveryKey() && builds.size() < MAX_CHANNELS_FOR_READS) {
@@ -58,29 +69,101 @@ final class Indexer {
       }
     }
     boolean counts = !request.hasFind() || request.getFind().getCountOnly();
-    whenReady(patternsOf(request), 0, counts, task);
+    var patterns = patternsOf(request);
+    if (patterns.isEmpty()) {
+      task.run();
+    } else {
+      new Preparation(patterns, counts, task, tooCostly).proceed();
+    }
   }
 
-  private void whenReady(List<Pattern> patterns, int first, boolean counts, Runnable task) {
-    for (int i = first; i < patterns.size(); i++) {
-      var pattern = patterns.get(i);
-      if (pattern.getConditionsCount() == 0) {
-        continue;
-      }
-      var index = build(() -> channels.lackingIndex(pattern, false));
-      var build = index != null || !counts ? index : build(() -> lackingCounter(pattern));
-      if (build != null) {
-        int next = index != null ? i : i + 1;
-        build.waiting.add(() -> whenReady(patterns, next, counts, task));
+  /** What counting the pattern costs now. It is empty until {@link #whenCountable} has run. */
+  OptionalLong countingCost(Pattern pattern) {
+    return channels.hasCounter(pattern) ? OptionalLong.of(1) : scanCost(pattern);
+  }
+
+  void whenCountable(Pattern pattern, Runnable task) {
+    new Preparation(List.of(pattern), true, task, task).proceed();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /** Goes through the patterns of one request, a slice at a time. */
+  private final class Preparation {
+    final List<Pattern> patterns;
+    final boolean counts;
+    final Runnable task;
+    final Runnable tooCostly;
+
+    /** By channel, those of the patterns so far that rely on a counter. */
+    final Map<ChannelId, List<Pattern>> counted = new HashMap<>(0);
+
+    int next;
+    long cost;
+
+    Preparation(List<Pattern> patterns, boolean counts, Runnable task, Runnable tooCostly) {
+      this.patterns = patterns;
+      this.counts = counts;
+      this.task = task;
+      this.tooCostly = tooCostly;
+    }
+
+    void proceed() {
+      if (closed) {
         return;
       }
+      for (long costBefore = cost; next < patterns.size(); next++) {
+        var pattern = patterns.get(next);
+        if (cost - costBefore >= scheduler.budgets().sliceTuples()) {
+          scheduler.slice(ChannelHashes.of(pattern.getChannel()), this::proceed);
+          return;
+        }
+        var build = buildFor(pattern);
+        if (build != null) {
+          build.waiting.add(this::proceed);
+          return;
+        }
+        if (cost > MAX_SCAN_COST || needsTooManyCounters(pattern.getChannel())) {
+          tooCostly.run();
+          return;
+        }
+      }
+      if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)) {
+        task.run();
+      } else { // A newer counter has replaced one of them meanwhile.
+        new Preparation(patterns, counts, task, tooCostly).proceed();
+      }
     }
-    task.run();
+
+    /** Returns what the pattern must wait for, or else adds up what counting it will take. */
+    private @Nullable Build buildFor(Pattern pattern) {
+      var index = build(() -> channels.lackingIndex(pattern, false));
+      if (index != null || !counts) {
+        return index;
+      }
+      if (channels.hasCounter(pattern)) {
+        counted.computeIfAbsent(pattern.getChannel(), _ -> new ArrayList<>()).add(pattern);
+        return null;
+      }
+      var scan = scanCost(pattern);
+      cost += scan.orElse(0);
+      return scan.isPresent() ? null : build(() -> channels.lackingCounter(pattern));
+    }
+
+    /** It may rely on half of them, which leaves room for the counters of other requests. */
+    private boolean needsTooManyCounters(ChannelId channel) {
+      var own = counted.getOrDefault(channel, List.of());
+      return own.size() > Counters.MAX_COUNTERS / 2
+          || (own.size() > 1
+              && own.stream().mapToInt(Pattern::getSerializedSize).sum() > Counters.MAX_BYTES / 2);
+    }
   }
 
-  private @Nullable ExtendIndex lackingCounter(Pattern pattern) {
+  private OptionalLong scanCost(Pattern pattern) {
     var budgets = scheduler.budgets();
-    return channels.lackingCounter(pattern, budgets.sliceTuples(), budgets.sliceBytes());
+    return channels.scanCost(pattern, budgets.sliceTuples(), budgets.sliceBytes());
   }
 
   /** Begins or joins the build of what is lacking, if anything is. */
@@ -131,28 +214,34 @@ final class Indexer {
     stepSoon();
   }
 
+  /** Those with conditions that the request matches or counts. Watches are counted later. */
   private static List<Pattern> patternsOf(SpaceRequest request) {
     return switch (request.getKindCase()) {
-      case FIND -> List.of(request.getFind().getPattern());
+      case FIND -> {
+        var pattern = request.getFind().getPattern();
+        yield pattern.getConditionsCount() == 0 ? List.of() : List.of(pattern);
+      }
       case CHECK -> patternsOf(request.getCheck().getClaimsList());
-      case SUBSCRIBE ->
-          patternsOf(
-              request.getSubscribe().getWatchesList().stream()
-                  .flatMap(watch -> watch.getClaimsList().stream())
-                  .toList());
-      case TURN -> patternsOf(request.getTurn().getPart().getClaimsList());
+      case TURN ->
+          request.getTurn().getDone()
+              ? List.of()
+              : patternsOf(request.getTurn().getPart().getClaimsList());
       case PREPARE -> patternsOf(request.getPrepare().getPart().getClaimsList());
       case READ ->
           request.getRead().getCountOnly()
               ? List.of(request.getRead().getQuery().getPattern())
               : List.of();
-      case SETTLE, AWAIT_FIRED, READ_CHANGES, AWAIT_CHANGE, KIND_NOT_SET -> List.of();
+      case SUBSCRIBE, SETTLE, AWAIT_FIRED, READ_CHANGES, AWAIT_CHANGE, KIND_NOT_SET -> List.of();
     };
   }
 
   private static List<Pattern> patternsOf(List<Claim> claims) {
-    var patterns = new ArrayList<Pattern>(claims.size());
-    claims.forEach(claim -> patterns.add(claim.getPattern()));
+    var patterns = new ArrayList<Pattern>();
+    for (var claim : claims) {
+      if (claim.getPattern().getConditionsCount() > 0) {
+        patterns.add(claim.getPattern());
+      }
+    }
     return patterns;
   }
 }

@@ -61,7 +61,7 @@ public final class SpaceLeader {
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader = new SnapshotReader(space, deadlines, scheduler, timestampCache);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
-    this.watchers = new Watchers(space, deadlines);
+    this.watchers = new Watchers(space, deadlines, indexer);
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
@@ -70,7 +70,10 @@ public final class SpaceLeader {
 
   /** A read is refused if it cannot be served within the timeout, unless that is 0. */
   public void serve(SpaceRequest request, long timeoutMillis, Consumer<SpaceResponse> reply) {
-    indexer.whenReadyFor(request, () -> answer(request, timeoutMillis, reply));
+    indexer.whenReadyFor(
+        request,
+        () -> answer(request, timeoutMillis, reply),
+        () -> reply.accept(tooCostly(request)));
   }
 
   /** A backup reads everything, at a position that is not known when it begins. */
@@ -86,6 +89,7 @@ public final class SpaceLeader {
   public void close() {
     closed = true;
     space.observe(Space.NOBODY);
+    indexer.close();
     deadlines.close();
     snapshotReader.close();
     inDoubtResolver.close();
@@ -117,9 +121,11 @@ public final class SpaceLeader {
       case AWAIT_CHANGE ->
           changeWaiters.await(
               request.getAwaitChange(), it -> reply.accept(response.setChanged(it).build()));
-      case SUBSCRIBE ->
-          reply.accept(
-              response.setSubscription(subscribers.update(request.getSubscribe())).build());
+      case SUBSCRIBE -> {
+        var state = subscribers.update(request.getSubscribe());
+        watchers.wakeUnlessDue();
+        reply.accept(response.setSubscription(state).build());
+      }
       case AWAIT_FIRED ->
           subscribers.poll(
               request.getAwaitFired(), it -> reply.accept(response.setSubscription(it).build()));
@@ -131,6 +137,19 @@ public final class SpaceLeader {
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
       case KIND_NOT_SET -> reply.accept(response.build());
     }
+  }
+
+  /** After a refused prepare a worker asks for a turn and then for a check, which tells it why. */
+  private static SpaceResponse tooCostly(SpaceRequest request) {
+    var response = SpaceResponse.newBuilder();
+    if (request.hasPrepare()) {
+      response.setVerdict(Verdict.BUSY);
+    } else if (request.hasTurn()) {
+      response.getTurnBuilder().setGranted(true);
+    } else {
+      response.getCheckedBuilder().setTooCostly(true).setHeldUp(true);
+    }
+    return response.build();
   }
 
   private void prepare(Prepare prepare, Consumer<Verdict> reply) {

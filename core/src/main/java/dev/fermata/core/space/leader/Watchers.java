@@ -26,12 +26,21 @@ import org.jspecify.annotations.Nullable;
  * <p>To avoid a thundering herd, a commit wakes only as many takers as it brought copies: those
  * that want fewest first, and of those the oldest. A woken taker may never commit, though, so while
  * the tuples stay, the others are woken in waves that double.
+ *
+ * <p>Patterns with conditions are counted a slice at a time, and never without a counter if they
+ * need one. A commit whose tuples are too many to test against its channel's patterns has all of
+ * those counted again instead.
  */
 final class Watchers {
   static final long WAVE_MILLIS = 250;
 
   /** How many watchers one task fires, and how many topics it looks at. */
   static final int SLICE = 256;
+
+  /** How many tests of patterns a commit may cost one channel, beyond a few for each change. */
+  private static final int MAX_TESTS = 64 * SLICE;
+
+  private static final int TESTS_FOR_A_CHANGE = 4;
 
   /** The limit on watched claims, which take about a kilobyte of memory each. */
   private static final int MAX_INTERESTS = 1 << 21;
@@ -79,6 +88,7 @@ final class Watchers {
     final Pattern pattern;
     final NavigableSet<Interest> interests = new TreeSet<>(Interest.ORDER);
     boolean waveIsDue;
+    boolean awaitsCounter;
 
     Topic(Pattern pattern) {
       this.pattern = pattern;
@@ -92,24 +102,35 @@ final class Watchers {
 
   private final Space space;
   private final DeadlineQueue deadlines;
+  private final Indexer indexer;
   private final Map<ChannelId, PatternMap<Topic>> topics = new HashMap<>();
 
   /** The topics that have yet to be looked at, and for how many copies each may wake takers. */
   private final SequencedMap<Topic, Long> changed = new LinkedHashMap<>();
+
+  /** The same, for topics that are new or only may have changed. They come second. */
+  private final SequencedMap<Topic, Long> uncounted = new LinkedHashMap<>();
+
+  /** The same, for channels of which every topic may have changed. They come last. */
+  private final SequencedMap<ChannelId, Long> uncountedChannels = new LinkedHashMap<>();
 
   private boolean sliceIsDue;
   private int firesLeft;
   private long nextNumber;
   private int interests;
 
-  Watchers(Space space, DeadlineQueue deadlines) {
+  Watchers(Space space, DeadlineQueue deadlines, Indexer indexer) {
+    this.indexer = indexer;
     this.space = space;
     this.deadlines = deadlines;
   }
 
-  /** Fires at once if a claim is false already. Returns false if there is no room for the watch. */
+  /**
+   * Fires at once if a claim without conditions is false already. The others are counted from
+   * {@link #wakeUnlessDue} on. Returns false if there is no room for the watch.
+   */
   boolean add(Watcher watcher, List<Claim> claims) {
-    if (claims.stream().anyMatch(this::isFalse)) {
+    if (claims.stream().anyMatch(it -> it.getPattern().getConditionsCount() == 0 && isFalse(it))) {
       watcher.fire();
       return true;
     }
@@ -140,37 +161,83 @@ final class Watchers {
     for (var channelPart : hold.channelParts()) {
       var watched = topics.get(channelPart.channel());
       if (watched != null) {
-        watched.nets(channelPart).forEach(this::noteChange);
+        long maxTests = MAX_TESTS + (long) TESTS_FOR_A_CHANGE * channelPart.changes().size();
+        var nets = watched.nets(channelPart, maxTests);
+        if (nets == null) {
+          addCopies(uncountedChannels, channelPart.channel(), channelPart.gains());
+        } else {
+          nets.forEach(this::noteChange);
+        }
       }
     }
+    wakeUnlessDue();
+  }
+
+  void wakeUnlessDue() {
     if (!sliceIsDue) {
       wakeSlice();
     }
   }
 
   private void noteChange(Topic topic, long newCopies) {
-    changed.merge(
-        topic, Math.clamp(newCopies, 0, MAX_COPIES), (a, b) -> Math.min(a + b, MAX_COPIES));
+    addCopies(changed, topic, newCopies);
+  }
+
+  private static <K> void addCopies(Map<K, Long> queue, K key, long copies) {
+    queue.merge(key, Math.clamp(copies, 0, MAX_COPIES), (a, b) -> Math.min(a + b, MAX_COPIES));
   }
 
   private void wakeSlice() {
-    firesLeft = SLICE;
-    while (firesLeft > 0 && !changed.isEmpty()) {
-      var next = changed.pollFirstEntry();
-      wake(next.getKey(), next.getValue());
-      firesLeft--;
+    sliceIsDue = true;
+    for (firesLeft = SLICE; firesLeft > 0 && hasWork(); firesLeft--) {
+      var next = (changed.isEmpty() ? uncounted : changed).pollFirstEntry();
+      if (next != null) {
+        wake(next.getKey(), next.getValue());
+      } else {
+        var channel = uncountedChannels.pollFirstEntry();
+        topics
+            .getOrDefault(channel.getKey(), new PatternMap<>())
+            .forEach(topic -> addCopies(uncounted, topic, channel.getValue()));
+      }
     }
-    sliceIsDue = !changed.isEmpty();
+    sliceIsDue = hasWork();
     if (sliceIsDue) {
       deadlines.nextSlice(this::wakeSlice);
     }
   }
 
+  private boolean hasWork() {
+    return !changed.isEmpty() || !uncounted.isEmpty() || !uncountedChannels.isEmpty();
+  }
+
+  /** Takers that this does not wake, since copies came meanwhile, are woken by the next waves. */
+  private void wakeWhenCountable(Topic topic, long newCopies) {
+    topic.awaitsCounter = true;
+    indexer.whenCountable(
+        topic.pattern,
+        () -> {
+          topic.awaitsCounter = false;
+          noteChange(topic, newCopies);
+          wakeUnlessDue();
+        });
+  }
+
   private void wake(Topic topic, long newCopies) {
-    if (topic.interests.isEmpty()) {
+    if (topic.interests.isEmpty() || topic.awaitsCounter) {
+      return;
+    }
+    var cost = indexer.countingCost(topic.pattern);
+    if (cost.isEmpty()) {
+      firesLeft = 0; // Finding that out has used up the slice.
+      wakeWhenCountable(topic, newCopies);
       return;
     }
     long count = space.channels.count(topic.pattern);
+    fireFalse(topic, count, newCopies);
+    firesLeft -= (int) cost.getAsLong() - 1;
+  }
+
+  private void fireFalse(Topic topic, long count, long newCopies) {
     long copiesLeft = newCopies;
     for (var role : Role.values()) {
       for (var interest = topic.firstFalse(role, count);
@@ -200,9 +267,7 @@ final class Watchers {
         () -> {
           topic.waveIsDue = false;
           noteChange(topic, copies);
-          if (!sliceIsDue) {
-            wakeSlice();
-          }
+          wakeUnlessDue();
         });
   }
 
@@ -221,6 +286,9 @@ final class Watchers {
     var interest = new Interest(role, bound, nextNumber++, watcher, topic);
     topic.interests.add(interest);
     interests++;
+    if (pattern.getConditionsCount() > 0) {
+      addCopies(uncounted, topic, role == Role.TAKER ? bound + 1 : 0);
+    }
     return interest;
   }
 

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Turn;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
 
 /** Workflows that all commit at once, and go about their conflicts as a worker does. */
 final class ContendingWorkflows {
@@ -128,7 +129,8 @@ final class ContendingWorkflows {
               rewinds++;
               observe(turn);
             }
-          });
+          },
+          Assertions::fail);
     }
 
     void ask(Part part, boolean done, Consumer<Boolean> granted) {

@@ -189,7 +189,7 @@ class SpaceModelTest {
     private void extendAnIndex() {
       var pattern = terms.pattern();
       var index = leader.channels.lackingIndex(pattern, false);
-      var counter = leader.channels.lackingCounter(pattern, 1, 1);
+      var counter = leader.channels.lackingCounter(pattern);
       if (index != null) {
         apply(SpaceCommand.newBuilder().setExtendIndex(index).build());
       }
@@ -197,7 +197,7 @@ class SpaceModelTest {
         counted.add(pattern);
       }
       for (var known : counted.subList(Math.max(0, counted.size() - 3), counted.size())) {
-        if (leader.channels.lackingCounter(known, 1, 1) instanceof ExtendIndex step) {
+        if (leader.channels.lackingCounter(known) instanceof ExtendIndex step) {
           var sized = step.toBuilder().setMaxTuples(1 + random.nextInt(30)).setMaxBytes(1 << 20);
           apply(SpaceCommand.newBuilder().setExtendIndex(sized).build());
         }
