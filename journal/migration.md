@@ -63,6 +63,12 @@ Lists had no index, and came in the order of ids. Now each workflow has one entr
 paused workflows are found among millions. It costs two puts and two deletes in a workflow's life, of about 60 bytes each.
 An event's time is stored only if it differs from that of the event before.
 
+## 50,000 at once
+
+`bench migration` at `0b850e2`, beside 500 purchases a second, with nodes on 12 cores. The node that the command talked to was killed a
+third of the way. Two runs took 21.3 and 19.9 s, left no workflow behind, and repeated none of their calls. The other purchases paid for it: their
+p99 rose from 7.2 and 8.4 ms to 33 and 41 ms before the kill, and to 38 and 50 ms over the whole migration.
+
 ## What went wrong
 
 - The first check took its checkpoint after running ahead, so a long journal never got one: 5,501 events were replayed on
