@@ -1,7 +1,7 @@
 // Outside calls with their attempts: those of one workflow, and all that are not delivered.
 
 import { ask, get } from './api.js';
-import { address, badge, card, code, div, field, form, h, link, note, silence, span, table, view } from './dom.js';
+import { address, badge, card, code, div, field, form, h, link, note, silence, span, table, time, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
 const STATES = ['pending', 'failed'];
@@ -38,7 +38,7 @@ export function callTable(calls, refresh, withWorkflow = false) {
     badge(call.state),
     call.failedAttempts,
     call.lastError && code(call.lastError),
-    call.nextTry && span('whole', new Date(call.nextTry).toLocaleTimeString()),
+    call.nextTry && span('whole', time(call.nextTry)),
     actions(call, refresh),
   ]);
   const headings = ['Call and key', 'Kind', 'State', 'Failed attempts#', 'Last error', 'Next try', ''];

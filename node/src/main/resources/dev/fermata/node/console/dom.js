@@ -64,3 +64,12 @@ export function view(draw) {
 export function silence(shards) {
   return shards.length > 0 && h('p', { className: 'warning' }, `Left out, since they do not answer: shards ${shards.join(', ')}.`);
 }
+
+/** In the reader's own zone, and without the date if that is today. */
+export function time(iso, withMillis) {
+  const date = new Date(iso);
+  const day = date.toDateString() === new Date().toDateString() ? {} : { month: 'short', day: 'numeric' };
+  const clock = { hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
+  const text = date.toLocaleString([], { ...day, ...clock, fractionalSecondDigits: withMillis ? 3 : undefined });
+  return h('time', { className: 'note', dateTime: iso, title: iso }, text);
+}

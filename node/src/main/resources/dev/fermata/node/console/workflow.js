@@ -2,7 +2,7 @@
 
 import { ask, get } from './api.js';
 import { callTable } from './calls.js';
-import { badge, card, code, count, div, h, link, note, span, table, view } from './dom.js';
+import { badge, card, code, count, div, h, link, note, span, table, time, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
 const MOST_INDENTS = 6;
@@ -139,15 +139,6 @@ function journal(entries, incidents) {
     ? [row.event, row.time && time(row.time, true), row.branch || 'main', [describe(row.need), row.outcome && div('note', code(row.outcome))], span('note', code(row.need.at))]
     : h('tr', { className: 'incident' }, h('td', { colSpan: 5 }, incident(row)))));
   return card('Journal', rows.length > 0 ? table(['Event#', 'Time', 'Branch', 'What', 'At'], rows) : note('No wait has ended yet.'));
-}
-
-/** In the reader's own zone, and without the date if that is today. */
-function time(iso, withMillis) {
-  const date = new Date(iso);
-  const day = date.toDateString() === new Date().toDateString() ? {} : { month: 'short', day: 'numeric' };
-  const clock = { hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
-  const text = date.toLocaleString([], { ...day, ...clock, fractionalSecondDigits: withMillis ? 3 : undefined });
-  return h('time', { className: 'note', dateTime: iso, title: iso }, text);
 }
 
 function incident({ resumes, rewinds, undone, worker, migratedTo }) {
