@@ -67,3 +67,4 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `MeteredStore` | It passes `freeze` on to the replica's store. Before, it used the default for memory, which copies the whole store in one task and so broke the bound on reads (seed 101) where a real node does not. Backups in the simulation now use the real image. | Not yet checked |
 | The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | Not yet checked |
 | The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | Not yet checked |
+| `LookingIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | Not yet checked |

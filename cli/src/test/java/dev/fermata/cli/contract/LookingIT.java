@@ -3,8 +3,10 @@ package dev.fermata.cli.contract;
 import static dev.fermata.cli.contract.Cli.fermata;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.client.Client;
 import dev.fermata.core.inspect.Replay;
+import dev.fermata.core.worker.calls.ReplyToken;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -79,10 +81,26 @@ class LookingIT {
     var call = rig.partners.calls("discreet").getLast();
     var secret = Replay.parse(export("discreet")).getHistory().getStart().getSecret().toByteArray();
 
-    assertThat(rig.http.get("/v1/inspections/discreet").is(200).toString())
-        .doesNotContain(call.header("Fermata-Reply-Token"), call.header("Idempotency-Key"))
-        .doesNotContain(
-            HexFormat.of().formatHex(secret), Base64.getEncoder().encodeToString(secret));
+    var token = call.header("Fermata-Reply-Token");
+    var callId = ReplyToken.parse(token).orElseThrow().call().toByteArray();
+
+    var inspection = rig.http.get("/v1/inspections/discreet").is(200).toString();
+    assertThat(inspection).doesNotContain(token);
+    for (var hidden : List.of(secret, callId)) {
+      assertThat(inspection)
+          .doesNotContain(
+              HexFormat.of().formatHex(hidden),
+              Base64.getEncoder().withoutPadding().encodeToString(hidden),
+              Base64.getUrlEncoder().withoutPadding().encodeToString(hidden));
+    }
+
+    // The idempotency key is shown, to find the call in its service's logs. It answers nothing.
+    var key = call.header("Idempotency-Key");
+    var forged =
+        new ReplyToken("discreet", ByteString.copyFrom(Base64.getUrlDecoder().decode(key)));
+    for (var guess : List.of(key, forged.text())) {
+      rig.http.post("/v1/replies/" + guess, "{}").isProblem(404);
+    }
   }
 
   private byte[] export(String id) {
