@@ -68,3 +68,10 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | Not yet checked |
 | The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | Not yet checked |
 | `LookingIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | Not yet checked |
+| Chaos, the full disk, after `ChaosIT` gave up waiting (seed 178936249713482) | The node may run out of space by itself, before the cluster is calm. A node is now ready only after its warm-up, and the load filled the small disk in 8 s. The node stopped as it should, and the test waited for it for ever. | Not yet checked. |
+| `WritingAheadTest` | A save has 4 puts, not 2: it also writes the index of due times and the count of workflows. | Not yet checked. |
+| The story `wake.txt` and `StoryRunner` | They follow the subscriptions that replaced single watches ([takeover.md](takeover.md)). | Not yet checked. |
+| `PositionsTest`, `WitnessesTest`, and the planted `unconfirmed-sequencer` and `unconfirmed-fallback` | The sequencer is gone. The first was rewritten for the counter, the second deleted, and `counter-*` replace the planted bugs. | Not yet checked. |
+| The simulation's `Placement` events, and `PacketValidator` | No placement is recorded for a key that resharding has moved. A packet for an unknown shard is dropped without an error. | Not yet checked. |
+| `bench reshard`, with deaths | It waits for every shard to have a leader before it kills the next node. | Not yet checked. |
+| `FullDiskTest`, `StorageTest` (`NO_CURRENT`), `DamageTest`; the simulation's `Models.judgeAnswer` | They follow the log's own files, and the new kind of failed call (`REJECTED`). | Not yet checked. |

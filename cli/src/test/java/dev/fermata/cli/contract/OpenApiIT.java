@@ -61,6 +61,7 @@ class OpenApiIT {
     ask(200, "DELETE /v1/admin/drains/{node}", "n1");
     ask(200, "PUT /v1/admin/read-only", "");
     ask(200, "DELETE /v1/admin/read-only", "");
+    ask(200, "PUT /v1/admin/shards", "", "{'shards': 4}");
     ask(200, "POST /v1/admin/vouch", "");
     var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
     ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");

@@ -105,17 +105,17 @@ final class ClusterUnderTest {
 
   /** Waits until every node is ready, every group is led, and no replica is on the move. */
   void awaitCalm() {
-    require(
-        "the cluster to recover",
-        () -> {
-          var before = Layout.of(context.rig().driver());
-          Await.sleep(STEADY_FOR);
-          calm = Layout.of(context.rig().driver());
-          return calm.isLedWithout(List.of())
-              && calm.shards().stream().allMatch(shard -> shard.replicas().size() == replicas)
-              && members(calm).equals(members(before))
-              && nodes().stream().allMatch(this::isReady);
-        });
+    require("the cluster to recover", this::isCalm);
+  }
+
+  boolean isCalm() {
+    var before = Layout.of(context.rig().driver());
+    Await.sleep(STEADY_FOR);
+    calm = Layout.of(context.rig().driver());
+    return calm.isLedWithout(List.of())
+        && calm.shards().stream().allMatch(shard -> shard.replicas().size() == replicas)
+        && members(calm).equals(members(before))
+        && nodes().stream().allMatch(this::isReady);
   }
 
   void require(String what, BooleanSupplier condition) {

@@ -65,6 +65,11 @@ public record DataFolder(String data) {
     var _ = Commands.whyNot("cp", "/dev/zero", ballast()); // It ends by failing.
   }
 
+  /** Whether the small disk has less room than one segment of the log needs. */
+  boolean isNearlyFull() {
+    return Path.of(data).toFile().getUsableSpace() < SMALL_DISK_SLACK_BYTES / 2;
+  }
+
   /** Moves the data back as it is, with whatever was half written. */
   void moveToLargeDisk() {
     Commands.run("rm", "-f", ballast());

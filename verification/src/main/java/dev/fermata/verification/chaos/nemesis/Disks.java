@@ -41,15 +41,25 @@ final class Disks {
     clusterUnderTest.cluster.kill(node);
     folder.moveToSmallDisk();
     clusterUnderTest.cluster.restart(node);
-    clusterUnderTest.awaitCalm();
-    clusterUnderTest.cluster.pause(node);
-    folder.fill();
-    clusterUnderTest.cluster.resume(node);
+    // The load alone may fill the small disk before the node has warmed up.
+    clusterUnderTest.require(
+        "the cluster to recover",
+        () -> clusterUnderTest.isCalm() || hasRunOutOfSpace(clusterUnderTest, node));
+    if (clusterUnderTest.cluster.isRunning(node)) {
+      clusterUnderTest.cluster.pause(node);
+      folder.fill();
+      clusterUnderTest.cluster.resume(node);
+    }
     boolean stopped = Await.until(TO_RUN_OUT, () -> !clusterUnderTest.cluster.isRunning(node));
     clusterUnderTest.cluster.kill(node);
     folder.moveToLargeDisk();
     clusterUnderTest.cluster.restart(node);
     return "fill the disk of " + node + (stopped ? ", which stops itself" : ", which runs on");
+  }
+
+  private static boolean hasRunOutOfSpace(ClusterUnderTest clusterUnderTest, String node) {
+    return !clusterUnderTest.cluster.isRunning(node)
+        && clusterUnderTest.folder(node).isNearlyFull();
   }
 
   static String trapWithEmptyDisk(ClusterUnderTest clusterUnderTest) {
