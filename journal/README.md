@@ -35,6 +35,7 @@ that was busy with other work; the pages say which.
 | [Large shards](large-shards.md) | Copying and backing up a shard that goes on changing |
 | [Upgrades](upgrades.md) | Switching a format on, and the read-only mode |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
+| [Placement by load](placement-by-load.md) | Why leads are balanced over lanes, by measured weights |
 | [Resharding](resharding.md) | Splitting a shard while it serves |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |
 | [Runaway programs](runaway-programs.md) | Stopping a user's code: a pool, hand-off, or the JVM's tool interface |

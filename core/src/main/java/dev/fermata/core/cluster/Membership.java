@@ -133,6 +133,7 @@ public final class Membership {
         Heartbeat.newBuilder()
             .setNode(nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming()))
             .addAllMeasurements(measurements)
+            .putAllRequestRates(nodeState.routing().measurements().requestRates())
             .setStart(nodeState.self().getStart())
             .setVersion(nodeState.view().getVersion());
     ControlRequests.control(

@@ -46,7 +46,7 @@ public record Settings(
     if (self.getMaxFormat() == 0) {
       self = self.toBuilder().setMaxFormat(Formats.NEWEST).build();
     }
-    self = self.toBuilder().setVersion(Formats.VERSION).build();
+    self = self.toBuilder().setVersion(Formats.VERSION).setLanes(lanes.forGroups()).build();
     var peer = self.getPeer();
     seeds = seeds.stream().filter(seed -> !seed.equals(peer)).distinct().toList();
   }

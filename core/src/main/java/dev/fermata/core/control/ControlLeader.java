@@ -25,6 +25,7 @@ final class ControlLeader implements Server {
   private final HeartbeatTable heartbeats;
   private final OutlierDetector outliers;
   private final Loop loop;
+  private final ShardLoads loads = new ShardLoads();
   private final Loop.Timer ticker;
   private View view;
   private List<OpenRequest> edits = new ArrayList<>();
@@ -32,6 +33,7 @@ final class ControlLeader implements Server {
   private long judgedAtMillis;
   private boolean revising;
   private boolean planIsDue = true;
+  private boolean weightsAreDue;
 
   ControlLeader(Log<ControlCommand, View> log, View view, Loop loop, long rebuildAfterMillis) {
     this.log = log;
@@ -124,6 +126,8 @@ final class ControlLeader implements Server {
     if (now - judgedAtMillis >= OutlierDetector.ROUND_MILLIS) {
       judgedAtMillis = now;
       planIsDue |= outliers.judge(heartbeats.measurements(), view);
+      weightsAreDue |= loads.observe(heartbeats.requestRates(view.getGroupsCount()));
+      planIsDue |= weightsAreDue;
     }
   }
 
@@ -135,6 +139,10 @@ final class ControlLeader implements Server {
     var draft = new ViewBuilder(view);
     heartbeats.enterInto(draft);
     draft.editNodes(outliers::judged);
+    if (weightsAreDue) {
+      weightsAreDue = false;
+      loads.enterInto(draft);
+    }
     draft.upgrade(heartbeats);
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();

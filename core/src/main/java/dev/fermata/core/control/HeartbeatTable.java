@@ -32,6 +32,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
 
     @Nullable Runnable answer;
     List<Measurement> measurements = List.of();
+    Map<Integer, Integer> requestRates = Map.of();
     long start;
     long version;
     long silentTicks;
@@ -100,6 +101,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     entry.start = heartbeat.getStart();
     entry.version = heartbeat.getVersion();
     entry.measurements = heartbeat.getMeasurementsList();
+    entry.requestRates = heartbeat.getRequestRatesMap();
     entry.silentTicks = 0;
     entry.answer = answer;
   }
@@ -122,6 +124,18 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
           }
         });
     return reports;
+  }
+
+  /** The request rate of each of so many groups, as its leader last reported it. */
+  Map<Integer, Integer> requestRates(int groups) {
+    var rates = new HashMap<Integer, Integer>();
+    for (var entry : entries.values()) {
+      if (entry.isUp()) {
+        entry.requestRates.forEach((group, rate) -> rates.merge(group, rate, Math::max));
+      }
+    }
+    rates.keySet().removeIf(group -> group < 0 || group >= groups);
+    return rates;
   }
 
   void answerAll() {

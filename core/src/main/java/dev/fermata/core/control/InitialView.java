@@ -37,7 +37,7 @@ public final class InitialView {
   private static void place(ReplicaLayout layout, int group) {
     var voters = new ArrayList<String>();
     while (voters.size() < layout.size(group)) {
-      voters.add(layout.bestBeside(voters, _ -> true).orElseThrow());
+      voters.add(layout.bestBeside(group, voters, _ -> true).orElseThrow());
     }
     layout.want(group, voters);
   }

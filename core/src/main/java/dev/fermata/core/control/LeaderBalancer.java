@@ -9,26 +9,42 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /**
- * Spreads the preferred leaders evenly over nodes, and then over zones, and changes as few as it
- * can. A node that is down keeps its leads until its replicas are rebuilt, so that a restart does
- * not reshuffle the others.
+ * Chooses the preferred leaders so that the groups' weights are even over lanes, then over nodes,
+ * and then over zones. It moves leads along augmenting paths, as in Harvey, Ladner, Lovász and
+ * Tamir's optimal semi-matchings.
+ *
+ * <p>Each move lowers the sum of the squared loads of lanes, or leaves that and lowers the sum for
+ * nodes. So balancing ends, and a balanced view stays as it is. A node that is down keeps its leads
+ * until its replicas are rebuilt, so that a restart does not reshuffle the others.
  */
 final class LeaderBalancer {
+  /** A lane or a whole node, with the groups that it is to lead. */
+  private static final class Bin {
+    final List<Integer> groups = new ArrayList<>();
+    int load;
+  }
+
+  private record LaneId(String node, int lane) {}
+
   private final ViewBuilder draft;
-  private final Map<String, List<Integer>> groupsLedBy = new HashMap<>();
+  private final Map<String, Bin> nodes = new HashMap<>();
+  private final Map<LaneId, Bin> lanes = new HashMap<>();
 
   private LeaderBalancer(ViewBuilder draft) {
     this.draft = draft;
   }
 
   static void spread(ViewBuilder draft) {
-    var leaderBalancer = new LeaderBalancer(draft);
-    leaderBalancer.giveEveryGroupOne();
+    var balancer = new LeaderBalancer(draft);
+    balancer.giveEveryGroupOne();
     boolean improved;
     do {
-      improved = draft.nodes().stream().anyMatch(node -> leaderBalancer.lighten(node.getId()));
+      improved =
+          balancer.lightenAny(balancer::lane)
+              || balancer.lightenAny((node, _) -> balancer.node(node));
     } while (improved);
   }
 
@@ -37,85 +53,113 @@ final class LeaderBalancer {
     for (int group = 0; group < draft.groups().size(); group++) {
       var info = draft.group(group);
       var leader = info.getPreferredLeader();
-      boolean keeps = info.getWantedList().contains(leader) && !draft.node(leader).getDraining();
-      (keeps ? ledBy(leader) : orphans).add(group);
+      if (info.getWantedList().contains(leader) && !draft.node(leader).getDraining()) {
+        give(group, leader);
+      } else {
+        orphans.add(group);
+      }
     }
     for (int group : orphans) {
-      var voters = draft.group(group).getWantedList();
       var best =
           comparingInt((String node) -> canLead(node) ? 0 : 1)
-              .thenComparingInt(this::count)
+              .thenComparingInt(node -> lane(node, group).load)
+              .thenComparingInt(node -> node(node).load)
               .thenComparing(this::isLastAmongEquals)
-              .thenComparingInt(this::countInZoneOf);
-      give(group, voters.stream().min(best).orElseThrow());
+              .thenComparingInt(this::loadInZoneOf);
+      give(group, draft.group(group).getWantedList().stream().min(best).orElseThrow());
     }
+  }
+
+  /** Tries each group once, and returns whether any lead has moved. */
+  private boolean lightenAny(BiFunction<String, Integer, Bin> binOf) {
+    boolean moved = false;
+    for (int group = 0; group < draft.groups().size(); group++) {
+      var from = binOf.apply(draft.group(group).getPreferredLeader(), group);
+      int weight = draft.weight(group);
+      if (from.load > weight) {
+        moved |= passOn(from, weight, from.load - weight - 1, binOf, new HashSet<>(Set.of(from)));
+      }
+    }
+    return moved;
   }
 
   /**
-   * Passes one of a node's leads to a node with at least two fewer. They may share no group, so it
-   * looks for a chain in which each takes one lead and passes another on.
+   * Passes a lead of this weight to a bin whose load is at most {@code maxLoad}. The two may share
+   * no group, so it looks for a path on which each bin takes one such lead and passes another on.
    */
-  private boolean lighten(String node) {
-    return count(node) > 1 && passOn(node, count(node) - 2, new HashSet<>(Set.of(node)));
-  }
-
-  private boolean passOn(String node, int toAtMost, Set<String> visited) {
-    for (int group : ledBy(node)) {
-      for (var voter : draft.group(group).getWantedList()) {
-        if (canLead(voter) && count(voter) <= toAtMost) {
-          pass(group, node, voter);
-          return true;
-        }
-      }
-    }
-    for (int group : ledBy(node)) {
-      for (var voter : draft.group(group).getWantedList()) {
-        if (canLead(voter) && visited.add(voter) && passOn(voter, toAtMost, visited)) {
-          pass(group, node, voter);
-          return true;
+  private boolean passOn(
+      Bin from, int weight, int maxLoad, BiFunction<String, Integer, Bin> binOf, Set<Bin> visited) {
+    for (boolean directly : List.of(true, false)) {
+      for (int group : from.groups) {
+        for (var voter : draft.group(group).getWantedList()) {
+          if (draft.weight(group) != weight || !canLead(voter)) {
+            continue;
+          }
+          var to = binOf.apply(voter, group);
+          boolean spoilsLanes = to != lane(voter, group) && !keepsLanesEven(group, voter);
+          if (spoilsLanes || visited.contains(to)) {
+            continue;
+          }
+          if (directly
+              ? to.load <= maxLoad
+              : visited.add(to) && passOn(to, weight, maxLoad, binOf, visited)) {
+            take(group);
+            give(group, voter);
+            return true;
+          }
         }
       }
     }
     return false;
   }
 
+  private boolean keepsLanesEven(int group, String to) {
+    var from = draft.group(group).getPreferredLeader();
+    return lane(to, group).load + draft.weight(group) <= lane(from, group).load;
+  }
+
   /**
-   * Breaks a tie. Handing out positions is less work than a shard, so the control leader takes its
-   * full share if the shards divide evenly. If some nodes must lead fewer anyway, it is one of
-   * them.
+   * Breaks a tie. Leading the control group is less work than a shard, so its leader takes a full
+   * share if the shards divide evenly. If some nodes must lead fewer anyway, it is one of them.
    */
   private boolean isLastAmongEquals(String node) {
     boolean even = (draft.groups().size() - 1) % Math.max(1, draft.nodesThatTakeReplicas()) == 0;
-    return ledBy(node).contains(Groups.CONTROL) != even;
+    return node(node).groups.contains(Groups.CONTROL) != even;
   }
 
   private boolean canLead(String node) {
     return draft.node(node).getUp() && !draft.node(node).getDraining();
   }
 
-  private void pass(int group, String from, String to) {
-    ledBy(from).remove(Integer.valueOf(group));
-    give(group, to);
+  private void take(int group) {
+    var leader = draft.group(group).getPreferredLeader();
+    for (var bin : List.of(node(leader), lane(leader, group))) {
+      bin.groups.remove(Integer.valueOf(group));
+      bin.load -= draft.weight(group);
+    }
   }
 
-  private void give(int group, String node) {
-    ledBy(node).add(group);
-    draft.prefer(group, node);
+  private void give(int group, String leader) {
+    for (var bin : List.of(node(leader), lane(leader, group))) {
+      bin.groups.add(group);
+      bin.load += draft.weight(group);
+    }
+    draft.prefer(group, leader);
   }
 
-  private int count(String node) {
-    return ledBy(node).size();
-  }
-
-  private int countInZoneOf(String node) {
+  private int loadInZoneOf(String node) {
     var zone = draft.node(node).getZone();
-    return groupsLedBy.keySet().stream()
-        .filter(leader -> draft.node(leader).getZone().equals(zone))
-        .mapToInt(this::count)
+    return nodes.entrySet().stream()
+        .filter(other -> draft.node(other.getKey()).getZone().equals(zone))
+        .mapToInt(other -> other.getValue().load)
         .sum();
   }
 
-  private List<Integer> ledBy(String node) {
-    return groupsLedBy.computeIfAbsent(node, _ -> new ArrayList<>());
+  private Bin node(String node) {
+    return nodes.computeIfAbsent(node, _ -> new Bin());
+  }
+
+  private Bin lane(String node, int group) {
+    return lanes.computeIfAbsent(new LaneId(node, draft.laneOf(group, node)), _ -> new Bin());
   }
 }

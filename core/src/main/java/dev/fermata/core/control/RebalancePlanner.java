@@ -136,7 +136,7 @@ final class RebalancePlanner {
   private void grow(int group) {
     var voters = new ArrayList<>(draft.group(group).getWantedList());
     while (voters.size() < layout.size(group)) {
-      var spare = layout.bestBeside(voters, node -> mayJoin(group, node));
+      var spare = layout.bestBeside(group, voters, node -> mayJoin(group, node));
       if (spare.isEmpty() || !areUp(voters)) {
         return;
       }
@@ -154,13 +154,14 @@ final class RebalancePlanner {
       return true;
     }
     int lessCrowded = layout.crowding(voter, others) - layout.crowding(spare, others);
-    boolean evens = group != Groups.CONTROL && layout.load(voter) > layout.load(spare) + 1;
+    boolean evens =
+        group != Groups.CONTROL && layout.load(voter) > layout.load(spare) + draft.weight(group);
     return draft.node(voter).getUp() && (lessCrowded > 0 || (lessCrowded == 0 && evens));
   }
 
   private Optional<String> spareFor(int group, String voter) {
     return layout.bestBeside(
-        without(group, voter), node -> !node.equals(voter) && mayJoin(group, node));
+        group, without(group, voter), node -> !node.equals(voter) && mayJoin(group, node));
   }
 
   /**

@@ -11,10 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** How a draft's replicas lie across nodes and zones, and where one more would lie best. */
 final class ReplicaLayout {
+  /** How many equally light nodes of a zone are compared by their lanes. */
+  private static final int MAX_TIES = 16;
+
   private final ViewBuilder draft;
+  private final Map<String, int[]> laneLoads = new HashMap<>();
   private final Map<String, Integer> loads = new HashMap<>();
 
   /** The nodes that could be given a replica now, the lightest first. */
@@ -22,7 +27,9 @@ final class ReplicaLayout {
 
   ReplicaLayout(ViewBuilder draft) {
     this.draft = draft;
-    draft.groups().forEach(group -> count(group.getWantedList(), 1));
+    for (int group = 0; group < draft.groups().size(); group++) {
+      count(group, 1);
+    }
     for (var node : draft.nodes()) {
       if (node.getUp() && ViewBuilder.takesReplicas(node)) {
         candidatesByZone.computeIfAbsent(node.getZone(), _ -> new ArrayList<>()).add(node.getId());
@@ -45,7 +52,7 @@ final class ReplicaLayout {
     return present >= 5 ? 5 : least;
   }
 
-  /** How many replicas a node will have once all moves are done. */
+  /** The weight of the replicas that a node will have once all moves are done. */
   int load(String node) {
     return loads.getOrDefault(node, 0);
   }
@@ -60,19 +67,27 @@ final class ReplicaLayout {
   }
 
   /**
-   * The best node to join these: zones come first, and then an even load. Positions wait while the
-   * leader plans, so this looks at each zone's lightest nodes and not at every node.
+   * The best node to join these in a group: zones come first, then an even load on nodes, and then
+   * on their lanes. To keep planning quick, it looks only at each zone's lightest nodes.
    */
-  Optional<String> bestBeside(List<String> others, Predicate<String> eligible) {
+  Optional<String> bestBeside(int group, List<String> others, Predicate<String> eligible) {
     return candidatesByZone.values().stream()
-        .flatMap(zone -> zone.stream().filter(eligible.and(not(others::contains))).limit(1))
-        .min(comparingInt((String node) -> crowding(node, others)).thenComparingInt(this::load));
+        .flatMap(zone -> lightest(zone, eligible.and(not(others::contains))))
+        .min(
+            comparingInt((String node) -> crowding(node, others))
+                .thenComparingInt(this::load)
+                .thenComparingInt(node -> laneLoads(node)[draft.laneOf(group, node)]));
+  }
+
+  private Stream<String> lightest(List<String> sorted, Predicate<String> eligible) {
+    int least = sorted.stream().filter(eligible).findFirst().map(this::load).orElse(-1);
+    return sorted.stream().takeWhile(node -> load(node) <= least).filter(eligible).limit(MAX_TIES);
   }
 
   void want(int group, List<String> voters) {
-    count(draft.group(group).getWantedList(), -1);
-    count(voters, 1);
+    count(group, -1);
     draft.want(group, voters);
+    count(group, 1);
     sortCandidates();
   }
 
@@ -80,7 +95,14 @@ final class ReplicaLayout {
     candidatesByZone.values().forEach(zone -> zone.sort(comparingInt(this::load)));
   }
 
-  private void count(List<String> nodes, int change) {
-    nodes.forEach(node -> loads.merge(node, change, Integer::sum));
+  private void count(int group, int sign) {
+    for (var node : draft.group(group).getWantedList()) {
+      loads.merge(node, sign * draft.weight(group), Integer::sum);
+      laneLoads(node)[draft.laneOf(group, node)] += sign * draft.weight(group);
+    }
+  }
+
+  private int[] laneLoads(String node) {
+    return laneLoads.computeIfAbsent(node, _ -> new int[draft.lanes(node)]);
   }
 }

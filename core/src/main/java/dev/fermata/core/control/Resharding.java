@@ -44,7 +44,7 @@ final class Resharding {
     var layout = new ReplicaLayout(draft);
     List<String> nodes = new ArrayList<>();
     for (int i = 0; i < draft.replicasPerShard(); i++) {
-      layout.bestBeside(nodes, starts::containsKey).ifPresent(nodes::add);
+      layout.bestBeside(draft.groups().size(), nodes, starts::containsKey).ifPresent(nodes::add);
     }
     var founders = new LinkedHashMap<String, Long>();
     nodes.forEach(node -> founders.put(node, starts.getOrDefault(node, 0L)));

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Drain;
@@ -61,6 +62,23 @@ final class ViewBuilder {
     return next.getGroups(group);
   }
 
+  int weight(int group) {
+    return Math.max(1, group(group).getWeight());
+  }
+
+  void setWeight(int group, int weight) {
+    next.setGroups(group, group(group).toBuilder().setWeight(weight));
+  }
+
+  int lanes(String node) {
+    return Math.max(1, node(node).getLanes());
+  }
+
+  /** The lane on which a node runs its replica of a group, or would. */
+  int laneOf(int group, String node) {
+    return Lanes.ofGroup(group, lanes(node));
+  }
+
   /** Whether replicas belong on this node. */
   static boolean takesReplicas(NodeInfo node) {
     return node.getStorage() && !node.getDraining();
@@ -80,6 +98,7 @@ final class ViewBuilder {
           .setVersion(itsWord.getVersion())
           .setMaxFormat(itsWord.getMaxFormat())
           .setZone(itsWord.getZone())
+          .setLanes(itsWord.getLanes())
           .setWarming(itsWord.getWarming())
           .setStorage(itsWord.getStorage())
           .setWorker(itsWord.getWorker() && !known.getDraining());
@@ -252,6 +271,8 @@ final class ViewBuilder {
   }
 
   void prefer(int group, String leader) {
-    next.setGroups(group, group(group).toBuilder().setPreferredLeader(leader));
+    if (!group(group).getPreferredLeader().equals(leader)) {
+      next.setGroups(group, group(group).toBuilder().setPreferredLeader(leader));
+    }
   }
 }

@@ -14,6 +14,8 @@ final class HostedServer {
   private final BiConsumer<String, Packet> send;
   private final Map<Asker, Open> open = new LinkedHashMap<>();
 
+  private int served;
+
   private record Asker(String node, int lane, long id) {}
 
   private final class Open implements Consumer<Response> {
@@ -47,8 +49,16 @@ final class HostedServer {
     var asker = new Asker(node, packet.getReplyLane(), packet.getId());
     var reply = new Open(asker, packet.getUnhurried());
     if (open.putIfAbsent(asker, reply) == null) {
+      served++;
       server.serve(packet.getRequest(), reply);
     }
+  }
+
+  /** How many requests it has been given since this was last called. */
+  int takeServedCount() {
+    int count = served;
+    served = 0;
+    return count;
   }
 
   int unanswered() {

@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Packet;
  * Nodes need not agree on this.
  */
 public record Lanes(int count, int forGroups, int forWorkers) {
+  public static final int MAX = 64;
   public static final Lanes ONE = new Lanes(1, 1, 1);
 
   public Lanes {
@@ -18,6 +19,11 @@ public record Lanes(int count, int forGroups, int forWorkers) {
 
   /** The control group is on lane 0. */
   public int ofGroup(int group) {
+    return ofGroup(group, forGroups);
+  }
+
+  /** The same for any node, of which it is known how many lanes have groups. */
+  public static int ofGroup(int group, int forGroups) {
     return Math.floorMod(group, forGroups);
   }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -63,6 +64,20 @@ public final class Measurements {
 
   private final Map<Integer, LaneFigures> lanes = new HashMap<>();
   private final Map<String, Connection> connections = new HashMap<>();
+  private final Map<Integer, Integer> requestRates = new HashMap<>();
+
+  synchronized void onRequestRate(int group, int perSecond) {
+    requestRates.put(group, perSecond);
+  }
+
+  synchronized void onDeposed(int group) {
+    requestRates.remove(group);
+  }
+
+  /** For each group that this node leads, the requests that it has lately served in a second. */
+  public synchronized Map<Integer, Integer> requestRates() {
+    return new TreeMap<>(requestRates);
+  }
 
   /** A lane's timer ran this late. Its syncs take this long, or -1 if it has had none lately. */
   synchronized void onTick(int lane, long lateMillis, long syncMillis) {

@@ -59,6 +59,7 @@ public final class Router {
   private final Loop loop;
   private final Network network;
   private final FailureDetector detector;
+  private final Measurements measurements;
   private final Pinger pinger;
   private final LeaderCache leaders;
   private final FlowControl flow;
@@ -74,6 +75,7 @@ public final class Router {
   private int shardsHeardOf;
   private long nextId;
   private long ticks;
+  private long ratesSince;
 
   /** A router that shares nothing with other lanes. */
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network) {
@@ -87,6 +89,8 @@ public final class Router {
     this.loop = loop;
     this.network = network;
     this.detector = shared.detector();
+    this.measurements = shared.measurements();
+    this.ratesSince = loop.millis();
     this.pinger = new Pinger(self, lane, lanes.count(), loop, network, shared);
     this.leaders = new LeaderCache(self.getNode(), shared);
     this.flow = new FlowControl(loop, network);
@@ -205,6 +209,7 @@ public final class Router {
   }
 
   public void unhost(int group) {
+    measurements.onDeposed(group);
     var server = hosted.remove(group);
     if (server != null) {
       server.close();
@@ -470,6 +475,14 @@ public final class Router {
     }
   }
 
+  private void reportRequestRates() {
+    long millis = Math.max(1, loop.millis() - ratesSince);
+    ratesSince = loop.millis();
+    hosted.forEach(
+        (group, server) ->
+            measurements.onRequestRate(group, (int) (1_000L * server.takeServedCount() / millis)));
+  }
+
   private void tick() {
     leaders.tick();
     outAt.forEach(
@@ -481,6 +494,7 @@ public final class Router {
     if (++ticks % TICKS_BETWEEN_TIMEOUT_SWEEPS == 0) {
       resendOverdue();
       tellThoseCutOff();
+      reportRequestRates();
     }
     stranded.values().removeIf(Set::isEmpty);
     stranded.keySet().forEach(this::seek);

@@ -10,8 +10,10 @@ import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The planner alone, with moves that finish as soon as they are ordered. */
 class PlacementTest implements RebalancePlanner.Reach {
   private View view = View.getDefaultInstance();
+  private int lanes;
   private int moves;
   private int maxAtOnce;
 
@@ -80,6 +83,57 @@ class PlacementTest implements RebalancePlanner.Reach {
             .skip(1)
             .collect(groupingBy(GroupInfo::getPreferredLeader, counting()));
     assertThat(leads.values()).hasSize(nodes).containsOnly((long) shards / nodes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 4, 12",
+    "6, 4, 24",
+    "12, 4, 48",
+    "12, 3, 72",
+    "12, 4, 64",
+    "27, 4, 64",
+    "300, 2, 512"
+  })
+  void noLaneLeadsMoreThanItsShare(int nodes, int lanes, int shards) {
+    this.lanes = lanes;
+    found(nodes, 3, shards, 3);
+
+    int share = Math.ceilDiv(shards, nodes * lanes);
+    assertThat(shardsByLane().values()).allMatch(led -> led.size() <= share);
+    assertThat(edit(draft -> new RebalancePlanner(draft, this).plan())).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 12", "12, 64", "27, 64"})
+  void anyTwoHotShardsEachGetALaneOfTheirOwn(int nodes, int shards) {
+    lanes = 4;
+    for (int other = 2; other <= shards; other++) {
+      found(nodes, 3, shards, 3);
+      var hot = List.of(1, other);
+      edit(draft -> hot.forEach(group -> draft.setWeight(group, 6)));
+      settle();
+
+      assertThat(shardsByLane().values()).contains(List.of(1), List.of(other));
+    }
+  }
+
+  @Test
+  void weightsFollowLastingLoadButNeitherNoiseNorABurstNorAnIdleNight() {
+    found(3, 0, 5, 3);
+    var loads = new ShardLoads();
+    report(loads, 100, 1_000, 1_100, 900, 1_600, 4_000);
+    assertThat(weights()).containsExactly(1, 1, 1, 1, 4);
+
+    report(loads, 2, 5_000, 1_100, 900, 1_600, 3_800);
+    report(loads, 98, 1_000, 1_100, 900, 1_600, 3_700);
+    assertThat(view.getVersion()).as("changes of the view").isEqualTo(2);
+
+    report(loads, 100, 1_000, 1_100, 3_300, 1_000, 1_000);
+    assertThat(weights()).containsExactly(1, 1, 3, 1, 1);
+
+    report(new ShardLoads(), 100, 400, 1, 0, 2, 1);
+    assertThat(weights()).containsExactly(1, 1, 3, 1, 1);
   }
 
   @Test
@@ -199,9 +253,14 @@ class PlacementTest implements RebalancePlanner.Reach {
     view = InitialView.of("c", founders, shards, replicas);
   }
 
-  private static NodeInfo node(int index, int zones) {
+  private NodeInfo node(int index, int zones) {
     var zone = zones == 0 ? "" : "z" + index % zones;
-    return NodeInfo.newBuilder().setId("n" + index).setZone(zone).setStorage(true).build();
+    return NodeInfo.newBuilder()
+        .setId("n" + index)
+        .setZone(zone)
+        .setStorage(true)
+        .setLanes(lanes)
+        .build();
   }
 
   private static Drain drain(String node) {
@@ -241,6 +300,26 @@ class PlacementTest implements RebalancePlanner.Reach {
         .map(node -> Views.node(view, node).orElseThrow().getZone())
         .distinct()
         .toList();
+  }
+
+  private void report(ShardLoads loads, int rounds, int... ratesByShard) {
+    var rates = new HashMap<Integer, Integer>();
+    IntStream.range(0, ratesByShard.length).forEach(i -> rates.put(i + 1, ratesByShard[i]));
+    for (int round = 0; round < rounds; round++) {
+      if (loads.observe(rates)) {
+        edit(loads::enterInto);
+      }
+    }
+  }
+
+  private List<Integer> weights() {
+    return view.getGroupsList().stream().skip(1).map(g -> Math.max(1, g.getWeight())).toList();
+  }
+
+  private Map<String, List<Integer>> shardsByLane() {
+    return IntStream.range(1, view.getGroupsCount())
+        .boxed()
+        .collect(groupingBy(g -> view.getGroups(g).getPreferredLeader() + "/" + g % lanes));
   }
 
   private void assertEven() {

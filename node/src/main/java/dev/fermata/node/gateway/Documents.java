@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Row;
@@ -182,6 +183,8 @@ final class Documents {
             json.writeNumberField("committing", shard.census().getCommitting());
             json.writeNumberField("running", shard.census().getRunning());
             json.writeNumberField("paused", shard.census().getPaused());
+            json.writeNumberField(
+                "weight", Math.max(1, view.getGroups(Groups.ofShard(shard.id())).getWeight()));
             json.writeNumberField("holds", shard.census().getHolds());
             json.writeEndObject();
           }

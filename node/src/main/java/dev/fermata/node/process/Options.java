@@ -27,7 +27,6 @@ import picocli.CommandLine.TypeConversionException;
 
 /** What a node is told on its command line. */
 final class Options {
-  private static final int MAX_LANES = 64;
   private static final int MAX_DEFAULT_LANES = 4;
 
   /** With fewer, it and its compiling would take the cores that the first requests need. */
@@ -240,8 +239,8 @@ final class Options {
     // Fewer lanes would cost less CPU, but a commit waits for some twenty turns of them.
     int cores = cores();
     int count = lanes == null ? (cores <= 2 ? 1 : Math.min(cores, MAX_DEFAULT_LANES)) : lanes;
-    if (count < 1 || count > MAX_LANES) {
-      throw new IllegalArgumentException("--lanes must be from 1 to " + MAX_LANES + ".");
+    if (count < 1 || count > Lanes.MAX) {
+      throw new IllegalArgumentException("--lanes must be from 1 to " + Lanes.MAX + ".");
     }
     return new Lanes(count, count, count);
   }

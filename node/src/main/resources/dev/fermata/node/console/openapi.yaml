@@ -959,6 +959,7 @@ components:
                   running: { type: integer }
                   paused: { type: integer }
                   holds: { type: integer }
+                  weight: { type: integer, description: Its measured load as a multiple of the median shard's. }
         sequencer: { $ref: '#/components/schemas/Group' }
         types: { $ref: '#/components/schemas/Texts' }
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.fermata.core.control.CounterQuorum;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Increment;
@@ -24,10 +25,14 @@ final class ControlRules {
         int group = request.getMoved().getGroup();
         require(group >= 0 && group <= shards, "it names a group that does not exist");
       }
-      case HEARTBEAT ->
-          require(!request.getHeartbeat().getNode().getId().isEmpty(), "it has no id");
+      case HEARTBEAT -> check(request.getHeartbeat().getNode());
       default -> {}
     }
+  }
+
+  private static void check(NodeInfo node) {
+    require(!node.getId().isEmpty(), "a node has no id");
+    require(node.getLanes() <= Lanes.MAX, "a node has too many lanes");
   }
 
   /** A counter that wrapped would hand a position out twice. */
@@ -70,6 +75,7 @@ final class ControlRules {
                 && Groups.shardCount(own) <= Groups.shardCount(offered)
                 && own.getGroupsCount() <= offered.getGroupsCount()),
         "a view changes the number of shards other than by resharding");
+    offered.getNodesList().forEach(ControlRules::check);
     var nodes = offered.getNodesList().stream().map(NodeInfo::getId).collect(toSet());
     require(nodes.size() == offered.getNodesCount(), "a view lists a node twice");
     for (var group : offered.getGroupsList()) {
