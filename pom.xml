@@ -32,6 +32,7 @@
     <module>examples/tidewell-stubs</module>
     <module>examples/classics</module>
     <module>examples/recipes</module>
+    <module>examples/postgres-mirror</module>
     <module>verification</module>
     <module>cli</module>
   </modules>

@@ -18,6 +18,7 @@ import dev.fermata.cli.options.Output;
 import dev.fermata.cli.workflows.AnswerCommand;
 import dev.fermata.cli.workflows.CallsCommand;
 import dev.fermata.cli.workflows.CancelCommand;
+import dev.fermata.cli.workflows.ChangesCommand;
 import dev.fermata.cli.workflows.DeployCommand;
 import dev.fermata.cli.workflows.ListCommand;
 import dev.fermata.cli.workflows.MigrateCommand;
@@ -76,6 +77,7 @@ import picocli.CommandLine.ScopeType;
       PutCommand.class,
       TakeCommand.class,
       ReadCommand.class,
+      ChangesCommand.class,
       DrainCommand.class,
       ReadOnlyCommand.class,
       ReshardCommand.class,

@@ -41,6 +41,7 @@ class ArchitectureTest {
     "client,        api",
     "testkit,       api continuations core memory",
     "examples,      api",
+    "mirror,        client",
     "stubs,         http client",
     "verification,  api continuations core memory replication http node client examples stubs",
   })

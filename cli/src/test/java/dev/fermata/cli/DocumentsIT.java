@@ -136,9 +136,33 @@ class DocumentsIT {
         write(
             "TicketsTest",
             "import static guide.Tickets.*; class TicketsTest {" + blocks.getLast() + "}"));
+    runOnlyTest("guide.TicketsTest");
+  }
+
+  @Test
+  void theReportCompilesAndItsTestPasses() throws Exception {
+    var blocks = javaOf("reports.md").toList();
+    compile(
+        write("Reports", blocks.getFirst()),
+        write(
+            "ReportsTest",
+            "import static guide.Reports.*; class ReportsTest {" + blocks.getLast() + "}"));
+    runOnlyTest("guide.ReportsTest");
+  }
+
+  @Test
+  void theChangeFeedsCommandsRunAndItsCodeCompiles() throws IOException {
+    assertThat(follow("Reading changes"))
+        .containsSubsequence("delivery-1  i7  +5  {}", "sale-1  i7  -2  {}", "\"count\":-2");
+    var imports = "import dev.fermata.client.*; import java.util.function.*;";
+    var code = javaOf("change-feed.md").collect(joining());
+    compile(write("Feed", imports + "class Feed {" + code + "}"));
+  }
+
+  private void runOnlyTest(String className) throws Exception {
     try (var loader =
         new URLClassLoader(new URL[] {scratch.toUri().toURL()}, getClass().getClassLoader())) {
-      var constructor = loader.loadClass("guide.TicketsTest").getDeclaredConstructor();
+      var constructor = loader.loadClass(className).getDeclaredConstructor();
       var test = constructor.getDeclaringClass().getDeclaredMethods()[0];
       constructor.setAccessible(true);
       test.setAccessible(true);

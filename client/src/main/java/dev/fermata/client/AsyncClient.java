@@ -105,6 +105,15 @@ public final class AsyncClient {
     return Futures.map(read(Query.of(channel)), snapshot -> snapshot.tuples(0, channel.type()));
   }
 
+  /** Reads one page of a channel's committed changes. See {@link Client#changes}. */
+  public CompletableFuture<ChangePage> changes(
+      String channel, @Nullable String after, Duration wait) {
+    var path = "/v1/changes?channel=" + encode(channel) + "&wait=" + wait.toMillis() + "ms";
+    var query = after == null ? "" : "&after=" + encode(after);
+    var timeout = TO_ANSWER.plus(wait);
+    return requests.askAsync(null, "GET", path + query, null, timeout, ChangePage.class);
+  }
+
   /** Answers a call that a service had accepted with 202. See {@link Client#reply}. */
   public CompletableFuture<?> reply(String token, Object answer) {
     return reply(token, "", answer);

@@ -144,6 +144,18 @@ public final class Client implements AutoCloseable {
     return block(async.read(channel));
   }
 
+  /**
+   * Reads one page of the committed changes to the channels of one name. It is refused with 410 if
+   * they are no longer kept: read a snapshot then, and go on after its position.
+   *
+   * @param after the {@code next} of the page before, or the position of a snapshot or a commit;
+   *     null to begin with the cluster's first commit
+   * @param wait how long to wait while there is no change, at most a minute
+   */
+  public ChangePage changes(String channel, @Nullable String after, Duration wait) {
+    return block(async.changes(channel, after, wait));
+  }
+
   /** Answers a call that a service had accepted with 202. Refused with 410 if it comes too late. */
   public void reply(String token, Object answer) {
     block(async.reply(token, answer));

@@ -1,0 +1,153 @@
+package dev.fermata.cli.durability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fermata.client.Client;
+import dev.fermata.client.Query;
+import dev.fermata.verification.driver.Await;
+import dev.fermata.verification.driver.Traffic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The example keeps PostgreSQL in step with live purchases, while everything is killed in turn. */
+class PostgresMirrorIT {
+  private static final Path JAR = Path.of("../examples/postgres-mirror/target/postgres-mirror.jar");
+  private static final Traffic PURCHASES = new Traffic(50, 0.99, 0.8, 3, 3, 0, 2, 0.2, 5, 5, 16, 0);
+
+  /** A change that is lost or applied twice leaves a wrong count in either, for ever. */
+  private static final List<String> CHANNELS = List.of("stock", "orders");
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path scratch;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path database;
+
+  private final List<Process> mirrors = new ArrayList<>();
+
+  @AfterEach
+  void killMirrors() {
+    mirrors.forEach(mirror -> mirror.destroyForcibly().onExit().join());
+    mirrors.clear();
+  }
+
+  @Test
+  void everyChangeIsAppliedExactlyOnce() throws IOException, SQLException {
+    try (var postgres = new Postgres(database);
+        var shop = new Shop(scratch, PURCHASES);
+        var client = Client.of(shop.rig.processes().cluster().urls())) {
+      var nodes = shop.rig.processes();
+      var urls = nodes.cluster().urls();
+      shop.tradeSome();
+      startMirrors(postgres, urls);
+      awaitMirrors(postgres, client);
+
+      for (var node : nodes.ids()) {
+        killMirrors();
+        startMirrors(postgres, urls);
+        nodes.kill(node);
+        awaitMirrors(postgres, client);
+        nodes.restart(node);
+        postgres.crashAndRestart();
+        awaitMirrors(postgres, client);
+        Await.require(
+            node + " to be ready",
+            () -> RollingRestartIT.isReady(nodes.cluster().member(node).http()));
+      }
+
+      // They read across a split both live and from behind it, and two follow each channel at once.
+      Await.require("five shards", () -> client.admin().reshard(5) == 5);
+      killMirrors();
+      shop.tradeSome();
+      Await.require("six shards", () -> client.admin().reshard(6) == 6);
+      startMirrors(postgres, urls);
+      startMirrors(postgres, urls);
+      awaitMirrors(postgres, client);
+      shop.tradeSome();
+      shop.end();
+      for (var channel : CHANNELS) {
+        compare(postgres, client, channel);
+      }
+      assertThat(mirrors).allMatch(Process::isAlive);
+      // A second snapshot would have hidden any mistake before it.
+      assertThat(Files.readAllLines(log())).filteredOn(it -> it.startsWith("Loaded")).hasSize(2);
+    }
+  }
+
+  private void compare(Postgres postgres, Client client, String channel)
+      throws IOException, SQLException {
+    // A poll that finds nothing ends after 20 s, so it waits for the last change and not for now.
+    var last = "";
+    String after = null;
+    for (boolean more = true; more; ) {
+      var page = client.changes(channel, after, Duration.ZERO);
+      more = !page.changes().isEmpty();
+      last = more ? page.changes().getLast().position() : last;
+      after = page.next();
+    }
+    awaitPosition(postgres, channel, last);
+    var mirrored = new ArrayList<JsonNode>();
+    var sql =
+        "SELECT to_jsonb(t) - 'channel' FROM fermata_tuples t WHERE channel = '" + channel + "'";
+    for (var row : postgres.query(sql)) {
+      mirrored.add(JSON.readTree(row));
+    }
+    var committed = new ArrayList<JsonNode>();
+    for (var row : client.read(Query.of(channel)).results().getFirst()) {
+      committed.add(JSON.readTree(JSON.writeValueAsString(row)));
+    }
+    assertThat(mirrored).hasSizeGreaterThan(10).containsExactlyInAnyOrderElementsOf(committed);
+  }
+
+  /** Purchases go on, so each mirror soon gets a page that ends after this moment. */
+  private static void awaitMirrors(Postgres postgres, Client client) {
+    var now = client.read().position();
+    CHANNELS.forEach(channel -> awaitPosition(postgres, channel, now));
+  }
+
+  private static void awaitPosition(Postgres postgres, String channel, String position) {
+    Await.require(
+        "the mirror of " + channel + " to pass " + position,
+        () -> {
+          try {
+            return postgres
+                .query("SELECT position FROM fermata_positions WHERE channel = '" + channel + "'")
+                .stream()
+                .anyMatch(reached -> reached.compareTo(position) > 0);
+          } catch (SQLException _) {
+            return false; // The table is not there yet.
+          }
+        });
+  }
+
+  private void startMirrors(Postgres postgres, List<String> urls) throws IOException {
+    var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    for (var channel : CHANNELS) {
+      var command = new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+      command.addAll(List.of("-jar", JAR.toString(), channel, postgres.url()));
+      command.addAll(urls);
+      mirrors.add(
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+              .start());
+    }
+  }
+
+  private Path log() {
+    return scratch.resolve("mirrors.log");
+  }
+}

@@ -1,0 +1,133 @@
+package dev.fermata.mirror;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.client.ChangePage;
+import dev.fermata.client.Snapshot;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+
+/**
+ * One channel's rows in PostgreSQL, and the position that they stand at.
+ *
+ * <p>Rows and position change in one transaction, which begins with a compare-and-set of the
+ * position. That alone makes each change count exactly once.
+ */
+final class MirrorTable {
+  static final String NOT_LOADED = "";
+
+  /**
+   * The lock keeps two mirrors from creating the tables at once. A tuple is too large for a key.
+   */
+  private static final String CREATE =
+      """
+      SELECT pg_advisory_xact_lock(hashtext('fermata_tuples'));
+      CREATE TABLE IF NOT EXISTS fermata_positions (
+        channel text PRIMARY KEY,
+        position text NOT NULL);
+      CREATE TABLE IF NOT EXISTS fermata_tuples (
+        channel text NOT NULL,
+        key text NOT NULL,
+        tuple jsonb NOT NULL,
+        count bigint NOT NULL CHECK (count > 0));
+      CREATE INDEX IF NOT EXISTS fermata_tuples_by_key
+        ON fermata_tuples (channel, key, jsonb_hash(tuple))
+      """;
+
+  private static final String ADD =
+      """
+      MERGE INTO fermata_tuples AS t
+      USING (VALUES (?, ?, ?::jsonb, ?)) AS c (channel, key, tuple, count)
+      ON t.channel = c.channel AND t.key = c.key
+        AND jsonb_hash(t.tuple) = jsonb_hash(c.tuple) AND t.tuple = c.tuple
+      WHEN MATCHED AND t.count + c.count = 0 THEN DELETE
+      WHEN MATCHED THEN UPDATE SET count = t.count + c.count
+      WHEN NOT MATCHED THEN INSERT VALUES (c.channel, c.key, c.tuple, c.count)
+      """;
+
+  private final Connection connection;
+  private final String channel;
+
+  private MirrorTable(Connection connection, String channel) {
+    this.connection = connection;
+    this.channel = channel;
+  }
+
+  static MirrorTable open(Connection connection, String channel) throws SQLException {
+    connection.setAutoCommit(false);
+    try (var create = connection.createStatement()) {
+      create.execute(CREATE);
+    }
+    connection.commit();
+    var table = new MirrorTable(connection, channel);
+    table.update(
+        "INSERT INTO fermata_positions VALUES (?, ?) ON CONFLICT DO NOTHING", channel, NOT_LOADED);
+    connection.commit();
+    return table;
+  }
+
+  String position() throws SQLException {
+    try (var select =
+        connection.prepareStatement("SELECT position FROM fermata_positions WHERE channel = ?")) {
+      select.setString(1, channel);
+      try (var row = select.executeQuery()) {
+        row.next();
+        var position = row.getString(1);
+        connection.commit();
+        return position;
+      }
+    }
+  }
+
+  /** Applies a page, unless the table has moved on from the position that it was read after. */
+  void apply(String after, ChangePage page) throws SQLException {
+    if (move(after, page.next())) {
+      try (var add = connection.prepareStatement(ADD)) {
+        for (var change : page.changes()) {
+          addToBatch(add, change.key(), change.tuple(), change.count());
+        }
+        add.executeBatch();
+      }
+    }
+    connection.commit();
+  }
+
+  /** Replaces all rows by those of a snapshot, on the same condition. Says whether it did. */
+  boolean replace(String position, Snapshot snapshot) throws SQLException {
+    boolean moved = move(position, snapshot.position());
+    if (moved) {
+      update("DELETE FROM fermata_tuples WHERE channel = ?", channel);
+      try (var add = connection.prepareStatement(ADD)) {
+        for (var row : snapshot.results().getFirst()) {
+          addToBatch(add, row.key(), row.tuple(), row.count());
+        }
+        add.executeBatch();
+      }
+    }
+    connection.commit();
+    return moved;
+  }
+
+  private boolean move(String from, String to) throws SQLException {
+    var sql = "UPDATE fermata_positions SET position = ? WHERE channel = ? AND position = ?";
+    return update(sql, to, channel, from) == 1;
+  }
+
+  private void addToBatch(PreparedStatement add, String key, JsonNode tuple, long count)
+      throws SQLException {
+    add.setString(1, channel);
+    add.setString(2, key);
+    add.setString(3, tuple.toString());
+    add.setLong(4, count);
+    add.addBatch();
+  }
+
+  private int update(String sql, String... values) throws SQLException {
+    try (var statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < values.length; i++) {
+        statement.setString(i + 1, values[i]);
+      }
+      return statement.executeUpdate();
+    }
+  }
+}
