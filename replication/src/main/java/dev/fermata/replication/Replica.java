@@ -65,6 +65,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private boolean loadingEntries;
   private boolean newGroup;
+  private boolean givesHeadStart;
   private long standsWithoutStateAt;
 
   /** While a copy is being installed, and for good after leaving a token or closing. */
@@ -96,6 +97,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     guard = new Guard(host, group, log, this);
     if (recovery.founds() && !guard.engine.voters().getFirst().equals(host.self)) {
       guard.elections.holdBack(HEAD_START_MILLIS);
+      givesHeadStart = true;
     }
   }
 
@@ -310,6 +312,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private void advance() {
     guard.engine.settle();
+    if (givesHeadStart && leader() != null) {
+      givesHeadStart = false;
+      guard.elections.holdBack(0); // If that leader dies, a new shard may already have keys.
+    }
     boolean unreadable = applier.store.isUnreadable();
     Leadership leadership = leadership();
     if (batcher != null && (batcher.leadership != leadership || unreadable)) {

@@ -32,6 +32,7 @@ final class CopySource {
   private final Shard shard;
   private final int child;
   private final long copy;
+  private final Runnable oneStepBehind;
   private final Runnable caughtUp;
   private final int stepBytes;
   private final NavigableSet<byte[]> dirty = new TreeSet<>(Arrays::compareUnsigned);
@@ -39,11 +40,16 @@ final class CopySource {
   private long steps;
   private long bytes;
   private boolean busy;
+  private boolean lastStepTookAll;
   private boolean closed;
   private @Nullable PendingRequest sending;
 
-  /** Calls {@code caughtUp} each time that the new shard has all that is in the store. */
-  CopySource(Shard shard, int child, long copy, Runnable caughtUp) {
+  /**
+   * Calls {@code oneStepBehind} each time that the new shard lacks only what was written during the
+   * last step, and {@code caughtUp} too if that is nothing. A busy shard must stop for the latter.
+   */
+  CopySource(Shard shard, int child, long copy, Runnable oneStepBehind, Runnable caughtUp) {
+    this.oneStepBehind = oneStepBehind;
     this.shard = shard;
     this.child = child;
     this.copy = copy;
@@ -120,6 +126,9 @@ final class CopySource {
     if (closed) {
       return;
     }
+    if (lastStepTookAll) {
+      oneStepBehind.run();
+    }
     if (isScanned() && dirty.isEmpty()) {
       busy = false;
       caughtUp.run();
@@ -134,6 +143,7 @@ final class CopySource {
     while (!dirty.isEmpty() && add(entries, dirty.first(), shard.store.get(dirty.first()), limit)) {
       dirty.removeFirst();
     }
+    lastStepTookAll = isScanned() && dirty.isEmpty();
     send(CopyStep.newBuilder().setEntries(entries));
   }
 

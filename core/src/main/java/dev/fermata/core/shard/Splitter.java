@@ -167,7 +167,7 @@ final class Splitter implements Server {
       target = next;
       phase = Phase.COPYING;
       LOG.info("shard {}: copying itself to shard {}, in order to split", shard.number, child());
-      copy = new CopySource(shard, child(), ++number, this::onCaughtUp);
+      copy = new CopySource(shard, child(), ++number, this::beginPause, this::onCaughtUp);
       copy.start();
     }
   }
@@ -175,7 +175,11 @@ final class Splitter implements Server {
   private void onCaughtUp() {
     if (phase == Phase.SENDING_LAST_WRITES) {
       logSplit();
-    } else if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft()) {
+    }
+  }
+
+  private void beginPause() {
+    if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft()) {
       phase = Phase.DRAINING_ATTEMPTS;
       pausedAt = shard.loop.millis();
       pauseLimit = shard.loop.after(MAX_PAUSE_MILLIS, this::putOff);

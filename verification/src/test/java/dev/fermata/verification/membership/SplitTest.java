@@ -1,0 +1,120 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Status;
+import dev.fermata.memory.MemoryNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards are split under steady transactions, while nodes die. */
+class SplitTest {
+  private static final List<String> NODES = List.of("n1", "n2", "n3");
+  private static final long MAX_WAIT_MILLIS = 1_000;
+
+  private Fleet fleet;
+  private int transactions;
+  private int commits;
+  private long longestWaitMillis;
+  private boolean writing = true;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noTransactionWaitsOverASecondWhenANodeIsKilled(int seed) {
+    begin(Fleet.founded(seed, 3, 2, 3), 10);
+    reshard(6);
+    fleet.scheduler.runFor(fleet.random.nextInt(1_000));
+    var victim = NODES.get(seed % NODES.size());
+    fleet.kill(victim);
+    fleet.scheduler.runFor(3_000);
+    fleet.start(victim);
+    finish(6);
+    assertThat(longestWaitMillis).isLessThanOrEqualTo(MAX_WAIT_MILLIS);
+  }
+
+  /** The store is written to many times in each round trip of the copy. */
+  @Test
+  void aShardThatIsNeverIdleIsSplit() {
+    begin(Fleet.founded(1, 3, 1, 3), 2);
+    NODES.forEach(node -> fleet.extraDelayMillis.put(node, 15L));
+    reshard(2);
+    fleet.scheduler.runFor(10_000);
+    assertThat(Groups.shardCount(fleet.view())).isEqualTo(2);
+    finish(2);
+    assertThat(longestWaitMillis).isLessThanOrEqualTo(MAX_WAIT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aNewShardWhoseReplicasAllMissedItsFoundingNeedsNoOperator(int replicas) {
+    begin(Fleet.founded(1, 12, 1, replicas), 100);
+    var idle =
+        fleet.machines.keySet().stream()
+            .filter(node -> node.startsWith("n") && Views.groupsOn(fleet.view(), node).isEmpty())
+            .toList();
+    fleet.cutOff.addAll(idle);
+    reshard(2);
+    assertThat(fleet.view().getGroups(Groups.ofShard(1)).getFoundersList()).isSubsetOf(idle);
+    idle.forEach(fleet::kill);
+    idle.forEach(fleet::start);
+    fleet.cutOff.clear();
+    finish(2);
+  }
+
+  private void begin(Fleet founded, long gapMillis) {
+    fleet = founded;
+    var client = MemoryNode.info("client").toBuilder().setStorage(false).setWorker(false);
+    fleet.add(client.build(), Fleet.peers("n1"));
+    fleet.awaitThat("it has joined", () -> fleet.node("client").view().getVersion() > 0);
+    keepWriting(gapMillis);
+    fleet.awaitThat("some have committed", () -> commits > 20);
+  }
+
+  private void reshard(int shards) {
+    Outcome<Integer> outcome = fleet.await(then -> fleet.admin("client").reshard(shards, then));
+    assertThat(outcome).isInstanceOf(Outcome.Done.class);
+  }
+
+  private void finish(int shards) {
+    fleet.awaitThat("all shards serve", () -> Groups.shardCount(fleet.view()) == shards);
+    writing = false;
+    fleet.awaitThat("all have committed", () -> commits == transactions);
+  }
+
+  private void keepWriting(long gapMillis) {
+    if (writing) {
+      transact(transactions++, fleet.scheduler.millis());
+      fleet.scheduler.after(gapMillis, () -> keepWriting(gapMillis));
+    }
+  }
+
+  private void transact(int number, long beganAt) {
+    var puts =
+        "{'put':[{'channel':'c','key':'a%d','tuple':{}},{'channel':'c','key':'b%<d','tuple':{}}]}";
+    var body = ByteString.copyFromUtf8(puts.formatted(number).replace('\'', '"'));
+    var service = fleet.node("client").lane(0).clientService();
+    service.transact("t" + number, body, outcome -> onOutcome(number, beganAt, outcome));
+  }
+
+  private void onOutcome(int number, long beganAt, Outcome<Status> outcome) {
+    if (outcome instanceof Outcome.Done<Status>(var status)) {
+      assertThat(status.getEnding().getCommitted()).isTrue();
+      commits++;
+      longestWaitMillis = Math.max(longestWaitMillis, fleet.scheduler.millis() - beganAt);
+    } else {
+      fleet.scheduler.after(50, () -> transact(number, beganAt));
+    }
+  }
+}
