@@ -18,14 +18,34 @@ since it returns early for null.
 **Static state was the hard part.** Libraries keep tables in arrays and hash maps, and joda-money fills its currencies from a file in its JAR,
 through a provider that it loads by name. Each program's initializers already ran at load, in a fixed order. So while it loads, a library may use reflection
 and its own resources. Whatever its static fields then lead to is saved by number, as a constant, and is guarded: a collection's mutator or a field's
-write on such an object halts. We exempt `transient` fields, where Guava caches views, and do not guard arrays, which would slow every loop.
-That leaves a hole, which the documentation names.
+write on such an object halts.
+
+**The first guard had holes.** It exempted `transient` fields, where Guava caches views, and left arrays and views alone, for speed. We guessed that only odd libraries would fall through.
+Then we wrote 91 attempts at nondeterminism (`nondeterministic.txt`), each run twice in one program, and once more with another locale, zone and identity hashes. **25 succeeded**, and the first was plain:
+a static `HashBiMap`, whose state is all arrays and transient fields.
+
+| The hole | Attempts | Now |
+| --- | --- | --- |
+| Arrays, transient fields, iterators, views, `Collections.swap` and its like | 17 | All are guarded. Only programs with a library pay for the check on array stores. |
+| Identity hashes in `StringBuffer.append`, `insert` and `Mac.toString` | 3 | Removed from the text, as elsewhere. |
+| `MessageFormat`'s `{0,date}` takes the machine's zone | 3 | Halts. |
+| A `ConcurrentHashMap` with enum keys, filled while loading | 2 | Halts on a key whose hash is not portable. |
+
+For Guava's cached views there were three options. Allowing the write shares whatever is cached, which may be a mutable list. Halting breaks `keySet()` on every constant `ImmutableMap`.
+We store nothing, where the method does not read the field again: the view is made anew each time, and the constant never changes.
+
+The guards are a list of the JDK's mutators, so they stop mistakes and not a determined author. Two leaks are known and left: `DateTimeFormatter.ISO_DATE.getLocale()` is the machine's (refusing it could stop
+stored programs from loading), and a JDK's locale data can change with its version.
+
+**A wrong answer on the way.** Giving programs their JAR's resources removed their class files from the loader, from which the JSON binding reads Jackson's annotations. `@JsonProperty` was then ignored silently. `ValuesTest` caught it.
 
 **Surprises.** Guava's map entries extend the JDK's `SimpleImmutableEntry`, which needed a shape of its own. `Hashing` reads the clock for a seed
 when it initializes, and gets 0. Kotlin's and Guava's lists extend `AbstractList`, whose `modCount` no checkpoint can reach, so the loader hides it with a
 field of its own.
 
 `OrdinaryJavaTest` runs about 75 expressions from five libraries and the JDK, restored from a checkpoint at every wait, and compares them with plain Java.
+`EverydayTest` does so for 155 things, each a program of its own, and 135 work. The list is ours, and not the 124 of the first survey, of which 67 worked.
+Kotlin source was tried once by hand, on three nodes: its `mapOf` constants were refused as mutable, so a Kotlin class's constants are now guarded as a library's are.
 
 ## Logging
 

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
  *
  * @param readOnlyLevels how many levels of arrays and collections, from the field's value down, the
  *     program is known never to change
- * @param ofLibrary whether the field is a library's
+ * @param ofLibrary whether the field is a library's, or is to be treated as one
  * @param isLibrary picks the classes of libraries. What their objects hold is guarded, not refused
  * @param guard is given each mutable object that must be guarded while the program runs
  */

@@ -2,6 +2,7 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.library.Derived;
+import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,10 +97,12 @@ final class Constants {
     boolean jdk = type.isArray() || Shapes.isJdk(type);
     boolean library = rules.isLibrary().test(type) || (visit.inLibrary && !shapes.isProgram(type));
     if (shape.kind() == Kind.MUTABLE) {
-      if (library) {
-        rules.guard().accept(value);
-      } else if (!jdk || visit.readOnlyLevels == 0 || !isContainer(value)) {
+      if (!library && (!jdk || visit.readOnlyLevels == 0 || !isContainer(value))) {
         return false;
+      }
+      // An empty array cannot change, and is often given to toArray.
+      if (!type.isArray() || Array.getLength(value) > 0) {
+        rules.guard().accept(value);
       }
     }
     if (shape.kind() == Kind.VALUE || (type.isArray() && type.componentType().isPrimitive())) {
@@ -118,7 +122,12 @@ final class Constants {
       }
       return true;
     } catch (Shape.Unfit _) {
-      return library; // What it holds is then saved by value.
+      if (value instanceof ConcurrentMap<?, ?> map) {
+        // A library's table has no shape, but the loader has made sure of its order.
+        Stream.concat(map.keySet().stream(), map.values().stream())
+            .forEach(part -> pending.add(new Visit(part, 0, library)));
+      }
+      return library; // What any other holds is saved by value.
     }
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * An iterator that is a position in its collection. The JDK's iterator is only a cache, which a
  * checkpoint leaves behind; for the same reason a change is noticed by the size alone.
  */
-public final class Cursor<E> implements Iterator<E> {
+public final class Cursor<E> implements Iterator<E>, View {
   private final Collection<E> source;
   private int size;
   private int position;
@@ -20,6 +20,11 @@ public final class Cursor<E> implements Iterator<E> {
   Cursor(Collection<E> source) {
     this.source = source;
     size = source.size();
+  }
+
+  @Override
+  public Object viewed() {
+    return source;
   }
 
   @Override

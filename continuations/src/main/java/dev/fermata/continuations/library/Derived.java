@@ -59,6 +59,15 @@ public final class Derived implements InvocationHandler {
         && derived.recipe.method().getName().startsWith("unmodifiable");
   }
 
+  /** What a derived value was made from. Null for any other value. */
+  static @Nullable Object sourceOf(Object value) {
+    return isDerived(value.getClass())
+            && Proxy.getInvocationHandler(value) instanceof Derived derived
+            && derived.operands.length > 0
+        ? derived.operands[0]
+        : null;
+  }
+
   /** The recipe's name, followed by the operands that would make this value again. */
   public static @Nullable Object[] partsOf(Object value) {
     var derived = (Derived) Proxy.getInvocationHandler(value);

@@ -6,11 +6,16 @@ import java.util.Map;
 import java.util.Objects;
 
 /** A map's entry set, whose entries know their map and so still write through after a restore. */
-public final class Entries<K, V> extends AbstractSet<Map.Entry<K, V>> {
+public final class Entries<K, V> extends AbstractSet<Map.Entry<K, V>> implements View {
   private final Map<K, V> map;
 
   Entries(Map<K, V> map) {
     this.map = map;
+  }
+
+  @Override
+  public Object viewed() {
+    return map;
   }
 
   @Override
@@ -46,7 +51,7 @@ public final class Entries<K, V> extends AbstractSet<Map.Entry<K, V>> {
   }
 
   /** A key's mapping for as long as the map has the key, and the last value seen after that. */
-  public static final class Live<K, V> implements Map.Entry<K, V> {
+  public static final class Live<K, V> implements Map.Entry<K, V>, View {
     private final Map<K, V> map;
     private final K key;
     private V lastSeen;
@@ -55,6 +60,11 @@ public final class Entries<K, V> extends AbstractSet<Map.Entry<K, V>> {
       this.map = map;
       this.key = key;
       lastSeen = value;
+    }
+
+    @Override
+    public Object viewed() {
+      return map;
     }
 
     @Override

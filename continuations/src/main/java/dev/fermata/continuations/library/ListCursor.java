@@ -7,7 +7,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 
 /** A list's iterator that is only an index, and so can be saved. */
-public final class ListCursor<E> implements ListIterator<E> {
+public final class ListCursor<E> implements ListIterator<E>, View {
   private static final int NONE = -1;
 
   private final List<E> list;
@@ -19,6 +19,11 @@ public final class ListCursor<E> implements ListIterator<E> {
     this.list = list;
     size = list.size();
     next = Objects.checkIndex(start, size + 1);
+  }
+
+  @Override
+  public Object viewed() {
+    return list;
   }
 
   @Override

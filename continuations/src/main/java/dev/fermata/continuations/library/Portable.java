@@ -7,6 +7,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.FormatStyle;
 import java.util.Locale;
 import java.util.Spliterator;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Fixed answers for what the JDK would ask of the machine: its locale, properties and threads. */
 public final class Portable {
+  private static final Pattern DATE_IN_MESSAGE = Pattern.compile("(?i)\\{\\d+,\\s*(date|time)\\b");
+
   private Portable() {}
 
   /** The loader adds these to a {@code new DecimalFormat(pattern)}. */
@@ -25,7 +28,32 @@ public final class Portable {
 
   @StandsIn(MessageFormat.class)
   public static String format(String pattern, Object[] arguments) {
-    return new MessageFormat(pattern, Locale.ROOT).format(arguments);
+    return new MessageFormat(withoutDates(pattern), Locale.ROOT).format(arguments);
+  }
+
+  @StandsIn(MessageFormat.class)
+  public static void applyPattern(MessageFormat format, String pattern) {
+    format.applyPattern(withoutDates(pattern));
+  }
+
+  /** The loader also passes the pattern of a {@code new MessageFormat} through this. */
+  public static String withoutDates(String pattern) {
+    if (DATE_IN_MESSAGE.matcher(pattern).find()) {
+      Traps.halt(
+          "a MessageFormat would show a date in the machine's time zone. Use a DateTimeFormatter.");
+    }
+    return pattern;
+  }
+
+  /** For a library that keeps a scratch buffer for each thread: it gets a new one each time. */
+  @StandsIn(ThreadLocal.class)
+  public static Object get(ThreadLocal<?> local) {
+    Object value = local.get();
+    local.remove();
+    if (!(value instanceof char[] || value instanceof byte[])) {
+      Traps.halt("a ThreadLocal is read, which no checkpoint would hold. Do this in a service.");
+    }
+    return value;
   }
 
   @StandsIn(DateTimeFormatterBuilder.class)

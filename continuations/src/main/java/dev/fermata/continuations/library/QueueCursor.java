@@ -10,7 +10,7 @@ import java.util.Queue;
  * A queue's iterator, which goes through a snapshot. The JDK's own may overlook a change or reorder
  * the queue, and what it then yields depends on insides that a checkpoint does not keep.
  */
-public final class QueueCursor<E> implements Iterator<E> {
+public final class QueueCursor<E> implements Iterator<E>, View {
   private final Queue<E> queue;
   private final Object[] snapshot;
   private int position;
@@ -20,6 +20,11 @@ public final class QueueCursor<E> implements Iterator<E> {
   QueueCursor(Queue<E> queue) {
     this.queue = queue;
     snapshot = queue.toArray();
+  }
+
+  @Override
+  public Object viewed() {
+    return queue;
   }
 
   @Override

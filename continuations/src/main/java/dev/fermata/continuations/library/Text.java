@@ -13,7 +13,7 @@ public final class Text {
    */
   private static final Pattern IDENTITY =
       Pattern.compile(
-          "(\\[[ZBCSIJFD]|\\[L[\\w.$]+;|\\b(?:java|dev\\.fermata)\\.[\\w.$]*\\.[A-Z][\\w$]*"
+          "(\\[[ZBCSIJFD]|\\[L[\\w.$]+;|\\b(?:javax?|dev\\.fermata)\\.[\\w.$]*\\.[A-Z][\\w$]*"
               + "|loader 'program' )"
               + "(?:/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
 
@@ -37,6 +37,21 @@ public final class Text {
   @StandsIn(StringBuilder.class)
   public static StringBuilder append(StringBuilder builder, @Nullable Object value) {
     return builder.append(valueOf(value));
+  }
+
+  @StandsIn(StringBuilder.class)
+  public static StringBuilder insert(StringBuilder builder, int at, @Nullable Object value) {
+    return builder.insert(at, valueOf(value));
+  }
+
+  @StandsIn(StringBuffer.class)
+  public static StringBuffer append(StringBuffer buffer, @Nullable Object value) {
+    return buffer.append(valueOf(value));
+  }
+
+  @StandsIn(StringBuffer.class)
+  public static StringBuffer insert(StringBuffer buffer, int at, @Nullable Object value) {
+    return buffer.insert(at, valueOf(value));
   }
 
   @StandsIn(String.class)

@@ -50,4 +50,26 @@ public final class Traps {
               .formatted(changed.getClass().getTypeName()));
     }
   }
+
+  /** The same, but also for an iterator, a key set or another view of a constant. */
+  public static void haltIfViewOfConstant(@Nullable Object changed, Class<?> caller) {
+    for (Object at = changed; at != null; at = viewedBy(at)) {
+      haltIfConstant(at, caller);
+    }
+  }
+
+  private static @Nullable Object viewedBy(Object object) {
+    return object instanceof View view ? view.viewed() : Derived.sourceOf(object);
+  }
+
+  /** What to store in a field that caches a value: nothing, if its holder is a constant. */
+  public static @Nullable Object toCache(
+      Object holder, @Nullable Object old, @Nullable Object value, Class<?> caller) {
+    if (old != null) {
+      haltIfConstant(holder, caller);
+    }
+    return caller.getClassLoader() instanceof Program program && program.isConstant(holder)
+        ? null
+        : value;
+  }
 }

@@ -29,13 +29,13 @@ final class Allowlist {
             |Boolean|Byte|Short|Character|Integer|Long|Float|Double|Number|Void|Math|StrictMath
             |StringBuffer|StackTraceElement|System\\$Logger.*|Character\\$\\w+|reflect/Array
             |Comparable|Iterable|Runnable|AutoCloseable|Cloneable|annotation/\\w+)
-          |java/io/(Serializable|Closeable|String(Reader|Writer)|ByteArray(In|Out)putStream)
+          |java/io/(Serializable|Closeable|(Buffered|String)?Reader|StringWriter|ByteArray(In|Out)putStream)
           |java/nio/(Buffer|ByteBuffer|ByteOrder|CharBuffer)
-          |java/net/(URI|URLEncoder|URLDecoder)
+          |java/net/(IDN|URI|URLEncoder|URLDecoder)
           |java/security/(MessageDigest|Key)|javax/crypto/(Mac|SecretKey|spec/SecretKeySpec)
           |java/util/zip/(CRC32C?|Adler32|Checksum)
           |java/text/(Format|NumberFormat.*|DecimalFormat(Symbols)?|MessageFormat|ParsePosition
-            |Normalizer.*|Collator|CollationKey)
+            |Normalizer.*|BreakIterator|Collator|CollationKey)
           |org/slf4j/(Logger|LoggerFactory|event/Level|spi/LoggingEventBuilder)
           |java/nio/charset/(Charset|StandardCharsets)
           |java/math/\\w+
@@ -48,7 +48,7 @@ final class Allowlist {
             |(Array|Linked)?List|(Priority)?Queue|(Array)?Deque|Stack|BitSet|RandomAccess
             |Map\\$Entry|AbstractMap\\$Simple\\w+|(List)?Iterator|PrimitiveIterator.*
             |Arrays|Collections|Objects|Comparator|Optional\\w*|\\w+SummaryStatistics
-            |StringJoiner|UUID|Locale|HexFormat|Base64.*|Currency|StringTokenizer|Enumeration
+            |StringJoiner|UUID|Locale(\\$Builder)?|HexFormat|Base64.*|Currency|StringTokenizer|Enumeration
             |Abstract(Collection|(Sequential)?List|Set|Map|Queue)|Spliterator.*
             |concurrent/(Callable|TimeUnit|atomic/Atomic(Integer|Long|Boolean|Reference)))
           |java/util/(function|regex)/\\w+
@@ -72,13 +72,14 @@ final class Allowlist {
           java/lang/(Class|ClassLoader|reflect/Constructor)\\.\\w+|java/lang/System\\.(getProperty|currentTimeMillis)
           |java/lang/ThreadLocal\\.withInitial
           |java/io/(InputStream|Reader|InputStreamReader|Buffered(Reader|InputStream))\\..*
-          |java/net/URL\\.openStream|java/util/concurrent/Concurrent\\w*Map\\..*
+          |java/net/URL\\.openStream|java/util/concurrent/Concurrent\\w*Map\\.(?!newKeySet).*
           """,
           Pattern.COMMENTS);
 
   private static final Pattern IN_LIBRARY =
       Pattern.compile(
-          "java/util/concurrent/Concurrent\\w*Map\\.(get|getOrDefault|containsKey|size|isEmpty)");
+          "java/util/concurrent/Concurrent\\w*Map\\.(get|getOrDefault|containsKey|size|isEmpty)"
+              + "|java/lang/ThreadLocal\\.(<init>|get)");
 
   /** Classes of which only a few members are allowed. */
   private static final Map<String, Set<String>> ONLY =
@@ -190,7 +191,7 @@ final class Allowlist {
     return WHILE_LOADING.matcher(call.owner + "." + call.name).matches();
   }
 
-  /** Whether a library may make this call at any time. It reads a table that loading has filled. */
+  /** Whether a library may make this call at any time. It reads a table, or gets a buffer. */
   static boolean allowsInLibrary(MethodInsnNode call) {
     return IN_LIBRARY.matcher(call.owner + "." + call.name).matches();
   }

@@ -78,8 +78,8 @@ public final class Loader {
     eachClass(this::takeNotes);
     eachClass(tables::scan);
     eachOfLibraries(libraries::rewriteLibrary);
-    if (known.own.keySet().stream().anyMatch(known::isLibrary)) {
-      eachClass(libraries::guardConstants);
+    if (known.own.values().stream().anyMatch(this::hasGuardedConstants)) {
+      eachClass(type -> ConstantGuards.apply(known, type));
     }
     eachClass(type -> type.methods.forEach(method -> new AllocationChecks(method).apply()));
     eachClass(new Substitutions(known)::apply);
@@ -186,7 +186,7 @@ public final class Loader {
     var rules =
         new ConstantRules(
             tables.readOnlyLevels(owner.name, field.getName(), Type.getDescriptor(field.getType())),
-            known.isLibrary(owner.name),
+            hasGuardedConstants(owner),
             type ->
                 !type.isArray()
                     && type.getClassLoader() == classLoader
@@ -201,6 +201,16 @@ public final class Loader {
                         .formatted(field.getName(), mutable.getTypeName()),
                     "Use List.of, Map.of, records and final fields, only read it, or make it in a method."))
         .ifPresent(this::report);
+  }
+
+  /**
+   * Kotlin's {@code listOf} and {@code mapOf} give the JDK's mutable collections, behind getters.
+   */
+  private boolean hasGuardedConstants(ClassNode type) {
+    return known.isLibrary(type.name)
+        || (type.visibleAnnotations != null
+            && type.visibleAnnotations.stream()
+                .anyMatch(it -> it.desc.equals("Lkotlin/Metadata;")));
   }
 
   private static @Nullable Object valueOf(Field field) {

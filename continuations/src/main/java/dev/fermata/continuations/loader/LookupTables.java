@@ -25,7 +25,7 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 /**
  * Finds the static arrays and collections that a program only reads, and which are therefore
  * constants. Outside static initializers, the field's value must go nowhere but into a local
- * variable or a read.
+ * variable, a read or a library.
  */
 final class LookupTables extends SourceInterpreter {
   private static final Pattern READS_RECEIVER =
@@ -33,7 +33,7 @@ final class LookupTables extends SourceInterpreter {
           "clone|get(OrDefault|First|Last)?|contains\\w*|size|isEmpty|(lastI|i)ndexOf|stream|forEach"
               + "|(first|last|floor|ceiling|higher|lower)(Key|Entry)?|toString|hasNext|next");
 
-  private static final Pattern MAKES_VIEW = Pattern.compile("iterator|keySet|values");
+  private static final Pattern MAKES_VIEW = Pattern.compile("iterator|keySet|values|entrySet");
 
   private static final Pattern READS_ARGUMENTS =
       Pattern.compile(
@@ -45,6 +45,11 @@ final class LookupTables extends SourceInterpreter {
   /** Static fields, as {@code owner.name}, whose value may be changed. */
   private final Set<String> escaping = new HashSet<>();
 
+  /** Those whose entries are handed out. They escape if any code sets an entry's value. */
+  private final Set<String> withEntries = new HashSet<>();
+
+  private boolean setsEntries;
+
   LookupTables(KnownClasses known) {
     super(ASM9);
     this.known = known;
@@ -52,6 +57,9 @@ final class LookupTables extends SourceInterpreter {
 
   void scan(ClassNode owner) throws AnalyzerException {
     for (var method : owner.methods) {
+      for (var instruction : method.instructions) {
+        setsEntries |= instruction instanceof MethodInsnNode call && call.name.equals("setValue");
+      }
       if (!method.name.equals("<clinit>")
           && Arrays.stream(method.instructions.toArray()).anyMatch(this::readsTable)) {
         var _ = new Analyzer<>(this).analyze(owner.name, method);
@@ -61,7 +69,11 @@ final class LookupTables extends SourceInterpreter {
 
   /** How many levels of the field's value are only read: 2 for a table of rows, 0 for none. */
   int readOnlyLevels(String owner, String field, String descriptor) {
-    boolean table = isTable(descriptor) && !escaping.contains(owner + "." + field);
+    var name = owner + "." + field;
+    boolean table =
+        isTable(descriptor)
+            && !escaping.contains(name)
+            && !(setsEntries && withEntries.contains(name));
     return !table ? 0 : hasRows(descriptor) ? 2 : 1;
   }
 
@@ -77,18 +89,23 @@ final class LookupTables extends SourceInterpreter {
   }
 
   private static boolean hasRows(String descriptor) {
-    return descriptor.matches("\\[\\[[^\\[L]");
+    return descriptor.startsWith("[[");
   }
 
   private boolean hasRows(SourceValue value) {
-    return value.insns.stream()
-        .anyMatch(source -> readsTable(source) && hasRows(((FieldInsnNode) source).desc));
+    return value.insns.stream().noneMatch(source -> source.getOpcode() == AALOAD)
+        && value.insns.stream()
+            .anyMatch(source -> readsTable(source) && hasRows(((FieldInsnNode) source).desc));
   }
 
   private void escape(SourceValue value) {
+    addFieldsOf(value, escaping);
+  }
+
+  private void addFieldsOf(SourceValue value, Set<String> fields) {
     for (var source : value.insns) {
       if (readsTable(source) && source instanceof FieldInsnNode field) {
-        known.lineage(field.owner).forEach(owner -> escaping.add(owner + "." + field.name));
+        known.lineage(field.owner).forEach(owner -> fields.add(owner + "." + field.name));
       }
     }
   }
@@ -110,7 +127,8 @@ final class LookupTables extends SourceInterpreter {
   public SourceValue binaryOperation(
       AbstractInsnNode instruction, SourceValue first, SourceValue second) {
     if (instruction.getOpcode() == AALOAD && hasRows(first)) {
-      return first; // A row is held to the same rule as its table.
+      // A row is held to the same rule as its table. The instruction marks it as a row.
+      return merge(first, new SourceValue(1, instruction));
     }
     if (instruction.getOpcode() < IALOAD || instruction.getOpcode() > SALOAD) {
       escape(first);
@@ -134,9 +152,14 @@ final class LookupTables extends SourceInterpreter {
     boolean hasReceiver =
         call != null && call.getOpcode() != INVOKESTATIC && !known.own.containsKey(call.owner);
     if (call != null
-        && hasReceiver
         && operands.size() == 1
-        && MAKES_VIEW.matcher(call.name).matches()) {
+        && !hasRows(operands.getFirst())
+        && (hasReceiver
+            ? MAKES_VIEW.matcher(call.name).matches()
+            : (call.owner + "." + call.name).equals("java/util/Arrays.asList"))) {
+      if (call.name.equals("entrySet")) {
+        addFieldsOf(operands.getFirst(), withEntries);
+      }
       return new SourceValue(
           super.naryOperation(instruction, operands).size, operands.getFirst().insns);
     }
@@ -149,7 +172,9 @@ final class LookupTables extends SourceInterpreter {
                   : READS_ARGUMENTS.matcher(call.owner + "." + call.name).matches()
                       && !call.name.matches("get(Chars|Bytes)")
                       && !(i == 0 && call.name.equals("addAll")));
-      if (!read) {
+      // What a library does with a table is checked as it runs.
+      if (!read
+          && !(call != null && known.own.containsKey(call.owner) && known.isLibrary(call.owner))) {
         escape(operands.get(i));
       }
     }

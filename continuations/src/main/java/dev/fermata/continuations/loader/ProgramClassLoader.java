@@ -51,9 +51,13 @@ final class ProgramClassLoader extends ClassLoader implements Traps.Program {
         : defineClass(name, bytes, 0, bytes.length);
   }
 
+  /** It also gives class files, whose annotations reflection may not be able to show the host. */
   @Override
   public @Nullable URL getResource(String name) {
-    byte[] bytes = resources.get(name);
+    byte[] bytes =
+        name.endsWith(".class")
+            ? rewritten.get(name.replaceFirst("\\.class$", "").replace('/', '.'))
+            : resources.get(name);
     if (bytes == null) {
       return null;
     }

@@ -127,7 +127,10 @@ final class Reachability {
     instantiate(type.name);
     var members = new HashSet<>(Set.of("<init>", "values", "valueOf"));
     type.fields.forEach(field -> members.add(field.name));
-    type.methods.stream().filter(method -> members.contains(method.name)).forEach(this::reach);
+    type.methods.stream()
+        // The host reads annotations, and refuses those that it would otherwise ignore silently.
+        .filter(method -> members.contains(method.name) || method.visibleAnnotations != null)
+        .forEach(this::reach);
   }
 
   private void initialize(String name) {

@@ -19,6 +19,7 @@ import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import dev.fermata.continuations.library.Allocations;
 import dev.fermata.continuations.library.FrozenMap;
@@ -27,6 +28,7 @@ import dev.fermata.continuations.library.Hashes;
 import dev.fermata.continuations.library.Linker;
 import dev.fermata.continuations.library.Ordered;
 import dev.fermata.continuations.library.Portable;
+import dev.fermata.continuations.library.PortableConcurrentMap;
 import dev.fermata.continuations.library.ProgramLogger;
 import dev.fermata.continuations.library.Recipe;
 import dev.fermata.continuations.library.StandsIn;
@@ -77,8 +79,12 @@ final class Substitutions {
 
   private static final Map<String, String> LINKED =
       Map.of(
-          "java/util/HashMap", "java/util/LinkedHashMap",
-          "java/util/HashSet", "java/util/LinkedHashSet");
+          "java/util/HashMap",
+          "java/util/LinkedHashMap",
+          "java/util/HashSet",
+          "java/util/LinkedHashSet",
+          "java/util/concurrent/ConcurrentHashMap",
+          Type.getInternalName(PortableConcurrentMap.class));
 
   private static final Map<String, Class<?>> FROZEN =
       Map.of("java/util/Set", FrozenSet.class, "java/util/Map", FrozenMap.class);
@@ -94,6 +100,9 @@ final class Substitutions {
 
   private static final String DECIMAL_FORMAT_IN_DEFAULT_LOCALE =
       "java/text/DecimalFormat<init>(Ljava/lang/String;)V";
+
+  private static final String MESSAGE_FORMAT =
+      "java/text/MessageFormat<init>(Ljava/lang/String;Ljava/util/Locale;)V";
 
   private final KnownClasses known;
 
@@ -132,6 +141,13 @@ final class Substitutions {
         code.insertBefore(call, call(Portable.class, "rootSymbols"));
         call.desc = "(Ljava/lang/String;Ljava/text/DecimalFormatSymbols;)V";
       }
+      case MethodInsnNode call when (call.owner + call.name + call.desc).equals(MESSAGE_FORMAT) ->
+          code.insertBefore(
+              call,
+              list(
+                  new InsnNode(SWAP),
+                  call(Portable.class, "withoutDates", String.class),
+                  new InsnNode(SWAP)));
       case MethodInsnNode call when call.name.equals("<init>") ->
           call.owner = LINKED.getOrDefault(call.owner, call.owner);
       case MethodInsnNode call when call.owner.equals("java/lang/Math") ->

@@ -129,6 +129,12 @@ public final class Continuation {
           new Step.Halted(new Halt(Location.of(thrown) + ": " + Frames.TOO_DEEP));
       // The machine's trouble is not the program's outcome: elsewhere the same run may succeed.
       case VirtualMachineError error -> throw error;
+      case NoClassDefFoundError _
+          when thrown.getCause() instanceof ExceptionInInitializerError why ->
+          new Step.Halted(
+              new Halt(
+                  "%s: %s, since it breaks a rule as it loads. %s"
+                      .formatted(Location.of(thrown), thrown.getMessage(), withoutThread(why))));
       case LinkageError _ ->
           new Step.Halted(
               new Halt(
@@ -136,5 +142,11 @@ public final class Continuation {
                       .formatted(Location.of(thrown), thrown)));
       default -> new Step.Threw(thrown);
     };
+  }
+
+  /** The JVM keeps only the text of an initializer's failure. */
+  private static String withoutThread(ExceptionInInitializerError failure) {
+    return String.valueOf(failure.getMessage())
+        .replaceAll("^Exception \\S+Halt: | \\[in thread .*", "");
   }
 }
