@@ -124,6 +124,7 @@ final class ShardLeader implements Server {
         .addAllServices(home.services())
         .setJournalBytes(shard.home.retention().journalBytes())
         .setOutcomeBytes(shard.home.retention().outcomeBytes())
+        .setChangeBytes(shard.space.recent.archive.bytes())
         .setHolds(shard.space.holds())
         .setReplicationLag(shard.log.replicationLag())
         .build();

@@ -63,6 +63,10 @@ public final class DeltaArchive {
     return state.getRetention();
   }
 
+  public long bytes() {
+    return state.getBytes();
+  }
+
   /** Every change above this position is kept, here or in the recent segments. */
   public Position horizon() {
     return state.getHorizon();

@@ -338,6 +338,7 @@ final class Metrics implements Monitor {
             Census::getCommitting),
         gauge(shard, "journal.bytes", "Journals of finished workflows", Census::getJournalBytes),
         gauge(shard, "outcome.bytes", "Outcomes of finished workflows", Census::getOutcomeBytes),
+        gauge(shard, "change.bytes", "Changes kept for the change feed", Census::getChangeBytes),
         gauge(
             shard,
             "replication.lag",
