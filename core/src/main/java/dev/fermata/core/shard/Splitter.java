@@ -3,6 +3,7 @@ package dev.fermata.core.shard;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
@@ -66,6 +67,7 @@ final class Splitter implements Server {
 
   private final Shard shard;
   private final Loop.Timer ticker;
+  private final long term;
   private final long lastNumber;
   private long number;
   private Phase phase = Phase.SERVING;
@@ -80,8 +82,15 @@ final class Splitter implements Server {
   private long retryAt = Long.MIN_VALUE;
   private boolean closed;
 
+  /**
+   * Builds from before resharding number a leader by its Raft term alone. While one of those may
+   * lead next, so does this one: shards refuse attempts whose number is lower than earlier ones.
+   */
+  private boolean numberedByTerm;
+
   Splitter(Shard shard, long term) {
     this.shard = shard;
+    this.term = term;
     this.number = term << NUMBER_BITS;
     this.lastNumber = number + (1 << NUMBER_BITS) - 1;
     this.ticker = shard.loop.every(TICK_MILLIS, this::tick);
@@ -91,7 +100,8 @@ final class Splitter implements Server {
   void open() {
     waiting.clear();
     openPrepares = 0;
-    leader = new ShardLeader(shard, ++number);
+    numberedByTerm = !Formats.isOn(Formats.RESHARDING, shard.router.view());
+    leader = new ShardLeader(shard, numberedByTerm ? term : ++number);
     leader.open();
     shard.router.unhost(Groups.ofShard(shard.number));
     shard.router.host(Groups.ofShard(shard.number), new OwnershipFilter(shard.owned, this));
@@ -142,7 +152,11 @@ final class Splitter implements Server {
 
   private void tick() {
     var view = shard.router.view();
-    if (view.getPendingShards() == 0 || shard.loop.millis() < retryAt) {
+    if (numberedByTerm && leader != null && Formats.isOn(Formats.RESHARDING, view)) {
+      closeLeader();
+      propose(SplitCommand.getDefaultInstance(), this::open);
+    }
+    if (numberedByTerm || view.getPendingShards() == 0 || shard.loop.millis() < retryAt) {
       return;
     }
     var map = ShardMap.of(view);

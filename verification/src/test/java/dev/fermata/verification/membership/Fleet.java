@@ -8,6 +8,7 @@ import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import dev.fermata.memory.MemoryNetwork;
 import dev.fermata.memory.MemoryNode;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 /** Machines that run real lanes and real replicas in virtual time. */
 final class Fleet {
   static final class Machine {
-    final NodeInfo info;
+    NodeInfo info;
     List<String> seeds;
     final MemoryDisk disk;
     MemoryRecords records = new MemoryRecords();
@@ -55,13 +56,17 @@ final class Fleet {
   final Map<String, Long> packetsSent = new LinkedHashMap<>();
   final Map<String, Long> extraDelayMillis = new HashMap<>();
   double loss;
+  Consumer<Packet> observer = _ -> {};
   private final MemoryNetwork network;
 
   Fleet(long seed, int nodes) {
     scheduler = new Scheduler(seed);
     random = scheduler.newRandom();
     network = new MemoryNetwork(scheduler);
-    network.setWeather((from, to, _) -> delaysMicros(from, to));
+    network.setWeather((from, to, packet) -> {
+observer.accept(packet);
+return delaysMicros(from, to);
+});
     IntStream.rangeClosed(1, nodes).forEach(i -> add("n" + i));
   }
 
