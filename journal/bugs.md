@@ -74,3 +74,29 @@
 | A worker was given up while its home had no majority. Twelve seconds later that reclaim was applied, although the worker had since sent the calls again, so they were sent a third time. No recorded answer was fetched again. | Seed 2096122; then `ReclaimTest` | Sending again voids every older suspicion of the sender. |
 | A read that was late parsed and hashed all later deltas again, and so made the next one later. | A benchmark that collapsed once; then reading | [They are kept parsed](overload.md#late-reads). It is not shown to be the cure. |
 | A worker whose view was older than a deploy knew no address for its service, and failed the call. The workflow aborted without a reason. | Seed 2153688 | The worker fetches the view before it says so. |
+
+## A review of the protocols
+
+Somebody who had written none of it read the code for resharding, the log's files, the counter, stop tokens, repair and pipelining, and
+asked of each what the simulation does not model. Only what was reproduced is listed.
+
+The simulation had never combined resharding with a backup, a restore, purging or a large channel, and had never been read-only. Its
+disk lost records, but never showed an earlier value in their place. It now does all of that. And no upgrade had ever run two different
+builds: `UpgradeIT` runs one build under `--max-format`.
+
+| What | Found by | Fix |
+| --- | --- | --- |
+| **A lost write.** One damaged frame of the log and a restart brought back an uncommitted entry that a later leader had replaced. The replica applied it, or sent it to a follower as committed. | Reading `LogReplay`; then `ReplacedEntryTest` | [Only entries that lead up to the last term count](damage.md#an-old-entry-in-place-of-a-lost-one). |
+| **A wrong answer.** A deposed leader told the outcome of a workflow that had been purged, to the client of a new one with the same id. | The simulation | An ending that is found in the store needs a confirmed leader (`LongPollsTest`). The ack for a client that already waits does not. |
+| **A shard committed nothing** while an old build led it after a new one, for 17 and 25 s in two runs. Resharding had multiplied the number in an attempt's id, without the format switch, so the old build's attempts counted as settled. | [An upgrade between two real builds](upgrades.md#two-real-builds) | The new numbers begin when the format is switched on (`SplitTest`). |
+| A shard that was written to in every round trip was never split, since the split waited for a moment with nothing left to copy. No backup can begin meanwhile. | Reading; then `SplitTest` | It pauses once it is one step behind. |
+| A new shard whose founders had all restarted waited for an operator, and so did the resharding. So did one with a replica that missed the founding, and one lost disk. | Two of 300 seeds | Until it serves, its unanimous vote counts even if most disks are blank. It checks at its activation that it has the whole copy (`SplitTest`). |
+| Such a replica and one lost disk stopped a new shard *after* it had got its keys. | One of 2,500 seeds | A copy begins only when all its voters are proven. |
+| If a new shard's first leader died within 1.5 s, the others still left the election to it. Keys waited up to 1.7 s. | `SplitTest` | The head start ends with the first leader. |
+| A node that had not heard of a resharding failed a backup with "There is no shard 4". | One of 2,500 seeds | It fetches the view first. |
+| The steps of a split's copy ignored the lane's budget. | `SimulationTest` | They follow it. |
+
+Reading found nothing in the counter, in pipelining, in the lazy takeover or in the order of the log's syncs.
+
+Still open, by reading: a leader that is frozen for longer than the outcome retention, with a commit's last acknowledgement unread, could
+give that outcome to a long poll for a later workflow of the same id.

@@ -58,6 +58,13 @@ The longest gap in commits was 0.3 s, and all 400 values read back. No node exit
 
 The simulation rots values and log records under running nodes (`STATE_ROT`, `LOG_ROT`). With half of all faults made these, 300 seeds passed.
 
+## An old entry in place of a lost one
+
+The log's files are append-only, so a damaged frame does not always leave a hole. If it had replaced an entry, the next start finds the
+entry from before, which was never committed. After any gap in the files, a replica therefore takes only the entries that lead up to
+one of its last term, and trims those that its state no longer needs. Recording every change of term in the head, as Kafka does, would
+keep more of the log, but makes every write larger.
+
 ## A wrong guess
 
 To let a repair try another source sooner, a replica that knew of no leader gave up on a silent copy after 0.8 s, and not 10. But a

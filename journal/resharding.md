@@ -44,11 +44,13 @@ flight and long polls needed no code of their own.
 - [A small model](experiments/model/split.py) searches all histories of one key with three leaders and two writes. It finds each of four planted
   mistakes, and no violation without them. It was written *after* the code, not before.
 - `chaos` has the strike `reshard`, and `bench reshard` does it under load with 50,000 purchases parked.
+- [A later review](bugs.md#a-review-of-the-protocols) found four ways in which a split stalled, and one in which it broke an upgrade.
+  In `SplitTest`, with a node killed at a random moment, the longest wait in 90 seeds is now 287 ms of virtual time. It was 1,705 ms in 60.
 
 ## What is left
 
 - The number of shards cannot be lowered, also not by a restore. A resharding cannot be called off, and no backup can begin during one.
-- If most founders of a new group restart in the moment between that view and their first sight of it, the group waits for an operator's `vouch`.
-  The old shards go on serving.
+- A split waits while a replica of the new shard is down. With five replicas and no spare node, that is until the node returns.
+- The pause takes several round trips. Where they add up to 600 ms, the split is put off again and again. This was read, not tried.
 - Shards are split one at a time, and a shard without a majority holds up the splits of those that commit with it.
 - Both halves keep the finished histories of both until retention purges them.

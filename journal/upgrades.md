@@ -37,3 +37,12 @@ The read-only mode adds a command to the shards' logs and a record to their stat
 `UpgradeIT` takes three nodes from 3 to 4 under 60 purchases a second, with one node put back half way. A node under `--max-format 3`
 stands for the old build. It then makes the cluster read-only, restarts a node, backs up, and gives the whole history to the checker.
 No position between the two ends of that time belongs to a commit. `ReadOnlyTest` checks the same in virtual time, while nodes are killed.
+
+## Two real builds
+
+`--max-format` cannot show what a new build does differently without asking the switch. So three nodes were also taken by hand from
+`3f8253a`, at format 3, to a build at format 5, under 100 purchases and 50 reads a second, with one node put back half way.
+
+The first two runs kept every promise, but purchases waited up to 17 and 25 s. [The new build had changed the numbers of attempts](bugs.md#a-review-of-the-protocols)
+without the switch. After the fix, in one run on a busy machine that also resharded from 4 to 8, nothing was refused, every promise held for 8,818 commits,
+and answer-to-ack had a p99 of 232 ms and a maximum of 733 ms. The old build then refused to start. No automatic test runs two builds.

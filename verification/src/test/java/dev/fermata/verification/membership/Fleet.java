@@ -63,10 +63,11 @@ final class Fleet {
     scheduler = new Scheduler(seed);
     random = scheduler.newRandom();
     network = new MemoryNetwork(scheduler);
-    network.setWeather((from, to, packet) -> {
-observer.accept(packet);
-return delaysMicros(from, to);
-});
+    network.setWeather(
+        (from, to, packet) -> {
+          observer.accept(packet);
+          return delaysMicros(from, to);
+        });
     IntStream.rangeClosed(1, nodes).forEach(i -> add("n" + i));
   }
 

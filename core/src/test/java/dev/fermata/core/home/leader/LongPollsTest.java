@@ -1,0 +1,39 @@
+package dev.fermata.core.home.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Await;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Start;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LongPollsTest {
+  /** A later leader may have purged it, and started another workflow under its id. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000})
+  void aStoredEndingIsToldOnlyByAConfirmedLeader(long waitMillis) {
+    var home = new MeasuredHome().home;
+    home.apply(HomeCommand.newBuilder().setStart(Start.newBuilder().setWorkflow("w")).build(), 0);
+    home.apply(HomeCommand.newBuilder().setCancel("w").build(), 0);
+    var confirmations = new ArrayList<Runnable>();
+    var log = stub(HomeLog.class, (_, _, arguments) -> confirmations.add((Runnable) arguments[0]));
+    var polls = new LongPolls(home.workflows, log, stub(Loop.class, (_, _, _) -> null));
+    var responses = new ArrayList<HomeResponse>();
+
+    polls.await(
+        Await.newBuilder().setWorkflow("w").setWaitMillis(waitMillis).build(), responses::add);
+    assertThat(responses).isEmpty();
+    confirmations.forEach(Runnable::run);
+    assertThat(responses).singleElement().matches(it -> it.getStatus().hasEnding());
+  }
+
+  private static <T> T stub(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}
