@@ -13,6 +13,12 @@ public final class Flows {
   /** For work that depends on no channel. */
   public static final int NONE = 0;
 
+  /** For the steps of all workflows that have already taken many. */
+  public static final int LONG_RUNNING = 1;
+
+  /** For the parsing of all large request bodies. */
+  public static final int LARGE_BODIES = 2;
+
   private Flows() {}
 
   public static int of(List<Claim> claims) {

@@ -3,6 +3,7 @@ package dev.fermata.core.frontend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
@@ -42,6 +43,11 @@ public final class ClientService {
   private static final long WAIT_SLACK_MILLIS = 250;
 
   private static final int MAX_ID_BYTES = 256;
+
+  /** Parsing this much takes about one of the scheduler's time slices. */
+  private static final int MAX_BYTES_PARSED_AT_ONCE = 32 << 10;
+
+  private static final long PARSING_TIMEOUT_MILLIS = 10_000;
   private static final int SECRET_BYTES = 16;
   private static final String NOT_JOINED =
       "This node has not joined a cluster yet. Ask another node, or found the cluster.";
@@ -74,6 +80,31 @@ public final class ClientService {
     this.snapshots = snapshots;
     this.feed = feed;
     this.refreshView = refreshView;
+  }
+
+  /**
+   * Runs the parsing of a new request's body. A large one takes many times a time slice, so it
+   * waits its turn between other work, and is refused before any small request is.
+   */
+  public void parse(int bytes, Runnable parsing, Consumer<Outcome<Void>> refused) {
+    if (bytes <= MAX_BYTES_PARSED_AT_ONCE) {
+      parsing.run();
+      return;
+    }
+    scheduler.submit(
+        Priority.READ,
+        Flows.LARGE_BODIES,
+        PARSING_TIMEOUT_MILLIS,
+        bytes,
+        permit -> {
+          permit.release();
+          parsing.run();
+        },
+        _ ->
+            refused.accept(
+                new Outcome.Refused<>(
+                    Why.OVERLOADED,
+                    "This node has no room for so large a request. Send it again shortly.")));
   }
 
   /** Starts a workflow, and answers once it is durable. */

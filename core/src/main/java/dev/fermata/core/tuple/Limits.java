@@ -25,6 +25,9 @@ public final class Limits {
   public static final int MAX_DIGITS = 400;
   public static final int MAX_EXPONENT = 9_999;
 
+  /** A shard prepares each field of a match anew for every slice of tuples that it examines. */
+  public static final int MAX_MATCH_FIELDS = 1_000;
+
   private Limits() {}
 
   /** The channel with this name and key. The key may be empty. */

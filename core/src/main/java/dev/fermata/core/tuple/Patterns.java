@@ -38,6 +38,10 @@ public final class Patterns {
     if (!(match instanceof Json.Fields(var fields))) {
       throw new IllegalArgumentException("A match must be a JSON object.");
     }
+    if (fields.size() > Limits.MAX_MATCH_FIELDS) {
+      throw new IllegalArgumentException(
+          "A match may list " + Limits.MAX_MATCH_FIELDS + " fields at most.");
+    }
     var pattern = Pattern.newBuilder().setChannel(channel);
     fields.forEach(
         (name, value) ->

@@ -1,24 +1,34 @@
 package dev.fermata.core.worker;
 
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.schema.Wake;
 import org.jspecify.annotations.Nullable;
 
 /** A run's place in its lane's scheduler, from a wake until it waits again or its commit ends. */
 final class RunPermit {
+  /**
+   * Resumes go before starts because accepted work soon ends. A workflow that has appended more
+   * often than this may never end, so all such workflows together take turns with the starts, as in
+   * a multilevel feedback queue.
+   */
+  private static final long MAX_PREFERRED_REVISION = 32;
+
   private @Nullable Permit held;
   private boolean queued;
 
   /** Calls back when the run may go on: at once if it has a permit, and once for all who wait. */
-  void acquire(LaneScheduler scheduler, int flow, Runnable then) {
+  void acquire(LaneScheduler scheduler, Wake wake, Runnable then) {
     if (held != null) {
       then.run();
     } else if (!queued) {
       queued = true;
+      boolean longRunning = wake.getRevision() > MAX_PREFERRED_REVISION;
       scheduler.submit(
-          Priority.RESUME,
-          flow,
+          longRunning ? Priority.START : Priority.RESUME,
+          longRunning ? Flows.LONG_RUNNING : Flows.of(wake.getWorkflow(), wake.getFlow()),
           permit -> {
             queued = false;
             held = permit;

@@ -1,7 +1,6 @@
 package dev.fermata.core.worker;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
@@ -95,7 +94,7 @@ public final class Worker {
       var run = runs.computeIfAbsent(id, _ -> new Run(id, this));
       run.inbox.add(wake);
       resting.remove(run);
-      run.permit.acquire(scheduler, Flows.of(id, wake.getFlow()), () -> resume(run));
+      run.permit.acquire(scheduler, wake, () -> resume(run));
     }
   }
 

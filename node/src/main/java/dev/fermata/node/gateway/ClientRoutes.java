@@ -43,15 +43,28 @@ final class ClientRoutes {
         new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
         new Route(READ, GET, "/v1/workflows/{id}", this::status),
         new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
-        new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
-        new Route(READ, POST, "/v1/reads", this::read),
+        new Route(SUBMIT, PUT, "/v1/transactions/{id}", inTurn(this::transact)),
+        new Route(READ, POST, "/v1/reads", inTurn(this::read)),
         new Route(READ, GET, "/v1/changes", this::changes),
         new Route(READ, GET, "/v1/placement", this::placement));
   }
 
+  /** The handler may run later, when the request's headers are gone. */
+  private Consumer<Exchange> inTurn(Consumer<Exchange> handler) {
+    return exchange -> {
+      var body = exchange.body();
+      clientService.parse(
+          body.size(), () -> exchange.handle(body, handler), exchange.whenDone(_ -> {}));
+    };
+  }
+
   private void start(Exchange exchange) {
-    var form = JsonBody.ofBody(exchange.body(), List.of("type", "input"));
     var trace = Parameters.trace(exchange.header(TRACE));
+    inTurn(_ -> start(exchange, trace)).accept(exchange);
+  }
+
+  private void start(Exchange exchange, String trace) {
+    var form = JsonBody.ofBody(exchange.body(), List.of("type", "input"));
     var input = form.value("input").withScale();
     clientService.start(
         exchange.subject(), form.text("type"), input, trace, withStatus(exchange, 202));

@@ -3,7 +3,7 @@ info:
   title: Fermata
   version: 0.1.0
   description: |
-    Any node answers any request, over HTTP/1.1 or HTTP/2. JSON bodies may have 1 MiB.
+    Any node answers any request, over HTTP/1.1 or HTTP/2. JSON bodies may have 1 MiB, and a match 1,000 fields.
 
     A 4xx means that the request changed nothing; 429 comes with `Retry-After`. A 5xx or a lost
     connection means that the outcome is **unknown**: send the same request again, to any node.

@@ -1,43 +1,110 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.home.state.SuspendedIndex;
+import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Start;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Starts the workflows that commits have promised. Their ids make a repeated start harmless. */
+/**
+ * Starts the workflows that commits have promised. Their ids make a repeated start harmless.
+ *
+ * <p>Children can multiply faster than they run. So each type of parent has a bound on the children
+ * in memory. A parent that finds no room is left in the store, and a scan comes back for it.
+ *
+ * <p>Invariant: each parent with children to start is in memory here, or is ahead of the scan's
+ * cursor, or another scan is due.
+ */
 final class ChildStarter implements LeaderTask {
   /** The most starts that one parent has out. */
   private static final int WINDOW = 64;
 
-  /** One parent's children: those not yet asked for, and the starts that have no answer. */
-  private record Starts(String parent, Iterator<Start> unsent, Map<String, PendingRequest> open) {}
+  /** About what a start holds on its way, besides its message. */
+  private static final int START_BYTES = 2_048;
 
+  private static final int SCAN_PAGE = 256;
+  private static final Due FIRST = new Due(SuspendedIndex.NOW, "");
+
+  /** One parent's children: those not yet asked for, and the starts that have no answer. */
+  private record Starts(
+      String parent,
+      String type,
+      long bytes,
+      Iterator<Start> unsent,
+      Map<String, PendingRequest> open) {}
+
+  private final WorkflowTable workflows;
   private final Router router;
   private final HomeLog homeLog;
+  private final long maxBytesOfAType;
   private final Map<String, Starts> starting = new LinkedHashMap<>();
+  private final Map<String, Long> bytesByType = new HashMap<>();
+  private boolean scanIsDue;
 
-  ChildStarter(Router router, HomeLog homeLog) {
+  /** The last of the active workflows that the scan has read; null between scans. */
+  private @Nullable Due cursor;
+
+  ChildStarter(WorkflowTable workflows, Router router, HomeLog homeLog, Budgets budgets) {
+    this.workflows = workflows;
     this.router = router;
     this.homeLog = homeLog;
+    this.maxBytesOfAType = budgets.queueBytes() / 2;
   }
 
   @Override
   public void attend(WorkflowState parent) {
     if (parent.children().isEmpty()) {
-      starting.remove(parent.id());
+      var done = starting.remove(parent.id());
+      if (done != null) {
+        bytesByType.merge(done.type, -done.bytes, (a, b) -> a + b == 0 ? null : a + b);
+      }
     } else if (!starting.containsKey(parent.id())) {
-      var starts =
-          new Starts(parent.id(), List.copyOf(parent.children()).iterator(), new LinkedHashMap<>());
-      starting.put(parent.id(), starts);
-      sendMore(starts);
+      begin(parent);
     }
+  }
+
+  @Override
+  public void tick() {
+    if (cursor == null && scanIsDue) {
+      scanIsDue = false;
+      cursor = FIRST;
+      workflows.unwritten().forEach(this::attend);
+    }
+    if (cursor != null) {
+      var page = workflows.suspendedIndex().due(cursor, SuspendedIndex.NOW + 1, SCAN_PAGE);
+      cursor = page.size() == SCAN_PAGE ? page.getLast() : null;
+      for (var entry : page) {
+        var workflow = workflows.find(entry.workflow());
+        if (workflow != null) {
+          attend(workflow);
+        }
+      }
+    }
+  }
+
+  private void begin(WorkflowState parent) {
+    var type = parent.status().getType();
+    if (bytesByType.getOrDefault(type, 0L) > maxBytesOfAType) {
+      scanIsDue = true;
+      return;
+    }
+    var children = List.copyOf(parent.children());
+    long bytes = children.stream().mapToLong(it -> START_BYTES + it.getSerializedSize()).sum();
+    var starts = new Starts(parent.id(), type, bytes, children.iterator(), new LinkedHashMap<>());
+    bytesByType.merge(type, bytes, Long::sum);
+    starting.put(parent.id(), starts);
+    sendMore(starts);
   }
 
   @Override

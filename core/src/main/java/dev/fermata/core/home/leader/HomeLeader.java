@@ -88,7 +88,7 @@ public final class HomeLeader implements Home.Listener {
             dispatcher,
             new CallSenderMonitor(home.workflows, workerPool, router.pinger(), loop),
             watches,
-            new ChildStarter(router, homeLog));
+            new ChildStarter(home.workflows, router, homeLog, lane.budgets()));
   }
 
   /** Takes over from earlier leaders. It reads nothing of the workflows that sleep until later. */

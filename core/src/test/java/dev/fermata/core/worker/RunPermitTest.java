@@ -1,0 +1,43 @@
+package dev.fermata.core.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Wake;
+import dev.fermata.core.space.leader.VirtualLoop;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+class RunPermitTest {
+  private final VirtualLoop loop = new VirtualLoop(0);
+  private final LaneScheduler scheduler = new LaneScheduler(0, loop, Budgets.DEFAULT, Monitor.NONE);
+
+  @Test
+  void workflowsThatNeverEndKeepNeitherAStartNorAPurchaseWaiting() {
+    loop.setLagMillis(30);
+    for (int i = 0; i < 20_000; i++) {
+      spin(new RunPermit(), Wake.newBuilder().setWorkflow("w" + i).setRevision(100).build());
+    }
+    loop.runFor(3_000);
+
+    var served = new ArrayList<String>();
+    scheduler.submit(Priority.START, 7, 10_000, 0, _ -> served.add("start"), _ -> {});
+    var purchase = Wake.newBuilder().setWorkflow("purchase").setRevision(3).build();
+    new RunPermit().acquire(scheduler, purchase, () -> served.add("purchase"));
+    loop.runFor(10);
+
+    assertThat(served).containsExactly("purchase", "start");
+  }
+
+  private void spin(RunPermit permit, Wake wake) {
+    Runnable again =
+        () -> {
+          permit.release();
+          spin(permit, wake);
+        };
+    permit.acquire(scheduler, wake, () -> loop.after(20, again));
+  }
+}
