@@ -15,6 +15,10 @@ import dev.fermata.cli.cluster.TokenCommand;
 import dev.fermata.cli.cluster.TrustDiskCommand;
 import dev.fermata.cli.cluster.UpCommand;
 import dev.fermata.cli.options.Output;
+import dev.fermata.cli.triggers.ConsumeCommand;
+import dev.fermata.cli.triggers.ExpireCommand;
+import dev.fermata.cli.triggers.ScheduleCommand;
+import dev.fermata.cli.triggers.TriggersCommand;
 import dev.fermata.cli.workflows.AnswerCommand;
 import dev.fermata.cli.workflows.CallsCommand;
 import dev.fermata.cli.workflows.CancelCommand;
@@ -78,6 +82,10 @@ import picocli.CommandLine.ScopeType;
       TakeCommand.class,
       ReadCommand.class,
       ChangesCommand.class,
+      ScheduleCommand.class,
+      ConsumeCommand.class,
+      ExpireCommand.class,
+      TriggersCommand.class,
       DrainCommand.class,
       ReadOnlyCommand.class,
       ReshardCommand.class,

@@ -90,6 +90,11 @@ class DocumentsIT {
   }
 
   @Test
+  void theGuideDefinesOneTriggerOfEachKind() throws IOException {
+    assertThat(follow("One of each")).containsPattern("every-second +schedule +paused");
+  }
+
+  @Test
   void theGuideTurnsTracingOn() throws IOException {
     assertThat(follow("Turn tracing on")).contains("n3");
   }
@@ -184,6 +189,7 @@ class DocumentsIT {
     var clone = Files.createDirectory(scratch.resolve("clone"));
     assertThat(Files.writeString(clone.resolve("fermata"), LAUNCHER).toFile().setExecutable(true))
         .isTrue();
+    Files.createSymbolicLink(clone.resolve("examples"), Block.ROOT.resolve("examples"));
     var commands =
         Block.in("sh").stream().filter(it -> it.heading().equals(heading)).map(Block::text);
     var shell = new ProcessBuilder("bash", "-exc", commands.collect(joining()));

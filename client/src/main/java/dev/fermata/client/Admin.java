@@ -111,6 +111,36 @@ public final class Admin {
     return requests.send("POST", "/v1/admin/backups", "application/x-protobuf", step, TO_ANSWER);
   }
 
+  /**
+   * Creates or changes a schedule, a standing consumer or an expiry.
+   *
+   * @param spec a map or a record with the fields of {@code TriggerSpec} in the OpenAPI file
+   */
+  public JsonNode defineTrigger(String name, Object spec) {
+    return requests.ask(
+        "PUT", "/v1/admin/triggers/" + encode(name), spec, TO_ANSWER, JsonNode.class);
+  }
+
+  /** All triggers, with their progress. */
+  public JsonNode triggers() {
+    return requests.ask("GET", "/v1/triggers", null, TO_ANSWER, JsonNode.class).path("triggers");
+  }
+
+  /** Pauses a trigger, or resumes it. The workflows that it has started go on. */
+  public void setTriggerPaused(String name, boolean paused) {
+    var path = "/v1/admin/trigger-pauses/" + encode(name);
+    requests.ask(paused ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** Deletes a trigger, and says whether there was one. */
+  public boolean deleteTrigger(String name) {
+    var path = "/v1/admin/triggers/" + encode(name);
+    return requests
+        .ask("DELETE", path, null, TO_ANSWER, JsonNode.class)
+        .path("deleted")
+        .asBoolean();
+  }
+
   /** Begins or ends the moving of replicas off a node, and says how many it still has. */
   public int drain(String node, boolean draining) {
     var path = "/v1/admin/drains/" + encode(node);

@@ -62,6 +62,12 @@ class OpenApiIT {
     ask(200, "PUT /v1/admin/read-only", "");
     ask(200, "DELETE /v1/admin/read-only", "");
     ask(200, "PUT /v1/admin/shards", "", "{'shards': 4}");
+    var expiry = "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}";
+    ask(200, "PUT /v1/admin/triggers/{name}", "lapse", expiry);
+    ask(200, "PUT /v1/admin/trigger-pauses/{name}", "lapse");
+    ask(200, "GET /v1/triggers", "");
+    ask(200, "DELETE /v1/admin/trigger-pauses/{name}", "lapse");
+    ask(200, "DELETE /v1/admin/triggers/{name}", "lapse");
     ask(200, "POST /v1/admin/vouch", "");
     var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
     ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");

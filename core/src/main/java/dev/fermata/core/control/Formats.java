@@ -42,6 +42,9 @@ public final class Formats {
   /** Shards keep their changes, with the workflows' ids, and workflows may be read-only. */
   public static final int CHANGE_FEED = 5;
 
+  /** A start may name a tuple to take, and a transaction may require or exclude tuples. */
+  public static final int TRIGGERS = 5;
+
   public static final int NEWEST = CHANGE_FEED;
 
   private Formats() {}

@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Query;
@@ -30,6 +31,7 @@ import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoding;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -110,21 +112,66 @@ public final class ClientService {
   /** Starts a workflow, and answers once it is durable. */
   public void start(
       String id, String type, ByteString input, String trace, Consumer<Outcome<Status>> then) {
+    start(startOf(id, type, input).setTrace(trace), then);
+  }
+
+  /** Starts a workflow that takes a tuple, if one is named, before its program runs. */
+  public void startTaking(
+      String id,
+      String type,
+      ByteString input,
+      @Nullable Pattern take,
+      Consumer<Outcome<Status>> then) {
+    var start = startOf(id, type, input);
+    start(take == null ? start : start.setTake(take), then);
+  }
+
+  private void start(Start.Builder start, Consumer<Outcome<Status>> then) {
+    var id = start.getWorkflow();
     begin(
         id,
         TIMEOUT_MILLIS,
         then,
         clientRequest -> {
-          if (!pending.hold(Priority.START, router.shardOf(id), input.size(), clientRequest)) {
-            return;
-          }
-          var start = startOf(id, type, input).setTrace(trace);
-          if (router.view().containsTypes(type)) {
-            startDeployed(clientRequest, start);
-          } else {
-            refreshView.accept(() -> startDeployed(clientRequest, start));
+          int bytes = start.getInput().size();
+          if (pending.hold(Priority.START, router.shardOf(id), bytes, clientRequest)) {
+            load(
+                start.getType(),
+                clientRequest,
+                program ->
+                    submit(
+                        clientRequest,
+                        program,
+                        start.setProgram(program.hash()),
+                        clientRequest::done));
           }
         });
+  }
+
+  /**
+   * Refuses a type that is not deployed, or an input with which it could not start.
+   *
+   * @param input null for a type that is to consume tuples
+   */
+  public void check(String type, @Nullable ByteString input, Consumer<Outcome<Boolean>> then) {
+    begin(
+        type,
+        TIMEOUT_MILLIS,
+        then,
+        clientRequest ->
+            load(
+                type,
+                clientRequest,
+                program -> {
+                  var problem =
+                      input != null
+                          ? supervisor.problemWith(program, startOf(type, type, input))
+                          : Optional.of("A read-only workflow cannot consume tuples.")
+                              .filter(_ -> program.isReadOnly(type));
+                  problem.ifPresentOrElse(
+                      why -> clientRequest.refuse(Why.INVALID, why),
+                      () -> clientRequest.done(true));
+                }));
   }
 
   /** Runs a transaction, and answers once it has ended. */
@@ -267,19 +314,28 @@ public final class ClientService {
     }
   }
 
-  private void startDeployed(ClientRequest<Status> clientRequest, Start.Builder start) {
-    var hash = router.view().getTypesMap().get(start.getType());
-    if (hash == null) {
-      var types = router.view().getTypesMap().keySet().stream().sorted().toList();
-      clientRequest.refuse(
-          Why.INVALID,
-          "No deployed program has the workflow type '%s'. The types are %s."
-              .formatted(start.getType(), types));
-      return;
+  /**
+   * A type may have been deployed since this node's view, so that is refreshed before a refusal.
+   */
+  private void load(String type, ClientRequest<?> clientRequest, Consumer<Program> then) {
+    Runnable load =
+        () -> {
+          var hash = router.view().getTypesMap().get(type);
+          if (hash != null) {
+            library.accept(hash, then);
+            return;
+          }
+          var types = router.view().getTypesMap().keySet().stream().sorted().toList();
+          clientRequest.refuse(
+              Why.INVALID,
+              "No deployed program has the workflow type '%s'. The types are %s."
+                  .formatted(type, types));
+        };
+    if (router.view().containsTypes(type)) {
+      load.run();
+    } else {
+      refreshView.accept(load);
     }
-    library.accept(
-        hash,
-        program -> submit(clientRequest, program, start.setProgram(hash), clientRequest::done));
   }
 
   private void submit(

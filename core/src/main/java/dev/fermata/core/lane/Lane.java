@@ -28,6 +28,8 @@ import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.trigger.ControllerHost;
+import dev.fermata.core.trigger.Triggers;
 import dev.fermata.core.worker.Worker;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ public final class Lane implements Network.Receiver {
   private final LocalReplicas localReplicas;
   private final Worker worker;
   private final ClientService clientService;
+  private final Triggers triggers;
   private final AdminJobs jobs;
   private final Admin admin;
   private final Inspector inspector;
@@ -118,6 +121,8 @@ public final class Lane implements Network.Receiver {
             snapshots,
             new ChangeFeed(router, loop, scheduler, positions),
             new ViewRefresher(router)::refresh);
+    this.triggers = new Triggers(router, clientService, loop);
+    var _ = new ControllerHost(router, clientService, loop);
     this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.admin = new Admin(jobs, positions, programLoader);
     this.inspector = new Inspector(router, loop, programLoader);
@@ -194,6 +199,10 @@ public final class Lane implements Network.Receiver {
 
   public ClientService clientService() {
     return clientService;
+  }
+
+  public Triggers triggers() {
+    return triggers;
   }
 
   public Migrator migrator() {

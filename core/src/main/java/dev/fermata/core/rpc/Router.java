@@ -152,6 +152,10 @@ public final class Router {
     leaders.replicaClosed(group);
   }
 
+  public boolean leads(int group) {
+    return hosted.containsKey(group);
+  }
+
   /** This lane now leads the group. */
   public void host(int group, Server server) {
     hosted.put(group, new HostedServer(server, this::send));

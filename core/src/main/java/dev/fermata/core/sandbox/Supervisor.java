@@ -73,7 +73,7 @@ public final class Supervisor {
   public Optional<String> problemWith(Program program, StartOrBuilder start) {
     var type = start.getType();
     if (program.jar().isEmpty()) {
-      return program.problemWith(type, start.getInput());
+      return program.problemWith(start);
     }
     if (strikesOf(type) == MAX_STRIKES || suspects.contains(start.getWorkflow())) {
       return Optional.empty();
@@ -84,7 +84,7 @@ public final class Supervisor {
           .call(
               new Usage(start.getWorkflow()),
               new Guard.Limits(cpuLimit(type), isolation.maxBytes()),
-              () -> program.problemWith(type, start.getInput()));
+              () -> program.problemWith(start));
     } catch (Overrun overrun) {
       LOG.warn("{}: its input is not checked. {}.", start.getWorkflow(), overrun.getMessage());
       addStrike(type);

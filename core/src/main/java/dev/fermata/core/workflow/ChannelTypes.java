@@ -29,6 +29,10 @@ record ChannelTypes(Map<String, Set<Class<?>>> taken, Map<String, Set<Class<?>>>
     note(taken, channel);
   }
 
+  void takes(String channel, Class<?> type) {
+    taken.computeIfAbsent(channel, _ -> new LinkedHashSet<>(2)).add(type);
+  }
+
   void puts(Channel<?> channel) {
     note(put, channel);
   }

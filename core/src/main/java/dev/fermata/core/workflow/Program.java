@@ -13,6 +13,7 @@ import dev.fermata.continuations.loader.Problem;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoding;
@@ -181,8 +182,22 @@ public final class Program {
   }
 
   public Optional<String> problemWith(String type, ByteString input, Encoding encoding) {
+    return problemWith(type, input, encoding, Decoder.INPUT);
+  }
+
+  public Optional<String> problemWith(StartOrBuilder start) {
+    return problemWith(start.getType(), start.getInput(), Encoding.LATEST, decoderOf(start));
+  }
+
+  /** A consumer's input is a tuple, which may have fields that its record does not declare. */
+  private static Decoder decoderOf(StartOrBuilder start) {
+    return start.hasTake() ? Decoder.TUPLE : Decoder.INPUT;
+  }
+
+  private Optional<String> problemWith(
+      String type, ByteString input, Encoding encoding, Decoder decoder) {
     try {
-      var _ = input(type, input, encoding);
+      var _ = input(type, input, encoding, decoder);
       return Optional.empty();
     } catch (IllegalArgumentException | Halt e) {
       return Optional.of(String.valueOf(e.getMessage()));
@@ -191,12 +206,17 @@ public final class Program {
 
   Routine root(Interpreter interpreter) {
     var start = interpreter.start();
-    var input = input(start.getType(), start.getInput(), Encoding.of(start));
+    var input = input(start.getType(), start.getInput(), Encoding.of(start), decoderOf(start));
     if (input instanceof Transaction transaction) {
       return transaction.runOn(interpreter);
     }
     var entry = Objects.requireNonNull(workflows.get(start.getType()));
-    return new Routine.Code(entry.start(new RunningFlow(interpreter), input));
+    var routine = new Routine.Code(entry.start(new RunningFlow(interpreter), input));
+    if (!start.hasTake()) {
+      return routine;
+    }
+    interpreter.channelTypes().takes(start.getTake().getChannel().getName(), input.getClass());
+    return new Routine.TakeFirst(interpreter, routine);
   }
 
   Suspendable code() {
@@ -211,7 +231,7 @@ public final class Program {
     return resumesAtEveryWait;
   }
 
-  private Object input(String type, ByteString json, Encoding encoding) {
+  private Object input(String type, ByteString json, Encoding encoding, Decoder decoder) {
     if (code == null && type.equals(TRANSACTION)) {
       return Transaction.parse(json);
     }
@@ -221,7 +241,7 @@ public final class Program {
           "The program has no workflow \"%s\". It has %s.".formatted(type, types()));
     }
     try {
-      return Decoder.INPUT.decode(json, entry.method().getParameterTypes()[1], encoding);
+      return decoder.decode(json, entry.method().getParameterTypes()[1], encoding);
     } catch (TypeMismatch mismatch) {
       throw new IllegalArgumentException(mismatch.describe("input"), mismatch);
     }

@@ -220,7 +220,8 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     }
     var secret = interpreter.nextKey("start " + type, json);
     var id = HexFormat.of().formatHex(Keys.derive(secret, 0, "id", ByteString.EMPTY).toByteArray());
-    var start = interpreter.start().toBuilder().setWorkflow(id).setType(type).setInput(json);
+    var start =
+        interpreter.start().toBuilder().clearTake().setWorkflow(id).setType(type).setInput(json);
     stage(Sequel.newBuilder().addWorkflows(start.setSecret(secret)));
     return id;
   }

@@ -18,9 +18,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** The one built-in program: a join of all its takes that never blocks, and then its puts. */
-record Transaction(List<Want> takes, List<Delta> puts) {
-  private static final String NO_MATCH = "no-match";
+/**
+ * The one built-in program. It counts the tuples that must be absent, makes one join of its reads
+ * and takes that never blocks, and then makes its puts.
+ */
+record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
+  static final String NO_MATCH = "no-match";
   private static final Json ANY_TUPLE = new Json.Fields(Collections.emptySortedMap());
 
   /** A hash map would take quadratic time over tuples that were chosen to have equal hashes. */
@@ -31,9 +34,11 @@ record Transaction(List<Want> takes, List<Delta> puts) {
 
   /** Throws an {@link IllegalArgumentException} that says what is wrong, and where. */
   static Transaction parse(ByteString input) {
-    var body = fields(Json.parse(input), "take", "put");
-    var transaction = new Transaction(new ArrayList<>(), new ArrayList<>());
-    forEach(body, "take", op -> transaction.takes.add(take(op)));
+    var body = fields(Json.parse(input), "take", "put", "read", "absent");
+    var transaction = new Transaction(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    forEach(body, "take", op -> transaction.takes.add(want(Want.Verb.TAKE, op)));
+    forEach(body, "read", op -> transaction.takes.add(want(Want.Verb.READ, op)));
+    forEach(body, "absent", op -> transaction.absent.add(want(Want.Verb.COUNT, op)));
     var sums = new TreeMap<Delta, Long>(BY_TUPLE);
     forEach(
         body,
@@ -48,23 +53,34 @@ record Transaction(List<Want> takes, List<Delta> puts) {
 
   Routine runOn(Interpreter interpreter) {
     return new Routine() {
-      @Override
-      public Step start() {
-        if (takes.isEmpty()) {
-          return resume(new Reply.Value(true));
-        }
-        interpreter.await(new Wait.Matching(takes, List.of(), Wait.Form.WHETHER, false, null));
-        return new Step.Suspended();
-      }
+      private int counted;
+      private boolean joined = takes.isEmpty();
 
       @Override
-      public Step resume(Reply matched) {
-        if (!matched.equals(new Reply.Value(true))) {
-          throw new Stop(NO_MATCH, "");
+      public Step start() {
+        if (counted < absent.size()) {
+          return await(List.of(absent.get(counted++)), Wait.Form.COUNT);
+        }
+        if (!joined) {
+          joined = true;
+          return await(takes, Wait.Form.WHETHER);
         }
         puts.forEach(
             put -> interpreter.put(put.getChannel(), true, put.getTuple(), put.getChange()));
         return new Step.Returned(null);
+      }
+
+      @Override
+      public Step resume(Reply found) {
+        if (!found.equals(new Reply.Value(true)) && !found.equals(new Reply.Value(0L))) {
+          throw new Stop(NO_MATCH, "");
+        }
+        return start();
+      }
+
+      private Step await(List<Want> wants, Wait.Form form) {
+        interpreter.await(new Wait.Matching(wants, List.of(), form, false, null));
+        return new Step.Suspended();
       }
 
       @Override
@@ -74,10 +90,20 @@ record Transaction(List<Want> takes, List<Delta> puts) {
     };
   }
 
-  private static Want take(Json json) {
-    var op = fields(json, "channel", "key", "match", "count");
-    var pattern = Patterns.ofMatch(channel(op), op.getOrDefault("match", ANY_TUPLE));
-    return new Want(1, Want.Verb.TAKE, pattern, true, count(op));
+  private static Want want(Want.Verb verb, Json json) {
+    var op = fields(json, "channel", "key", "match", "count", "exactly");
+    var exactly = op.get("exactly");
+    if (exactly != null && op.containsKey("match")) {
+      throw new IllegalArgumentException("Give \"match\" or \"exactly\", but not both.");
+    }
+    if (verb == Want.Verb.COUNT && op.containsKey("count")) {
+      throw new IllegalArgumentException("What is absent has no count.");
+    }
+    var pattern =
+        exactly == null
+            ? Patterns.ofMatch(channel(op), op.getOrDefault("match", ANY_TUPLE))
+            : Patterns.exactly(channel(op), Limits.tuple(exactly));
+    return new Want(1, verb, pattern, true, count(op));
   }
 
   private static Delta put(Json json) {

@@ -7,6 +7,7 @@ import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.sandbox.Guard;
+import dev.fermata.core.trigger.Triggers;
 import dev.fermata.http.Request;
 import dev.fermata.http.Server;
 import dev.fermata.node.loop.LaneLoop;
@@ -41,6 +42,7 @@ public final class Gateway implements Request.Handler {
       Admin admin,
       Inspector inspector,
       Migrator migrator,
+      Triggers triggers,
       Meters meters,
       Supplier<Guard> guards) {
     this.loop = loop;
@@ -54,6 +56,7 @@ public final class Gateway implements Request.Handler {
     routes.addAll(new CallRoutes(clientService, inspector).routes());
     routes.addAll(
         new RepairRoutes(clientService, inspector, migrator, inspectionExecutor, guards).routes());
+    routes.addAll(new TriggerRoutes(triggers).routes());
     routes.addAll(new ConsoleRoutes(inspectionExecutor).routes());
     routes.add(meters.route(loop));
   }

@@ -186,6 +186,7 @@ final class Node {
               lane.admin(),
               lane.inspector(),
               lane.migrator(),
+              lane.triggers(),
               meters,
               containment.watchdog()::guard);
       servers.add(gateway.server(shareOfSockets()));

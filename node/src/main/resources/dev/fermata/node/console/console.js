@@ -7,6 +7,7 @@ import { Unauthorized, useToken } from './api.js';
 import { callsPage } from './calls.js';
 import { clusterPage } from './cluster.js';
 import { card, field, form, h } from './dom.js';
+import { triggersPage } from './triggers.js';
 import { tuplesPage } from './tuples.js';
 import { workflowPage } from './workflow.js';
 import { workflowsPage } from './workflows.js';
@@ -16,6 +17,7 @@ const PAGES = new Map([
   ['workflows', workflowsPage],
   ['workflow', workflowPage],
   ['calls', callsPage],
+  ['triggers', triggersPage],
   ['tuples', tuplesPage],
 ]);
 const RETRY_MILLIS = 2000;

@@ -73,13 +73,15 @@ paths:
             schema:
               type: object
               properties:
-                take:
+                take: { type: array, items: { $ref: '#/components/schemas/Selection' } }
+                read:
+                  description: Tuples that must be there, and stay.
                   type: array
-                  items:
-                    allOf:
-                      - $ref: '#/components/schemas/Operation'
-                      - properties:
-                          match: { $ref: '#/components/schemas/Match' }
+                  items: { $ref: '#/components/schemas/Selection' }
+                absent:
+                  description: No tuple may match any of these, which have no count.
+                  type: array
+                  items: { $ref: '#/components/schemas/Selection' }
                 put:
                   type: array
                   items:
@@ -339,6 +341,67 @@ paths:
       description: An attempt that is under way may still arrive. It is 404 if none is pending or failed.
       responses:
         '200': { $ref: '#/components/responses/Status' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/triggers:
+    get:
+      operationId: triggers
+      summary: All schedules, standing consumers and expiries, with their progress
+      responses:
+        '200':
+          description: In the order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [triggers]
+                properties:
+                  triggers: { type: array, items: { $ref: '#/components/schemas/Trigger' } }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/triggers/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, pattern: '^[A-Za-z0-9._-]{1,100}$' } }
+    put:
+      operationId: defineTrigger
+      summary: Create or change a schedule, a standing consumer or an expiry
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: '#/components/schemas/TriggerSpec' }
+      responses:
+        '200': { $ref: '#/components/responses/Trigger' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: deleteTrigger
+      summary: Delete a trigger. The workflows that it has started go on
+      responses:
+        '200':
+          description: It is gone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deleted]
+                properties:
+                  deleted: { type: boolean, description: False if there was none. }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/trigger-pauses/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: pauseTrigger
+      summary: Pause a trigger
+      responses:
+        '200': { $ref: '#/components/responses/Trigger' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: resumeTrigger
+      summary: Resume a trigger. A schedule goes on from now
+      responses:
+        '200': { $ref: '#/components/responses/Trigger' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/activity:
@@ -670,6 +733,11 @@ components:
       schema: { type: string, minLength: 1 }
 
   responses:
+    Trigger:
+      description: The trigger, without its progress.
+      content:
+        application/json:
+          schema: { $ref: '#/components/schemas/Trigger' }
     Status:
       description: How a workflow or a transaction stands.
       content:
@@ -716,6 +784,50 @@ components:
               detail: { type: string }
 
   schemas:
+    Selection:
+      allOf:
+        - $ref: '#/components/schemas/Operation'
+        - properties:
+            match: { $ref: '#/components/schemas/Match' }
+            exactly: { type: object, additionalProperties: true, description: 'In place of `match`: the whole tuple as a read shows it, trailing zeros included.' }
+    TriggerSpec:
+      type: object
+      required: [kind]
+      properties:
+        kind: { type: string, enum: [schedule, consumer, expiry] }
+        type: { type: string, description: 'Schedule, consumer: the workflow type that is started.' }
+        input: { type: object, additionalProperties: true, description: 'Schedule: the input of each run.' }
+        cron: { type: string, description: 'Schedule: five fields, or six with the seconds first.' }
+        zone: { type: string, description: 'Schedule: a time zone. UTC if left out.' }
+        overlap: { type: string, enum: [skip, wait, allow], description: 'Schedule: for a time that falls due during a run.' }
+        missed: { type: string, enum: [latest, none, all], description: 'Schedule: which times are started over a minute late.' }
+        timeField: { type: string, description: 'Schedule: the field of the input that is given the scheduled time.' }
+        channel: { type: string, description: 'Consumer, expiry: the channel''s name.' }
+        key: { type: string, description: 'Consumer, expiry: one key. Every key if left out.' }
+        match: { $ref: '#/components/schemas/Match' }
+        limit: { type: integer, minimum: 1, maximum: 256, description: 'Consumer: how many run at once. 16 if left out.' }
+        attempts: { type: integer, minimum: 1, maximum: 1000, description: 'Consumer: for each tuple. 5 if left out.' }
+        deadLetters: { type: string, description: 'Consumer: where a tuple goes after its last attempt. CHANNEL.dead if left out.' }
+        keyField: { type: string, description: 'Consumer: the field of the input that is given the tuple''s key.' }
+        field: { type: string, description: 'Expiry: the field with an ISO 8601 instant, or milliseconds since 1970.' }
+        after: { type: string, description: 'Expiry: an ISO 8601 duration by which a tuple outlives that time.' }
+        moveTo: { type: string, description: 'Expiry: a channel that gets the expired tuples.' }
+    Trigger:
+      type: object
+      required: [name, spec, paused]
+      properties:
+        name: { type: string }
+        spec: { $ref: '#/components/schemas/TriggerSpec' }
+        paused: { type: boolean }
+        next: { type: string, description: A schedule's next time. }
+        running: { type: integer }
+        workflows: { type: array, items: { type: string }, description: The ids of the first five that run. }
+        retrying: { type: integer, description: A consumer's tuples that wait for another attempt. }
+        committed: { type: integer, format: int64 }
+        failed: { type: integer, format: int64 }
+        skipped: { type: integer, format: int64, description: A schedule's times that overlapped a run. }
+        removed: { type: integer, format: int64, description: 'Tuples that have expired, or became dead letters.' }
+        lastError: { type: [string, 'null'] }
     Texts: { type: array, items: { type: string } }
     State: { type: string, enum: [running, committed, aborted] }
     Match: { type: [object, 'null'], description: The fields that must be equal. }

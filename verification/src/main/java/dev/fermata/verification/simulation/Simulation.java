@@ -12,6 +12,7 @@ import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
 import dev.fermata.verification.simulation.load.ReadOnlyPeriod;
 import dev.fermata.verification.simulation.load.Services;
+import dev.fermata.verification.simulation.load.TriggerLoad;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.ClusterShape;
@@ -39,6 +40,7 @@ public final class Simulation {
   private final Clients clients;
   private final ClientLoad clientLoad;
   private final LargeChannel largeChannel;
+  private final TriggerLoad triggers;
   private final FaultInjector injector;
   private final FinalStateCheck finalStateCheck;
   private final Services services;
@@ -56,6 +58,7 @@ public final class Simulation {
     this.injector = new FaultInjector(fleet, clients);
     this.finalStateCheck = new FinalStateCheck(fleet);
     this.largeChannel = new LargeChannel(fleet, clients);
+    this.triggers = new TriggerLoad(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
   }
@@ -76,6 +79,7 @@ public final class Simulation {
     finish(() -> fleet.found(clients, null));
     finish(this::open);
     finish(largeChannel::fill);
+    finish(triggers::define);
     finish(this::work);
     finish(clientLoad::tail);
     finish(clientLoad::audit);
@@ -130,6 +134,7 @@ public final class Simulation {
     int millis = random.between(3_000, 10_000);
     clientLoad.flowFor(millis);
     largeChannel.useWithin(millis);
+    triggers.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));
     }

@@ -204,6 +204,7 @@ final class HttpTarget implements Target {
             lane.admin(),
             lane.inspector(),
             lane.migrator(),
+            lane.triggers(),
             METERS,
             () -> Guard.NONE);
     try {

@@ -125,7 +125,7 @@ public final class LargeChannel {
         });
   }
 
-  private static ByteString canonical(Object value) {
+  static ByteString canonical(Object value) {
     return ByteString.copyFromUtf8(Json.canonical(Json.write(value)));
   }
 }

@@ -59,6 +59,8 @@ public enum CoveragePoint {
   TOKEN_REDEEMED,
   VOTER_DROPPED,
   RESHARDED,
+  /** A consumer, an expiry and a schedule have done all their work. */
+  TRIGGERS_DONE,
   RESHARDED_BACKUP,
   READ_ONLY,
   NODE_DRAINED,

@@ -1,0 +1,37 @@
+package dev.fermata.cli.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** Schedules, standing consumers and expiries, with their progress. */
+public final class TriggerText {
+  private TriggerText() {}
+
+  public static String list(JsonNode triggers) {
+    var table =
+        new Table(
+            "NAME",
+            "KIND",
+            "STATE",
+            "RUNNING",
+            "COMMITTED",
+            "FAILED",
+            "SKIPPED",
+            "REMOVED",
+            "NEXT",
+            "LAST ERROR");
+    for (var it : triggers) {
+      table.add(
+          it.path("name"),
+          it.path("spec").path("kind"),
+          it.path("paused").asBoolean() ? "paused" : "active",
+          it.path("running"),
+          it.path("committed"),
+          it.path("failed"),
+          it.path("skipped"),
+          it.path("removed"),
+          it.path("next"),
+          it.path("lastError"));
+    }
+    return table.toString();
+  }
+}

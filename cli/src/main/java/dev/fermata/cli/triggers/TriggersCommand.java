@@ -1,0 +1,46 @@
+package dev.fermata.cli.triggers;
+
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.TriggerText;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "triggers",
+    description =
+        "Lists schedules, consumers and expiries, after pausing, resuming or deleting one.",
+    footer = {"%nExamples:", "  fermata triggers", "  fermata triggers --pause nightly"})
+public final class TriggersCommand implements Callable<Integer> {
+  @Option(names = "--pause", paramLabel = "NAME", description = "It starts nothing more.")
+  private @Nullable String pause;
+
+  @Option(names = "--resume", paramLabel = "NAME", description = "A schedule goes on from now.")
+  private @Nullable String resume;
+
+  @Option(names = "--delete", paramLabel = "NAME", description = "What it has started goes on.")
+  private @Nullable String delete;
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() {
+    try (var client = cluster.connect()) {
+      if (pause != null) {
+        client.admin().setTriggerPaused(pause, true);
+      }
+      if (resume != null) {
+        client.admin().setTriggerPaused(resume, false);
+      }
+      if (delete != null && !client.admin().deleteTrigger(delete)) {
+        Output.tell("There was no trigger '%s'.", delete);
+      }
+      output.print(client.admin().triggers(), TriggerText::list);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands that define and list schedules, standing consumers and expiries. */
+package dev.fermata.cli.triggers;

@@ -1,0 +1,119 @@
+package dev.fermata.core.trigger;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.trigger.TriggerState.Run;
+import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one revision of one trigger as a reconciliation loop: it reads the state, works out what is
+ * due, commits that, and only then starts workflows.
+ *
+ * <p>Invariant: every workflow of a trigger is in its committed state from before it starts until
+ * after it has ended. Each commit is a compare-and-set on the state and requires the same revision
+ * of the definition. So two controllers, as after a failover, cannot exceed a limit or undo a
+ * pause.
+ */
+final class Controller {
+  /** How often definitions are read, and how often an idle trigger looks for tuples. */
+  static final long POLL_MILLIS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /** The wall clock may be set while a schedule sleeps. */
+  private static final long MAX_SLEEP_MILLIS = 30_000;
+
+  private static final long CONFLICT_PAUSE_MILLIS = 50;
+
+  private final Definition definition;
+  private final Loop loop;
+  private final Session session;
+  private final RunWatcher watcher;
+  private @Nullable TriggerSpec spec;
+
+  /** Null during a round. */
+  private Loop.@Nullable Timer sleep;
+
+  private boolean woken;
+  private boolean stopped;
+  private int conflicts;
+  private String lastTrouble = "";
+
+  Controller(Definition definition, ClientService client, Loop loop) {
+    this.definition = definition;
+    this.loop = loop;
+    this.session = new Session(client, loop, this::onTrouble);
+    this.watcher = new RunWatcher(client, loop, this::wake);
+    this.sleep = loop.after(0, this::beginRound);
+  }
+
+  void stop() {
+    stopped = true;
+    watcher.forgetAllBut(Set.of());
+  }
+
+  private void wake() {
+    woken = true;
+    if (sleep != null) {
+      sleep.cancel();
+      sleep = loop.after(0, this::beginRound);
+    }
+  }
+
+  private void beginRound() {
+    sleep = null;
+    woken = false;
+    if (stopped) {
+      watcher.forgetAllBut(Set.of());
+      return;
+    }
+    var channel = TriggerState.channelOf(definition.name());
+    var query = Query.newBuilder().setPattern(Patterns.any(channel)).build();
+    var rows = new ArrayList<Row>();
+    session.scan(List.of(query), 2, row -> rows.add(row) && rows.size() < 2, () -> plan(rows));
+  }
+
+  private void plan(List<Row> rows) {
+    if (rows.size() != 1) {
+      onTrouble("it does not have exactly one state. Unless it was just deleted, define it again");
+      return;
+    }
+    var state = TriggerState.parse(rows.getFirst().getTuple());
+    watcher.forgetAllBut(state.runs.stream().map(Run::id).collect(toSet()));
+    var round = new Round(definition, state, conflicts, session, watcher, this::onFinished);
+    round.collectEndings();
+    if (definition.paused()) {
+      round.finish(MAX_SLEEP_MILLIS);
+    } else {
+      spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;
+      spec.plan(round);
+    }
+  }
+
+  private void onFinished(long idleMillis) {
+    lastTrouble = "";
+    conflicts = idleMillis == Round.CONFLICT ? conflicts + 1 : 0;
+    long pause = woken ? 0 : Math.min(idleMillis, MAX_SLEEP_MILLIS);
+    long backoff = Math.min(conflicts * CONFLICT_PAUSE_MILLIS, POLL_MILLIS);
+    sleep = loop.after(conflicts > 0 ? backoff : pause, this::beginRound);
+  }
+
+  private void onTrouble(String why) {
+    if (!why.equals(lastTrouble) && !stopped) {
+      LOG.info("trigger {}: will try again, since {}", definition.name(), why);
+    }
+    lastTrouble = why;
+    // Nothing cuts this pause short, or a cluster in trouble would be asked more often.
+    loop.after(POLL_MILLIS, this::beginRound);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.fermata.core.trigger;
+
+import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Range;
+import dev.fermata.core.tuple.Json;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the tuples whose time has passed, in ordinary transactions. As with MongoDB's TTL indexes,
+ * the time is a field of the tuple: an ISO 8601 instant, or milliseconds since 1970.
+ *
+ * @param after how long a tuple outlives that time
+ * @param moveTo the channel on which it is put by the same transaction, if any
+ */
+record Expiry(TupleSource source, String field, Duration after, @Nullable String moveTo)
+    implements TriggerSpec {
+
+  private static final int MAX_ROWS_AT_ONCE = 256;
+  private static final Duration MAX_AFTER = Duration.ofDays(36_500);
+
+  static Expiry parse(JsonObject spec) {
+    spec.allowOnly("kind", "channel", "key", "match", "field", "after", "moveTo");
+    var source = TupleSource.parse(spec);
+    return new Expiry(
+        source,
+        spec.text("field"),
+        spec.has("after") ? duration(spec.text("after")) : Duration.ZERO,
+        source.destination(spec.optionalText("moveTo")));
+  }
+
+  private static Duration duration(String text) {
+    var rule = "'after' must be an ISO 8601 duration of at most 100 years, such as PT15M or P30D.";
+    try {
+      var duration = Duration.parse(text);
+      if (duration.isNegative() || duration.compareTo(MAX_AFTER) > 0) {
+        throw new IllegalArgumentException(rule);
+      }
+      return duration;
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(rule, e);
+    }
+  }
+
+  @Override
+  public void plan(Round round) {
+    var cutoff = Instant.ofEpochMilli(round.nowMillis).minus(after);
+    // One tuple that somebody else takes first fails the whole batch, so batches shrink then.
+    long batch = Math.max(1, MAX_ROWS_AT_ONCE >> Math.min(round.conflicts, Integer.SIZE - 1));
+    round.scan(
+        List.of(
+            upTo(new Json.Text(cutoff.toString()), Range.Order.INSTANT),
+            upTo(new Json.Decimal(BigDecimal.valueOf(cutoff.toEpochMilli())), Range.Order.NATURAL)),
+        (int) batch,
+        row -> {
+          round.move(source.channel(), row, row.getCount(), moveTo);
+          round.state.removed = Math.min(round.state.removed + row.getCount(), Long.MAX_VALUE / 2);
+          return round.moves() < batch && round.hasRoom();
+        });
+  }
+
+  private Query upTo(Json high, Range.Order order) {
+    var range = Range.newBuilder().setHigh(high.canonical()).setOrder(order);
+    var query = source.query().toBuilder();
+    query.getPatternBuilder().addConditions(Condition.newBuilder().addPath(field).setRange(range));
+    return query.build();
+  }
+}

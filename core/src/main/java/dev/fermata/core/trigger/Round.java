@@ -1,0 +1,174 @@
+package dev.fermata.core.trigger;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.trigger.TriggerState.Run;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pass of a {@link Controller}: the changes that it makes to a trigger's state, which commit in
+ * one transaction, and the workflows that it starts after that commit.
+ */
+final class Round {
+  /** What {@link #finish} reports when the transaction has met another's change. */
+  static final long CONFLICT = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Round.class);
+
+  /** No further tuple is added to a round that has this many bytes of them. */
+  private static final int MAX_BYTES = 256 << 10;
+
+  /** An idle trigger spends at most this fraction of its time on reading, however slow that is. */
+  private static final int PAUSE_FOR_EACH_MILLI_OF_READING = 10;
+
+  final Definition definition;
+  final TriggerState state;
+  final long nowMillis;
+
+  /** How many rounds in a row have ended in a conflict before this one. */
+  final int conflicts;
+
+  private final Session session;
+  private final RunWatcher watcher;
+  private final LongConsumer finished;
+  private final Json before;
+  private final TransactionBody body = new TransactionBody();
+  private final List<Runnable> afterCommit = new ArrayList<>();
+  private int moves;
+  private long bytes;
+
+  /**
+   * @param finished is told how many milliseconds the next round can wait, or {@link #CONFLICT}
+   */
+  Round(
+      Definition definition,
+      TriggerState state,
+      int conflicts,
+      Session session,
+      RunWatcher watcher,
+      LongConsumer finished) {
+    this.definition = definition;
+    this.state = state;
+    this.conflicts = conflicts;
+    this.session = session;
+    this.watcher = watcher;
+    this.finished = finished;
+    this.nowMillis = session.loop().wallMillis();
+    this.before = state.tuple();
+  }
+
+  String name() {
+    return definition.name();
+  }
+
+  String randomId() {
+    return session.randomId();
+  }
+
+  void collectEndings() {
+    for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
+      var latest = watcher.latest(run.id());
+      switch (latest) {
+        case RunWatcher.Failed(var why) -> {
+          state.end(run, latest, nowMillis);
+          logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
+        }
+        case RunWatcher.Committed _, RunWatcher.Abandoned _ -> state.end(run, latest, nowMillis);
+        case RunWatcher.Pending _, RunWatcher.Running _, RunWatcher.Missing _ -> {}
+      }
+    }
+  }
+
+  /** The runs that an earlier round recorded, and that have not been started. */
+  List<Run> missingRuns() {
+    return state.runs.stream()
+        .filter(run -> run.isOpen() && watcher.latest(run.id()) instanceof RunWatcher.Missing)
+        .toList();
+  }
+
+  boolean isKnownToRun(Run run) {
+    return watcher.latest(run.id()) instanceof RunWatcher.Running;
+  }
+
+  void abandon(Run run) {
+    watcher.abandon(run.id());
+  }
+
+  void startAfterCommit(String id, String type, ByteString input, @Nullable Pattern take) {
+    bytes += input.size();
+    afterCommit.add(() -> watcher.start(id, type, input, take));
+  }
+
+  void logAfterCommit(String line) {
+    afterCommit.add(() -> LOG.info("trigger {}: {}", name(), line));
+  }
+
+  /**
+   * Takes copies of a tuple, and puts them under the same key of another channel, if one is named.
+   */
+  void move(String from, Row row, long copies, @Nullable String to) {
+    var tuple = Json.parse(row.getTuple());
+    body.takeExactly(Limits.channel(from, row.getKey()), tuple, copies);
+    if (to != null) {
+      body.put(Limits.channel(to, row.getKey()), tuple, copies);
+    }
+    moves++;
+    bytes += row.getTuple().size();
+  }
+
+  int moves() {
+    return moves;
+  }
+
+  boolean hasRoom() {
+    return bytes < MAX_BYTES;
+  }
+
+  /** Visits rows for as long as the visitor returns true, and then finishes the round. */
+  void scan(List<Query> queries, int pageRows, Predicate<Row> visitor) {
+    long began = session.loop().millis();
+    session.scan(
+        queries,
+        pageRows,
+        visitor,
+        () -> {
+          long pause = PAUSE_FOR_EACH_MILLI_OF_READING * (session.loop().millis() - began);
+          finish(Math.max(Controller.POLL_MILLIS, pause));
+        });
+  }
+
+  /**
+   * Commits the changes, if there are any.
+   *
+   * @param idleMillis how long the next round can wait if there are none
+   */
+  void finish(long idleMillis) {
+    if (moves == 0 && state.tuple().equals(before)) {
+      afterCommit.forEach(Runnable::run);
+      finished.accept(idleMillis);
+      return;
+    }
+    var channel = TriggerState.channelOf(name());
+    body.requirePresent(Definition.ALL, definition.match());
+    body.take(channel, new JsonObject().with("version", state.version));
+    state.version = randomId();
+    session.transact(
+        body.put(channel, state.tuple(), 1),
+        committed -> {
+          if (committed) {
+            afterCommit.forEach(Runnable::run);
+          }
+          finished.accept(committed ? 0 : CONFLICT);
+        });
+  }
+}

@@ -1,0 +1,119 @@
+package dev.fermata.core.trigger;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Program;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts one trigger's workflows, and keeps a long poll open on each until it has ended. */
+final class RunWatcher {
+  /** The latest that is known of a workflow. */
+  sealed interface Sighting {}
+
+  /** A request about it is on its way, or will be sent again. */
+  record Pending() implements Sighting {}
+
+  record Running() implements Sighting {}
+
+  /**
+   * Its home has no such workflow. It may yet be started by a controller that has been replaced.
+   */
+  record Missing() implements Sighting {}
+
+  /** It never started, and now never can. */
+  record Abandoned() implements Sighting {}
+
+  record Committed() implements Sighting {}
+
+  record Failed(String why) implements Sighting {}
+
+  private static final long WAIT_MILLIS = 30_000;
+
+  private final ClientService client;
+  private final Loop loop;
+  private final Runnable changed;
+  private final Map<String, Sighting> runs = new HashMap<>();
+
+  RunWatcher(ClientService client, Loop loop, Runnable changed) {
+    this.client = client;
+    this.loop = loop;
+    this.changed = changed;
+  }
+
+  /** Begins to watch the workflow if it is new. */
+  Sighting latest(String id) {
+    if (runs.putIfAbsent(id, new Pending()) == null) {
+      poll(id, 0);
+    }
+    return runs.getOrDefault(id, new Pending());
+  }
+
+  void forgetAllBut(Set<String> ids) {
+    runs.keySet().retainAll(ids);
+  }
+
+  void start(String id, String type, ByteString input, @Nullable Pattern take) {
+    runs.put(id, new Pending());
+    client.startTaking(id, type, input, take, observer(id));
+  }
+
+  /**
+   * Uses up the id with an empty transaction, which fences a start that is still on its way. If the
+   * start came first, the workflow is watched like any other.
+   */
+  void abandon(String id) {
+    runs.put(id, new Pending());
+    client.transact(id, new TransactionBody().build(), observer(id));
+  }
+
+  private void poll(String id, long waitMillis) {
+    if (runs.containsKey(id)) {
+      client.status(id, waitMillis, observer(id));
+    }
+  }
+
+  private Consumer<Outcome<Status>> observer(String id) {
+    return outcome -> {
+      switch (outcome) {
+        case Outcome.Done<Status>(var status) when status.hasEnding() -> see(id, ending(status));
+        case Outcome.Done<Status> _ -> {
+          see(id, new Running());
+          poll(id, WAIT_MILLIS);
+        }
+        case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
+            see(id, new Missing());
+        case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
+            see(id, new Failed(detail));
+        default -> {
+          see(id, new Pending());
+          loop.after(Controller.POLL_MILLIS, () -> poll(id, 0));
+        }
+      }
+    };
+  }
+
+  private static Sighting ending(Status status) {
+    var ending = status.getEnding();
+    if (status.getType().equals(Program.TRANSACTION)) {
+      return new Abandoned();
+    }
+    return ending.getCommitted()
+        ? new Committed()
+        : new Failed((ending.getReason() + " " + ending.getDetail()).strip());
+  }
+
+  private void see(String id, Sighting sighting) {
+    var before = runs.replace(id, sighting);
+    if (before != null && !(sighting instanceof Running || sighting instanceof Pending)) {
+      changed.run();
+    }
+  }
+}

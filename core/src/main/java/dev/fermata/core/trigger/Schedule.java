@@ -1,0 +1,167 @@
+package dev.fermata.core.trigger;
+
+import com.cronutils.model.CronType;
+import com.cronutils.model.definition.CronDefinitionBuilder;
+import com.cronutils.model.time.ExecutionTime;
+import com.cronutils.parser.CronParser;
+import dev.fermata.core.trigger.TriggerState.Run;
+import dev.fermata.core.tuple.Json;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a workflow at the times of a cron expression. A run's id is the trigger's name and the
+ * time, so no time can start two workflows.
+ *
+ * @param timeField the field of the input that is given the scheduled time, if any
+ */
+record Schedule(
+    String type,
+    Json input,
+    ExecutionTime cron,
+    ZoneId zone,
+    Overlap overlap,
+    Missed missed,
+    @Nullable String timeField)
+    implements TriggerSpec {
+
+  /** What becomes of a time that falls due while an earlier run goes on. */
+  enum Overlap {
+    SKIP,
+    WAIT,
+    ALLOW
+  }
+
+  /** Which of the times that could not be started promptly are started late. */
+  enum Missed {
+    LATEST,
+    NONE,
+    ALL
+  }
+
+  /** A time is missed once it is this far in the past. It is well above a failover. */
+  static final long MISSED_AFTER_MILLIS = 60_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  static Schedule parse(JsonObject spec) {
+    spec.allowOnly("kind", "type", "input", "cron", "zone", "overlap", "missed", "timeField");
+    var schedule =
+        new Schedule(
+            spec.text("type"),
+            spec.object("input").json(),
+            cron(spec.text("cron")),
+            zone(spec.has("zone") ? spec.text("zone") : "UTC"),
+            spec.choice("overlap", Overlap.SKIP),
+            spec.choice("missed", Missed.LATEST),
+            spec.optionalText("timeField"));
+    if (schedule.timeAfter(0) == NEVER) {
+      throw new IllegalArgumentException("No date fits the cron expression.");
+    }
+    return schedule;
+  }
+
+  private static ExecutionTime cron(String text) {
+    // Both forms are standard: five fields as in crontab, or seconds first as in Spring.
+    var dialect = text.strip().split("\\s+").length == 5 ? CronType.UNIX : CronType.SPRING53;
+    try {
+      var parser = new CronParser(CronDefinitionBuilder.instanceDefinitionFor(dialect));
+      return ExecutionTime.forCron(parser.parse(text).validate());
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException(
+          "'cron' must have five fields, or six with the seconds first. " + e.getMessage(), e);
+    }
+  }
+
+  private static ZoneId zone(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException("'zone' must be a time zone such as Europe/Oslo.", e);
+    }
+  }
+
+  @Override
+  public void plan(Round round) {
+    var state = round.state;
+    // A run that was recorded and never started is started now. Starting twice does no harm.
+    round.missingRuns().forEach(run -> start(round, run.id(), run.scheduledMillis()));
+    state.handledMillis = handled(round.definition, state, round.nowMillis);
+    state.revision = round.definition.revision();
+    long due = firstDue(round);
+    if (due > round.nowMillis) {
+      round.finish(due - round.nowMillis);
+      return;
+    }
+    if (state.runs.size() < (overlap == Overlap.ALLOW ? MAX_RUNS : 1)) {
+      var id = round.name() + "@" + Instant.ofEpochMilli(due);
+      state.runs.add(Run.ofSchedule(id, due, round.nowMillis));
+      state.handledMillis = due;
+      start(round, id, due);
+    } else if (overlap == Overlap.SKIP && isOverlapped(round, due)) {
+      state.skipped++;
+      state.handledMillis = due;
+    }
+    round.finish(Controller.POLL_MILLIS);
+  }
+
+  /** A missed time that was due before the current run began has not overlapped it, and waits. */
+  private static boolean isOverlapped(Round round, long due) {
+    var run = round.state.runs.getFirst();
+    return due > run.notBeforeMillis() && round.isKnownToRun(run);
+  }
+
+  /** The first time that is neither handled nor dropped by the rule for missed times. */
+  private long firstDue(Round round) {
+    long due = timeAfter(round.state.handledMillis);
+    long oldestPrompt = round.nowMillis - MISSED_AFTER_MILLIS;
+    if (due >= oldestPrompt || missed == Missed.ALL) {
+      return due;
+    }
+    return missed == Missed.NONE
+        ? timeAfter(oldestPrompt)
+        : Math.max(due, cron.lastExecution(at(round.nowMillis)).map(Schedule::millis).orElse(due));
+  }
+
+  long next(Definition definition, TriggerState state, long nowMillis) {
+    return timeAfter(handled(definition, state, nowMillis));
+  }
+
+  /**
+   * The time up to which nothing more is to be started. One far in the future was written by a
+   * wrong clock, and would otherwise silence the schedule until then.
+   */
+  private static long handled(Definition definition, TriggerState state, long nowMillis) {
+    long since =
+        state.revision.equals(definition.revision())
+            ? 0
+            : Math.min(definition.sinceMillis(), nowMillis);
+    long handled = Math.max(since, state.handledMillis);
+    return handled > nowMillis + MISSED_AFTER_MILLIS ? nowMillis : handled;
+  }
+
+  private long timeAfter(long millis) {
+    return cron.nextExecution(at(millis)).map(Schedule::millis).orElse(NEVER);
+  }
+
+  private ZonedDateTime at(long millis) {
+    return Instant.ofEpochSecond(millis / 1_000).atZone(zone);
+  }
+
+  private static long millis(ZonedDateTime time) {
+    return time.toEpochSecond() * 1_000;
+  }
+
+  Json inputAt(long millis) {
+    return timeField == null
+        ? input
+        : JsonObject.of(input).with(timeField, Instant.ofEpochMilli(millis).toString()).json();
+  }
+
+  private void start(Round round, String id, long millis) {
+    round.startAfterCommit(id, type, inputAt(millis).withScale(), null);
+  }
+}

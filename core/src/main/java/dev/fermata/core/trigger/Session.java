@@ -1,0 +1,74 @@
+package dev.fermata.core.trigger;
+
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A series of reads and transactions, with one place to which any failure is reported.
+ *
+ * @param failed is told why a request was refused, or why its outcome is unknown
+ */
+record Session(ClientService client, Loop loop, Consumer<String> failed) {
+  String randomId() {
+    return HexFormat.of().toHexDigits(loop.random().nextLong());
+  }
+
+  /** Visits the rows of one snapshot, a page at a time, for as long as the visitor returns true. */
+  void scan(List<Query> queries, int pageRows, Predicate<Row> visitor, Runnable then) {
+    scan(queries, pageRows, null, visitor, then);
+  }
+
+  private void scan(
+      List<Query> queries,
+      int pageRows,
+      @Nullable String after,
+      Predicate<Row> visitor,
+      Runnable then) {
+    client.read(
+        queries,
+        pageRows,
+        after,
+        whenDone(
+            page -> {
+              boolean more = page.results().stream().flatMap(List::stream).allMatch(visitor);
+              if (more && page.next() != null) {
+                scan(queries, Math.min(2 * pageRows, 1_000), page.next(), visitor, then);
+              } else {
+                then.run();
+              }
+            }));
+  }
+
+  /** Says whether the transaction committed. If not, what it expected was no longer so. */
+  void transact(TransactionBody body, Consumer<Boolean> then) {
+    client.transact(
+        Definition.CHANNEL + "#" + randomId(),
+        body.build(),
+        whenDone(status -> then.accept(status.getEnding().getCommitted())));
+  }
+
+  /** Anyone may put tuples, so one that does not parse fails the session and not the node. */
+  private <T> Consumer<Outcome<T>> whenDone(Consumer<T> then) {
+    return outcome -> {
+      switch (outcome) {
+        case Outcome.Done<T>(var value) -> {
+          try {
+            then.accept(value);
+          } catch (IllegalArgumentException e) {
+            failed.accept(String.valueOf(e.getMessage()));
+          }
+        }
+        case Outcome.Refused<T>(_, var detail) -> failed.accept(detail);
+        case Outcome.Unknown<T>(var detail) -> failed.accept(detail);
+      }
+    };
+  }
+}

@@ -1,0 +1,127 @@
+package dev.fermata.core.trigger;
+
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.trigger.TriggerState.Run;
+import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a workflow for each tuple that matches. The workflow's first step is the take of that
+ * tuple, so the tuple stays in its channel until the workflow commits, and is consumed exactly
+ * once.
+ *
+ * @param limit how many tuples may be running or waiting for a retry
+ * @param deadLetters the channel to which a tuple is moved after its last failed attempt
+ * @param keyField the field of the input that is given the tuple's key, if any
+ */
+record StandingConsumer(
+    String type,
+    TupleSource source,
+    int limit,
+    int attempts,
+    String deadLetters,
+    @Nullable String keyField)
+    implements TriggerSpec {
+
+  private static final int DIGEST_BYTES = 12;
+
+  static StandingConsumer parse(JsonObject spec) {
+    spec.allowOnly(
+        "kind", "type", "channel", "key", "match", "limit", "attempts", "deadLetters", "keyField");
+    var source = TupleSource.parse(spec);
+    var deadLetters =
+        spec.has("deadLetters") ? spec.text("deadLetters") : source.channel() + ".dead";
+    var _ = source.destination(deadLetters);
+    return new StandingConsumer(
+        spec.text("type"),
+        source,
+        (int) spec.number("limit", 16, 1, MAX_RUNS),
+        (int) spec.number("attempts", 5, 1, 1_000),
+        deadLetters,
+        spec.optionalText("keyField"));
+  }
+
+  @Override
+  public void plan(Round round) {
+    // Only the controller that recorded such a run had its tuple. The tuple will be found again.
+    round.missingRuns().forEach(round::abandon);
+    var due =
+        round.state.runs.stream()
+            .filter(run -> !run.isOpen())
+            .filter(run -> run.failures() >= attempts || run.isDueAt(round.nowMillis))
+            .findFirst();
+    if (due.isPresent()) {
+      retry(round, due.get());
+    } else if (round.state.runs.size() < limit) {
+      startMore(round);
+    } else {
+      round.finish(Controller.POLL_MILLIS);
+    }
+  }
+
+  /** Looks for the tuple under its key. If it has gone, so has the run. */
+  private void retry(Round round, Run failed) {
+    round.state.runs.remove(failed);
+    round.scan(
+        List.of(source.queryAt(failed.key())),
+        limit,
+        row -> {
+          if (!digest(row).equals(failed.digest())) {
+            return true;
+          }
+          if (failed.failures() < attempts) {
+            start(round, row, failed.failures());
+          } else {
+            round.move(source.channel(), row, 1, deadLetters);
+            round.state.removed++;
+            round.logAfterCommit(
+                "a tuple of key '%s' is moved to '%s' after %d attempts"
+                    .formatted(row.getKey(), deadLetters, failed.failures()));
+          }
+          return false;
+        });
+  }
+
+  /** The read began after the finished runs had ended, so none of their tuples is seen again. */
+  private void startMore(Round round) {
+    var runs = round.state.runs;
+    var assigned = new HashMap<String, Long>();
+    runs.forEach(run -> assigned.merge(run.digest(), 1L, Long::sum));
+    round.scan(
+        List.of(source.query()),
+        limit,
+        row -> {
+          long free = row.getCount() - assigned.getOrDefault(digest(row), 0L);
+          for (; free > 0 && runs.size() < limit && round.hasRoom(); free--) {
+            start(round, row, 0);
+          }
+          return runs.size() < limit && round.hasRoom();
+        });
+  }
+
+  private void start(Round round, Row row, int failures) {
+    var id = round.name() + "#" + round.randomId();
+    round.state.runs.add(new Run(id, row.getKey(), digest(row), failures, 0, 0));
+    var input =
+        keyField == null
+            ? row.getTuple()
+            : JsonObject.of(Json.parse(row.getTuple()))
+                .with(keyField, row.getKey())
+                .json()
+                .withScale();
+    var channel = Limits.channel(source.channel(), row.getKey());
+    var take = Patterns.exactly(channel, row.getTuple());
+    round.startAfterCommit(id, type, input, take);
+  }
+
+  private static String digest(Row row) {
+    var hash = Digests.sha256(row.toBuilder().clearCount().build().toByteString());
+    return HexFormat.of().formatHex(hash.substring(0, DIGEST_BYTES).toByteArray());
+  }
+}

@@ -1,0 +1,161 @@
+package dev.fermata.core.trigger;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a trigger that its controller writes: one tuple, under the trigger's name. */
+final class TriggerState {
+  static final String CHANNEL = Definition.CHANNEL + ".state";
+
+  private static final long FIRST_BACKOFF_MILLIS = 1_000;
+  private static final int MAX_DOUBLINGS = 8;
+  private static final int MAX_ERROR_CHARS = 400;
+
+  /**
+   * A workflow that is recorded before it is started, or a consumer's tuple that awaits a retry.
+   *
+   * @param id the workflow's; empty while the tuple awaits a retry
+   * @param digest of a consumer's tuple and its key; empty for a schedule
+   * @param notBeforeMillis when the retry is due; for a schedule, when the run was recorded
+   */
+  record Run(
+      String id,
+      String key,
+      String digest,
+      int failures,
+      long scheduledMillis,
+      long notBeforeMillis) {
+    static Run ofSchedule(String id, long scheduledMillis, long nowMillis) {
+      return new Run(id, "", "", 0, scheduledMillis, nowMillis);
+    }
+
+    /** A time beyond the longest backoff was written by a wrong clock, and is not waited for. */
+    boolean isDueAt(long nowMillis) {
+      long wait = notBeforeMillis - nowMillis;
+      return wait <= 0 || wait > backoffMillis(failures);
+    }
+
+    boolean isOpen() {
+      return !id.isEmpty();
+    }
+  }
+
+  /** Random, and new with each write, so that a take of it is a compare-and-set. */
+  String version = "";
+
+  /** That of the definition from whose time a schedule has last gone on. */
+  String revision = "";
+
+  final List<Run> runs = new ArrayList<>();
+
+  /** The latest time of a schedule that was started or skipped. */
+  long handledMillis;
+
+  long committed;
+  long failed;
+  long skipped;
+
+  /** Tuples that have expired, or were moved to the dead letters. */
+  long removed;
+
+  @Nullable String lastError;
+
+  static ChannelId channelOf(String name) {
+    return Limits.channel(CHANNEL, name);
+  }
+
+  /** Throws an {@link IllegalArgumentException} for a tuple that somebody else has put there. */
+  static TriggerState parse(ByteString tuple) {
+    var json = JsonObject.of(Json.parse(tuple));
+    var state = new TriggerState();
+    state.version = json.text("version");
+    state.revision = json.text("revision");
+    state.handledMillis = json.number("handled");
+    state.committed = json.number("committed");
+    state.failed = json.number("failed");
+    state.skipped = json.number("skipped");
+    state.removed = json.number("removed");
+    state.lastError = json.optionalText("lastError");
+    for (var item : json.items("runs")) {
+      var run = JsonObject.of(item);
+      state.runs.add(
+          new Run(
+              run.text("id"),
+              run.text("key"),
+              run.text("digest"),
+              (int) run.number("failures", 0, 0, Integer.MAX_VALUE - 1),
+              run.number("scheduled"),
+              run.number("notBefore")));
+    }
+    return state;
+  }
+
+  /** Takes a run off the list. After a failure a consumer's tuple stays on it, for a retry. */
+  void end(Run run, RunWatcher.Sighting how, long nowMillis) {
+    runs.remove(run);
+    switch (how) {
+      case RunWatcher.Committed _ -> committed++;
+      case RunWatcher.Failed(var why) -> {
+        failed++;
+        var error = run.id() + ": " + why;
+        lastError = error.substring(0, offsetWithin(error));
+        if (!run.digest().isEmpty()) {
+          long backoff = backoffMillis(run.failures());
+          runs.add(
+              new Run("", run.key(), run.digest(), run.failures() + 1, 0, nowMillis + backoff));
+        }
+      }
+      default -> {
+        if (run.failures() > 0) {
+          runs.add(new Run("", run.key(), run.digest(), run.failures(), 0, nowMillis));
+        }
+      }
+    }
+  }
+
+  private static long backoffMillis(int earlierFailures) {
+    return FIRST_BACKOFF_MILLIS << Math.min(earlierFailures, MAX_DOUBLINGS);
+  }
+
+  /** Where to cut a long message, without splitting a surrogate pair. */
+  private static int offsetWithin(String text) {
+    int characters = Math.min(MAX_ERROR_CHARS, text.codePointCount(0, text.length()));
+    return text.offsetByCodePoints(0, characters);
+  }
+
+  JsonObject counts() {
+    return new JsonObject()
+        .with("committed", committed)
+        .with("failed", failed)
+        .with("skipped", skipped)
+        .with("removed", removed)
+        .with("lastError", lastError);
+  }
+
+  Json tuple() {
+    var items =
+        runs.stream()
+            .map(
+                run ->
+                    new JsonObject()
+                        .with("id", run.id())
+                        .with("key", run.key())
+                        .with("digest", run.digest())
+                        .with("failures", run.failures())
+                        .with("scheduled", run.scheduledMillis())
+                        .with("notBefore", run.notBeforeMillis())
+                        .json())
+            .toList();
+    return counts()
+        .with("version", version)
+        .with("revision", revision)
+        .with("handled", handledMillis)
+        .with("runs", new Json.Items(items))
+        .json();
+  }
+}

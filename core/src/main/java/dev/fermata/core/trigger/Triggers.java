@@ -1,0 +1,255 @@
+package dev.fermata.core.trigger;
+
+import static java.util.Comparator.comparing;
+
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.trigger.TriggerState.Run;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Patterns;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can do with triggers. Each change is one transaction, and is safe to repeat. */
+public final class Triggers {
+  static final int MAX_TRIGGERS = 500;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
+  private static final int MAX_SPEC_BYTES = 4 << 10;
+  private static final int MAX_IDS_SHOWN = 5;
+
+  /**
+   * Decides a change from the definitions as they are now, and answers or calls {@link #commit}.
+   */
+  private interface Edit {
+    void apply(Session session, @Nullable Definition current, int count);
+  }
+
+  private final Router router;
+  private final ClientService client;
+  private final Loop loop;
+
+  public Triggers(Router router, ClientService client, Loop loop) {
+    this.router = router;
+    this.client = client;
+    this.loop = loop;
+  }
+
+  static boolean isName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  /** Creates a trigger, or replaces its specification and keeps its runs and counts. */
+  public void define(String name, Json spec, Consumer<Outcome<Json>> then) {
+    TriggerSpec parsed;
+    try {
+      parsed = check(name, spec);
+    } catch (IllegalArgumentException e) {
+      then.accept(new Outcome.Refused<>(Why.INVALID, String.valueOf(e.getMessage())));
+      return;
+    }
+    Runnable write =
+        () -> edit(name, then, (s, old, count) -> define(s, name, spec, old, count, then));
+    Consumer<Outcome<Boolean>> checked =
+        outcome -> {
+          switch (outcome) {
+            case Outcome.Done<Boolean> _ -> write.run();
+            case Outcome.Refused<Boolean>(var why, var it) ->
+                then.accept(new Outcome.Refused<>(why, it));
+            case Outcome.Unknown<Boolean>(var detail) -> then.accept(new Outcome.Unknown<>(detail));
+          }
+        };
+    switch (parsed) {
+      case Schedule it -> client.check(it.type(), it.inputAt(0).withScale(), checked);
+      case StandingConsumer it -> client.check(it.type(), null, checked);
+      case Expiry _ -> write.run();
+    }
+  }
+
+  private static TriggerSpec check(String name, Json spec) {
+    if (!isName(name)) {
+      throw new IllegalArgumentException("A name has 1 to 100 letters, digits, '.', '_' or '-'.");
+    }
+    if (spec.withScale().size() > MAX_SPEC_BYTES) {
+      throw new IllegalArgumentException(
+          "A trigger may have " + MAX_SPEC_BYTES + " bytes at most.");
+    }
+    return TriggerSpec.parse(spec);
+  }
+
+  private void define(
+      Session session,
+      String name,
+      Json spec,
+      @Nullable Definition old,
+      int count,
+      Consumer<Outcome<Json>> then) {
+    boolean paused = old != null && old.paused();
+    var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis());
+    var body = new TransactionBody();
+    if (!Formats.isOn(Formats.TRIGGERS, router.view())) {
+      then.accept(new Outcome.Refused<>(Why.CONFLICT, "Upgrade every node before using triggers."));
+    } else if (old == null && count >= MAX_TRIGGERS) {
+      var full = "A cluster may have " + MAX_TRIGGERS + " triggers at most.";
+      then.accept(new Outcome.Refused<>(Why.CONFLICT, full));
+    } else if (old == null) {
+      body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
+      body.put(TriggerState.channelOf(name), new TriggerState().tuple(), 1);
+      commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
+    } else if (old.spec().withScale().equals(spec.withScale())) {
+      then.accept(new Outcome.Done<>(describe(old).json()));
+    } else if (!JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
+      var other = "'" + name + "' is another kind of trigger. Delete it first.";
+      then.accept(new Outcome.Refused<>(Why.CONFLICT, other));
+    } else {
+      commit(session, replace(old, next), next, then);
+    }
+  }
+
+  /**
+   * A paused trigger records no new run. The times that a schedule was paused for are not missed.
+   */
+  public void setPaused(String name, boolean paused, Consumer<Outcome<Json>> then) {
+    edit(
+        name,
+        then,
+        (session, old, _) -> {
+          if (old == null) {
+            then.accept(
+                new Outcome.Refused<>(Why.NOT_FOUND, "There is no trigger '" + name + "'."));
+          } else if (old.paused() == paused) {
+            then.accept(new Outcome.Done<>(describe(old).json()));
+          } else {
+            var next =
+                new Definition(name, session.randomId(), old.spec(), paused, loop.wallMillis());
+            commit(session, replace(old, next), next, then);
+          }
+        });
+  }
+
+  /** The workflows that it has started go on. Answers with whether there was such a trigger. */
+  public void delete(String name, Consumer<Outcome<Json>> then) {
+    Consumer<Boolean> answer =
+        found -> then.accept(new Outcome.Done<>(new JsonObject().with("deleted", found).json()));
+    edit(
+        name,
+        then,
+        (session, old, _) -> {
+          if (old == null) {
+            answer.accept(false);
+            return;
+          }
+          var body = new TransactionBody().take(Definition.ALL, old.match());
+          session.transact(
+              body.take(TriggerState.channelOf(name), new JsonObject()),
+              committed -> {
+                if (committed) {
+                  answer.accept(true);
+                } else {
+                  then.accept(overtaken());
+                }
+              });
+        });
+  }
+
+  /** All triggers by name, with their progress, from one snapshot. */
+  public void list(Consumer<Outcome<Json>> then) {
+    var definitions = new ArrayList<Definition>();
+    var progress = new HashMap<String, TriggerState>();
+    List<Query> queries = List.of(Definition.queryAll(), Patterns.everyKeyOf(TriggerState.CHANNEL));
+    session(then)
+        .scan(
+            queries,
+            MAX_TRIGGERS,
+            row -> {
+              if (row.getKey().isEmpty()) {
+                Definition.parse(row.getTuple()).ifPresent(definitions::add);
+              } else {
+                progress.put(row.getKey(), TriggerState.parse(row.getTuple()));
+              }
+              return definitions.size() + progress.size() < 4 * MAX_TRIGGERS;
+            },
+            () -> then.accept(new Outcome.Done<>(describe(definitions, progress))));
+  }
+
+  private Json describe(List<Definition> definitions, Map<String, TriggerState> progress) {
+    var items =
+        definitions.stream()
+            .sorted(comparing(Definition::name))
+            .map(it -> describe(it, progress.getOrDefault(it.name(), new TriggerState())))
+            .toList();
+    return new JsonObject().with("triggers", new Json.Items(items)).json();
+  }
+
+  private Json describe(Definition definition, TriggerState state) {
+    var open = state.runs.stream().filter(Run::isOpen).map(Run::id).toList();
+    var json = describe(definition);
+    json.fields().putAll(state.counts().fields());
+    if (!definition.paused() && TriggerSpec.parse(definition.spec()) instanceof Schedule schedule) {
+      json.with(
+          "next",
+          Instant.ofEpochMilli(schedule.next(definition, state, loop.wallMillis())).toString());
+    }
+    var shown = open.stream().limit(MAX_IDS_SHOWN).<Json>map(Json.Text::new).toList();
+    return json.with("running", open.size())
+        .with("retrying", state.runs.size() - open.size())
+        .with("workflows", new Json.Items(shown))
+        .json();
+  }
+
+  private static JsonObject describe(Definition definition) {
+    return new JsonObject()
+        .with("name", definition.name())
+        .with("spec", definition.spec())
+        .with("paused", definition.paused());
+  }
+
+  private void edit(String name, Consumer<Outcome<Json>> then, Edit edit) {
+    var session = session(then);
+    var all = new ArrayList<Definition>();
+    session.scan(
+        List.of(Definition.queryAll()),
+        MAX_TRIGGERS,
+        row -> {
+          Definition.parse(row.getTuple()).ifPresent(all::add);
+          return all.size() < 2 * MAX_TRIGGERS;
+        },
+        () -> {
+          var current = all.stream().filter(it -> it.name().equals(name)).findFirst();
+          edit.apply(session, current.orElse(null), all.size());
+        });
+  }
+
+  private static TransactionBody replace(Definition old, Definition next) {
+    return new TransactionBody()
+        .take(Definition.ALL, old.match())
+        .put(Definition.ALL, next.tuple(), 1);
+  }
+
+  private static void commit(
+      Session session, TransactionBody body, Definition next, Consumer<Outcome<Json>> then) {
+    session.transact(
+        body,
+        committed ->
+            then.accept(committed ? new Outcome.Done<>(describe(next).json()) : overtaken()));
+  }
+
+  private static Outcome<Json> overtaken() {
+    return new Outcome.Unknown<>("Another change of this trigger came first. Ask again.");
+  }
+
+  private Session session(Consumer<Outcome<Json>> then) {
+    return new Session(client, loop, why -> then.accept(new Outcome.Unknown<>(why)));
+  }
+}

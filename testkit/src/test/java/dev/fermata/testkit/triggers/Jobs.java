@@ -1,0 +1,36 @@
+package dev.fermata.testkit.triggers;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Workflows that take some time, and leave a record of when they ran. */
+final class Jobs {
+  record Job(String name, int seconds) {}
+
+  record Done(String name, long began, long ended) {}
+
+  private static final Channel<Done> DONE = Channels.named("done", Done.class).at("");
+
+  private Jobs() {}
+
+  @Workflow
+  public static void work(Flow flow, Job job) {
+    long began = flow.now().toEpochMilli();
+    flow.sleep(Duration.ofSeconds(job.seconds()));
+    if (job.name().equals("poison") || job.name().endsWith(":30:00Z")) {
+      throw new IllegalStateException("cannot do " + job.name());
+    }
+    if (job.name().equals("parent")) {
+      flow.startAfterCommit("work", new Job("child", 0));
+    }
+    flow.put(DONE, new Done(job.name(), began, flow.now().toEpochMilli()));
+  }
+
+  @Workflow
+  public static void forward(Flow flow, Job job) {
+    flow.put(Channels.named("forwarded", Job.class).at(""), job);
+  }
+}

@@ -1,0 +1,283 @@
+package dev.fermata.testkit.triggers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.memory.SoloCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Triggers on one node, in virtual time. The simulation adds faults. */
+class TriggersTest {
+  private static final ByteString JAR = Program.pack(List.of(Jobs.class));
+  private static final String CONSUMER = "'kind': 'consumer', 'type': 'work', 'channel': 'jobs'";
+  private static final String SCHEDULE = "'kind': 'schedule', 'type': 'work', 'timeField': 'name'";
+
+  private final SoloCluster cluster = new SoloCluster(1, 3, _ -> (_, _) -> {});
+  private int transactions;
+
+  @BeforeEach
+  void deploy() {
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(JAR, Map.of(), then));
+  }
+
+  @Test
+  void aConsumerKeepsItsLimitThroughFailoversAndConsumesEachCopyOnce() {
+    define("{" + CONSUMER + ", 'limit': 3}");
+    for (int i = 0; i < 10; i++) {
+      put("jobs", "k" + i % 4, "{'name': 'j%d', 'seconds': %d}".formatted(i, 1 + i % 3), 2);
+    }
+    for (int i = 0; i < 60; i++) {
+      cluster.scheduler().runFor(997);
+      cluster.failOver();
+    }
+    pass(Duration.ofSeconds(20));
+
+    var done = tuples("done");
+    assertThat(tuples("jobs")).isEmpty();
+    assertThat(done).hasSize(20);
+    assertThat(mostAtOnce(done)).isEqualTo(3);
+    assertThat(shown("committed")).isEqualTo("20");
+  }
+
+  @Test
+  void aTupleStaysUntilItsWorkflowCommitsAndAChildTakesNothing() {
+    define("{" + CONSUMER + "}");
+    put("jobs", "", "{'name': 'parent', 'seconds': 30}", 1);
+    pass(Duration.ofSeconds(20));
+    assertThat(tuples("jobs")).hasSize(1);
+    assertThat(shown("running")).isEqualTo("1");
+
+    pass(Duration.ofSeconds(20));
+    assertThat(names()).containsExactlyInAnyOrder("parent", "child");
+  }
+
+  @Test
+  void tuplesThatKeepFailingOrDoNotFitBecomeDeadLettersAndTheOthersGoOn() {
+    define("{" + CONSUMER + ", 'attempts': 3, 'limit': 2}");
+    put("jobs", "a", "{'name': 'poison', 'seconds': 0}", 1);
+    put("jobs", "a", "{'name': 7}", 1);
+    put("jobs", "b", "{'name': 'fine', 'seconds': 0, 'unknown': 1.50}", 1);
+    pass(Duration.ofSeconds(30));
+
+    assertThat(names()).containsExactly("fine");
+    assertThat(tuples("jobs")).isEmpty();
+    assertThat(rows("jobs.dead")).hasSize(2).allMatch(row -> row.getKey().equals("a"));
+    assertThat(shown("failed")).isEqualTo("6");
+    assertThat(shown("removed")).isEqualTo("2");
+  }
+
+  @Test
+  void aConsumerDoesNotEraseAFieldThatItsRecordLacks() {
+    define("{'kind': 'consumer', 'type': 'forward', 'channel': 'jobs'}");
+    put("jobs", "", "{'name': 'a', 'seconds': 0, 'colour': 'red'}", 1);
+    pass(Duration.ofSeconds(5));
+
+    assertThat(rows("forwarded").getFirst().getTuple().toStringUtf8()).contains("colour");
+  }
+
+  @Test
+  void aPausedOrDeletedTriggerStartsNothing() {
+    define("{" + CONSUMER + "}");
+    pass(Duration.ofSeconds(3));
+    cluster.<Json>done(then -> cluster.lane().triggers().setPaused("t", true, then));
+    put("jobs", "", "{'name': 'first', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(10));
+    assertThat(names()).isEmpty();
+
+    cluster.<Json>done(then -> cluster.lane().triggers().setPaused("t", false, then));
+    pass(Duration.ofSeconds(5));
+    cluster.<Json>done(then -> cluster.lane().triggers().delete("t", then));
+    put("jobs", "", "{'name': 'second', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(10));
+    assertThat(names()).containsExactly("first");
+    assertThat(rows("fermata.triggers.state")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"skip, 4, 1", "wait, 4, 1", "allow, 10, 3"})
+  void aRunOf25SecondsEveryTenOverlapsByTheRule(String overlap, int runs, int atOnce) {
+    var rest = "'cron': '*/10 * * * * *', 'input': {'seconds': 25}, 'overlap': '" + overlap + "'";
+    pass(Duration.ofMillis(3_600_000 - now() % 3_600_000 + 5_000));
+    define("{" + SCHEDULE + ", " + rest + "}");
+    pass(Duration.ofSeconds(122));
+
+    assertThat(names()).hasSize(runs).doesNotHaveDuplicates();
+    assertThat(mostAtOnce(tuples("done"))).isEqualTo(atOnce);
+    assertThat(shown("skipped").equals("0")).isEqualTo(!overlap.equals("skip"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 0, 0", "latest, 1, 0", "all, 5, 5"})
+  void timesThatWereMissedAreStartedByTheRuleAndAFailureEndsNothing(
+      String missed, int committed, int failed) {
+    pass(Duration.ofMillis(3_600_000 - now() % 3_600_000 + 120_000));
+    define(
+        "{%s, 'cron': '0,30 * * * *', 'input': {'seconds': 2}, 'missed': '%s'}"
+            .formatted(SCHEDULE, missed));
+    pass(Duration.ofSeconds(5));
+    cluster.scheduler().leap(Duration.ofHours(5).toMillis());
+    pass(Duration.ofMinutes(1));
+
+    assertThat(names()).hasSize(committed);
+    assertThat(shown("failed")).isEqualTo(String.valueOf(failed));
+  }
+
+  @Test
+  void aDailyScheduleFollowsItsZoneThroughAYearOfClockChanges() {
+    define(
+        "{" + SCHEDULE + ", 'cron': '0 9 * * *', 'zone': 'Europe/Oslo', 'input': {'seconds': 0}}");
+    for (int day = 0; day < 366; day++) {
+      pass(Duration.ofSeconds(3));
+      var next = Instant.parse(shown("next").replace("\"", ""));
+      cluster.scheduler().leap(next.toEpochMilli() - now());
+    }
+
+    var times =
+        names().stream().map(it -> Instant.parse(it).atZone(ZoneId.of("Europe/Oslo"))).toList();
+    assertThat(times).hasSize(365).allMatch(time -> time.getHour() == 9);
+    assertThat(times.stream().map(time -> time.toLocalDate()).distinct()).hasSize(365);
+  }
+
+  @Test
+  void tuplesExpireByEitherFormOfTimeAndNotBefore() {
+    define(
+        "{'kind': 'expiry', 'channel': 'offers', 'field': 'until', 'after': 'PT10S', 'moveTo': 'old'}");
+    for (int i = 0; i < 300; i++) {
+      put("offers", "k" + i % 2, "{'n': %d, 'until': %d}".formatted(i, now() + 20_000), 3);
+    }
+    put(
+        "offers",
+        "a",
+        "{'price': 1.50, 'until': '%s'}".formatted(Instant.ofEpochMilli(now() + 20_000)),
+        1);
+    put("offers", "a", "{'until': 'never'}", 1);
+    put("offers", "a", "{}", 1);
+    pass(Duration.ofSeconds(25));
+    assertThat(rows("old")).isEmpty();
+
+    pass(Duration.ofSeconds(10));
+    assertThat(rows("offers")).hasSize(2);
+    assertThat(rows("old").getFirst().getTuple().toStringUtf8()).contains("1.50");
+    assertThat(shown("removed")).isEqualTo("901");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'kind': 'timer'} | 'kind' must be",
+        "{" + SCHEDULE + ", 'cron': '61 * * * *'} | 'cron' must have",
+        "{" + SCHEDULE + ", 'cron': '0 0 30 2 *'} | No date fits",
+        "{" + SCHEDULE + ", 'cron': '* * * * *', 'zone': 'Mars'} | 'zone' must be",
+        "{" + SCHEDULE + ", 'cron': '* * * * *', 'overlap': 'no'} | [skip, wait, allow]",
+        "{" + SCHEDULE + ", 'cron': '* * * * *'} | seconds",
+        "{'kind': 'consumer', 'type': 'rest', 'channel': 'a'} | No deployed program has",
+        "{" + CONSUMER + ", 'limit': 0} | from 1 to 256",
+        "{" + CONSUMER + ", 'deadLetters': 'jobs'} | cannot be moved",
+        "{" + CONSUMER + ", 'limt': 3} | 'limt' is not one of",
+        "{'kind': 'expiry', 'channel': 'a', 'field': 'b', 'after': '3d'} | ISO 8601"
+      })
+  void aMistakeIsRefusedWithItsReason(String spec, String reason) {
+    Outcome<Json> outcome =
+        cluster.await(then -> cluster.lane().triggers().define("t", json(spec), then));
+    assertThat(outcome).isInstanceOf(Outcome.Refused.class).asString().contains(reason);
+  }
+
+  @Test
+  void aTransactionCanRequireATupleOrItsAbsence() {
+    put("a", "", "{'n': 1, 'm': 2}", 1);
+    assertThat(transact("{'read': [{'channel': 'a', 'key': '', 'match': {'n': 1}}]}")).isTrue();
+    assertThat(transact("{'read': [{'channel': 'a', 'key': '', 'exactly': {'n': 1}}]}")).isFalse();
+    assertThat(transact("{'absent': [{'channel': 'a', 'key': '', 'match': {'n': 1}}]}")).isFalse();
+    assertThat(transact("{'absent': [{'channel': 'a', 'key': '', 'match': {'n': 2}}]}")).isTrue();
+    assertThat(rows("a")).hasSize(1);
+  }
+
+  private static long mostAtOnce(List<Json> done) {
+    return done.stream()
+        .mapToLong(it -> number(it, "began"))
+        .map(
+            t ->
+                done.stream()
+                    .filter(it -> number(it, "began") <= t && t < number(it, "ended"))
+                    .count())
+        .max()
+        .orElse(0);
+  }
+
+  private static long number(Json json, String field) {
+    return ((Json.Decimal) json.at(List.of(field))).value().longValue();
+  }
+
+  private List<String> names() {
+    return tuples("done").stream().map(it -> ((Json.Text) it.at(List.of("name"))).value()).toList();
+  }
+
+  private String shown(String field) {
+    Json all = cluster.done(then -> cluster.lane().triggers().list(then));
+    var first = ((Json.Items) all.at(List.of("triggers"))).items().getFirst();
+    return first.at(List.of(field)).canonical().toStringUtf8();
+  }
+
+  private void define(String spec) {
+    cluster.<Json>done(then -> cluster.lane().triggers().define("t", json(spec), then));
+  }
+
+  private void put(String channel, String key, String tuple, int count) {
+    var op = "{'channel': '%s', 'key': '%s', 'tuple': %s, 'count': %d}";
+    assertThat(transact("{'put': [" + op.formatted(channel, key, tuple, count) + "]}")).isTrue();
+  }
+
+  private boolean transact(String body) {
+    var id = "tx" + transactions++;
+    Status status =
+        cluster.done(
+            then -> cluster.lane().clientService().transact(id, json(body).withScale(), then));
+    return status.getEnding().getCommitted();
+  }
+
+  private List<Json> tuples(String channel) {
+    return rows(channel).stream()
+        .flatMap(row -> Stream.generate(() -> Json.parse(row.getTuple())).limit(row.getCount()))
+        .toList();
+  }
+
+  private List<Row> rows(String channel) {
+    var queries = List.of(Patterns.everyKeyOf(channel));
+    Snapshots.Reading page =
+        cluster.done(then -> cluster.lane().clientService().read(queries, 1_000, null, then));
+    return page.results().getFirst();
+  }
+
+  private long now() {
+    return cluster.node().loops().getFirst().wallMillis();
+  }
+
+  private void pass(Duration time) {
+    long leap = Math.max(0, time.minusMinutes(3).toMillis());
+    cluster.scheduler().leap(leap);
+    cluster.scheduler().runFor(time.toMillis() - leap);
+  }
+
+  private static Json json(String text) {
+    return Json.parse(ByteString.copyFromUtf8(text.replace('\'', '"')));
+  }
+}
