@@ -27,6 +27,8 @@ that was busy with other work; the pages say which.
 | [Crowds](crowds.md) | Letting other purchases pass 5,000 of one item |
 | [Overload](overload.md) | Accepted work before new work |
 | [The change feed](change-feed.md) | Keeping the deltas that snapshots store, for readers and for read-only workflows |
+| [The scheduler](scheduler.md) | One scheduler and one limit, and where they miss |
+| [Costly requests](costly-requests.md) | Legal requests that stopped a shard, and those that still slow one |
 | [Indexes on demand](indexes-on-demand.md) | Where tuples are kept |
 | [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |
 | [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |

@@ -1,5 +1,7 @@
 # Crowds: letting other purchases pass
 
+This design has been replaced by [one scheduler](scheduler.md).
+
 **Problem.** 5,000 parked purchases of one item are approved at once. They settled in about a second, but purchases of
 other items, at 500 a second, waited 15 to 44 times as long as usual. The target is 3 times, with the crowd settled in 1.5 s.
 [A first try at pacing](hot-tuples.md#on-real-processes) had helped too little.
@@ -33,7 +35,7 @@ that was confirmed can be lost. An ordinary answer costs one lookup that finds n
 | **1.2 s** | 1.25 s, 34 ms | 1.27 s, 30 ms | 1.25 s, 47 ms |
 
 The calm p99 was mostly 10 to 22 ms. **The last row flatters.** The rows ran in this order in one cluster, so it had the warmest code. In a
-fresh cluster the same setting gave 68, 179 and 68 ms. [docs/scenarios.md](../docs/scenarios.md) has the figures that count.
+fresh cluster the same setting gave 68, 179 and 68 ms. [The last section](#the-last-runs-of-this-design) has the figures that count.
 
 ## What we decided against, without building it
 
@@ -74,9 +76,36 @@ waits by when they fell due, and saw three separate things. Each cell is mean / 
   as fast as they can write, and on the same connections. **This changes the measurement, not Fermata**; a service that does queue so will see its own delay.
 - With 12 shards each home's share was so small that it went at the least pace, and the crowd came in 0.9 s. That pace is now only for the last 64.
 
-The last row shows how much a busy machine adds. [docs/scenarios.md](../docs/scenarios.md) has the runs on a quiet one.
+The last row shows how much a busy machine adds. The last section has the runs on a quiet one.
 
 ## What it costs, and what is left
 
 - The crowd itself takes 1.25 s where it could take 0.3 to 0.9. A home with no other trade does not pace.
 - Only sleepers are paced: workflows that are parked, with every open call accepted by a 202.
+
+## The last runs of this design
+
+They are of `9f16197`, on all 32 cores.
+
+| Scenario | Target | Measured |
+| --- | --- | --- |
+| `hot-item`: six variants, five runs | 5,000 settled within 1.5 s | 1.24 to 1.32 s |
+| | Other purchases' p99 within 3 times their calm one | **Met in 19 of 30**; see below |
+
+The last two runs are of `35821a4`, which made reads of a busy channel cheaper.
+
+| Five runs | Bystanders' p99, in ms | Times their calm one |
+| --- | --- | --- |
+| Enough stock | 31, 30, 26; 27, 22 | 2.5, 1.8, 2.5; 2.99, 1.9 |
+| Scarce | 27, 61, 44; 39, 38 | 2.0, **6.1, 4.0; 3.9, 4.1** |
+| Hot buyer | 33, 21, 21; 51, 19 | **3.02**, 1.9, 2.2; **6.2**, 1.8 |
+| Crossed | 133, 37, 26; 36, 23 | **7.7**, 1.8, 1.9; 1.6, 1.6 |
+| Penniless | 17, 19, 27; 21, 19 | 1.9, 1.9, 2.8; 2.1, 2.0 |
+| Readers | 82, 75, 193; 32, 16 | **8.6, 5.0, 21; 3.2**, 1.8 |
+
+A home [spreads a crowd over 1.2 s](crowds.md), so that others can pass. The calm p99 was 8 to 23 ms. That of the rush is the seventh worst of some 625
+purchases, so one stall of 30 ms decides it. The scarce variant misses as a rule. We think that is because, when the stock runs out, 2,000 purchases are rewound within half a second, through a
+part of the user's program that has never run, and which [the prelude](jvm.md#the-prelude) cannot reach.
+
+Since `087a63d` the stubs let an approval that falls due [pass the crowd's posts](crowds.md#three-humps). That spares the first
+bystanders a wait in the stubs, and is no gain of Fermata's, so runs from before and after it do not compare. Those before also had only 12 cores, on a busy machine, and missed in 16 of 18.

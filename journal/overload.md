@@ -1,5 +1,7 @@
 # Overload: accepted work first
 
+The mechanisms here have been replaced by [one scheduler](scheduler.md), which keeps the limit on work in progress.
+
 **Problem.** In a flood, work was refused and throughput held, but accepted purchases took seconds from approval to ack.
 And one benchmark had [collapsed and not recovered](speed.md#lanes-and-collectors).
 
@@ -77,3 +79,18 @@ up to 4 MB of them parsed, and adds deltas up before it hashes. With 1,000 reads
 - The first seconds of a flood are slow, with waits of 1 to 2.5 s. A lane first uses up the
   [leeway](lost-coordinator.md#a-cold-node-is-not-an-overloaded-one) that keeps a cold node from refusing.
 - A rationed cluster takes less than the most that it could. A load in between, once it has met a refusal, goes on meeting some.
+
+## The last run of this design
+
+It is of `9f16197`, with `--rate 2000` and the nodes on 12 cores of a busy machine.
+
+| Scenario | Target | Measured |
+| --- | --- | --- |
+| `overload`: a flood of 8,700 a second, a silent supplier, a slow disk | New work is refused early | 60,292 in the flood's second half; none in the others |
+| | Throughput above 80% | 153, 100, 99% |
+| | Memory is bounded: it grows at most 1.25 times | 1.00, 1.00, 1.00 times |
+| | Latency is normal within 10 s | 5, 1, 2 s |
+
+- **Accepted purchases in the flood** took 198 ms from approval to ack, with a p99 of 0.91 s. Throughput is over 100% because it is compared with the best rate at a p99 of 50 ms.
+  One flood of an earlier build all but stopped, and [was never explained](overload.md#still-open).
+- **The slow disk** adds 300 ms to each sync of the control group's leader. It needs `strace`, and the right to trace a process.

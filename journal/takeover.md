@@ -35,7 +35,9 @@ The waits have a stored index of their own, so the scan parses no records. The w
 that home's new leader sends them again, so a failover of the home alone delays no wake.
 
 **What still grows with the sleepers.** Commits, answers and timers do not wait for the scan. But after a failover of the
-*watched* shard, a workflow whose tuple arrives is woken only once the scan has reached it. The watched shard's leader also keeps
+*watched* shard, a workflow whose tuple arrives is woken only once the scan has reached it. With a million sleepers, the last
+was woken 12, 26 and 21 s after three kills, while commits paused for 1.01 s at most. Only a stored index by channel would cure that.
+The watched shard's leader also keeps
 each watch in memory, up to two million claims. Beyond that, watches are checked every 30 s instead of being kept.
 
 ## An attempt that stays open
