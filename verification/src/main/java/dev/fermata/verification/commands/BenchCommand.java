@@ -35,6 +35,9 @@ import picocli.CommandLine.Spec;
 final class BenchCommand implements Callable<Integer> {
   private static final Duration USUAL_DURATION = Duration.ofSeconds(30);
 
+  /** The load before each later rate is measured. */
+  private static final Duration SETTLING = Duration.ofSeconds(3);
+
   @Parameters(
       arity = "0..1",
       paramLabel = "SCENARIO",
@@ -44,6 +47,13 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--rate", description = "Purchases a second.")
   double rate = 500;
+
+  @Option(
+      names = "--then",
+      split = ",",
+      paramLabel = "RATE",
+      description = "Goes on to measure these rates, on the same warm cluster.")
+  List<Double> laterRates = new ArrayList<>();
 
   @Option(names = "--duration", description = "Seconds measured: 30, or what the scenario says.")
   @Nullable Long seconds;
@@ -111,6 +121,11 @@ final class BenchCommand implements Callable<Integer> {
         bench.findSustainedRate(load, p99Millis, card);
       } else {
         bench.measure(load, card);
+        var later = new Load(load.traffic(), rate, SETTLING, load.duration(), load.seed());
+        for (double laterRate : laterRates) {
+          later = later.at(laterRate);
+          bench.measure(later, card.section("at" + Math.round(laterRate)));
+        }
       }
     }
   }
