@@ -160,6 +160,12 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
     return () -> scheduled.cancel(false);
   }
 
+  /** See {@link AlignedTimer}. */
+  @Override
+  public Timer every(long millis, Runnable task) {
+    return new AlignedTimer(thread, ORIGIN_NANOS, MILLISECONDS.toNanos(millis), () -> run(task));
+  }
+
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> then) {
     helpers.execute(
