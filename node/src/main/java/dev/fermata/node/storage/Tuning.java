@@ -20,8 +20,11 @@ import org.rocksdb.SstFileManager;
  * state, one cache of 64 MB, and about 2 bytes of filter and index for each key of the state.
  */
 final class Tuning implements AutoCloseable {
-  /** The scrubber expects this in the header of every blob file. */
-  static final CompressionType BLOB_COMPRESSION = CompressionType.ZSTD_COMPRESSION;
+  /**
+   * The scrubber expects this in the header of every blob file. Each value is compressed alone, as
+   * it is flushed, and Zstandard took an eighth of a node's CPU for that.
+   */
+  static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
   static final int MIN_BLOB_BYTES = 3 << 10;
 
