@@ -3,6 +3,7 @@ package dev.fermata.node.storage;
 import dev.fermata.node.storage.LogSegment.Location;
 import dev.fermata.replication.disk.Change;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * memory, at about 200 bytes for each entry of a log. Any thread may use it.
  */
 final class LogIndex {
+  private static final int MAX_PENDING_BYTES = 64 << 10;
+
+  private record Frame(LogSegment segment, long at, List<Change> changes) {}
+
+  private final List<Frame> pending = new ArrayList<>();
+  private long pendingBytes;
   private final NavigableMap<byte[], Location> current = new TreeMap<>(Arrays::compareUnsigned);
   private final Deque<LogSegment> segments = new ArrayDeque<>();
 
@@ -23,6 +30,7 @@ final class LogIndex {
   }
 
   synchronized void remove(LogSegment segment) {
+    enterPending();
     segments.remove(segment);
     segment.dropped = true;
   }
@@ -32,7 +40,27 @@ final class LogIndex {
     return List.copyOf(segments);
   }
 
+  /**
+   * Notes a frame. It enters the tree with the next few, or before any question is answered: one
+   * insertion at a time found the tree's nodes out of the processor's cache, and delayed each sync.
+   */
   synchronized void apply(LogSegment segment, long frameAt, List<Change> changes) {
+    pending.add(new Frame(segment, frameAt, List.copyOf(changes)));
+    for (var change : changes) {
+      pendingBytes += LogFrame.bytesOf(change);
+    }
+    if (pendingBytes >= MAX_PENDING_BYTES) {
+      enterPending();
+    }
+  }
+
+  private void enterPending() {
+    pending.forEach(frame -> enter(frame.segment, frame.at, frame.changes));
+    pending.clear();
+    pendingBytes = 0;
+  }
+
+  private void enter(LogSegment segment, long frameAt, List<Change> changes) {
     for (int i = 0; i < changes.size(); i++) {
       switch (changes.get(i)) {
         case Change.Put put -> {
@@ -54,25 +82,30 @@ final class LogIndex {
   }
 
   synchronized @Nullable Location get(byte[] key) {
+    enterPending();
     return current.get(key);
   }
 
   /** That of the first key which is not before this one. */
   synchronized @Nullable Location ceiling(byte[] key) {
+    enterPending();
     var entry = current.ceilingEntry(key);
     return entry == null ? null : entry.getValue();
   }
 
   /** Null past the last. It may be dead. */
   synchronized @Nullable Location locationIn(LogSegment segment, int number) {
+    enterPending();
     return number < segment.locations.size() ? segment.locations.get(number) : null;
   }
 
   synchronized boolean isLive(Location location) {
+    enterPending();
     return location.live;
   }
 
   synchronized long liveBytes(LogSegment segment) {
+    enterPending();
     return segment.liveBytes;
   }
 
@@ -80,6 +113,7 @@ final class LogIndex {
    * Forgets the values of a frame that cannot be read, and returns the keys that are now missing.
    */
   synchronized List<byte[]> lose(LogSegment segment, long frameAt) {
+    enterPending();
     var lost = segment.locations.stream().filter(it -> it.frameAt == frameAt && it.live).toList();
     lost.forEach(location -> release(current.remove(location.key)));
     return lost.stream().map(location -> location.key).toList();
