@@ -5,6 +5,8 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Finished;
 import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.Retained;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,9 @@ public final class Retention {
   private Finished.Builder open;
 
   private boolean unwritten;
+
+  /** The seconds of the batches at the two cursors, which the leader asks for at every tick. */
+  private final Map<Long, Long> seconds = new HashMap<>();
 
   public Retention(Store store, WorkflowTable workflows) {
     this.store = store;
@@ -127,7 +132,7 @@ public final class Retention {
     }
     return isOver(journalBytes(), purge.getMaxJournalBytes())
         || (next == retained.getOutcomes() && isOver(outcomeBytes(), purge.getMaxOutcomeBytes()))
-        || read(next).getSecond() < purge.getJournalsBefore() / 1000;
+        || secondOf(next) < purge.getJournalsBefore() / 1000;
   }
 
   private boolean outcomesAreDue(Purge purge) {
@@ -136,7 +141,7 @@ public final class Retention {
         Math.max(
             purge.getOutcomesBefore(), over ? purge.getExcessOutcomesBefore() : Long.MIN_VALUE);
     return retained.getOutcomes() < retained.getJournals()
-        && read(retained.getOutcomes()).getSecond() < before / 1000;
+        && secondOf(retained.getOutcomes()) < before / 1000;
   }
 
   private void purgeJournals(long number) {
@@ -181,6 +186,11 @@ public final class Retention {
     retained.setJournalBytes(journalBytes() + journalBytes);
     retained.setOutcomeBytes(outcomeBytes() + outcomeBytes);
     unwritten = true;
+  }
+
+  private long secondOf(long closedBatch) {
+    seconds.keySet().removeIf(it -> it != retained.getJournals() && it != retained.getOutcomes());
+    return seconds.computeIfAbsent(closedBatch, it -> read(it).getSecond());
   }
 
   private Finished read(long number) {
