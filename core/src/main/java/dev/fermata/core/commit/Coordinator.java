@@ -42,6 +42,9 @@ public final class Coordinator {
   /** Attempts pile up behind a shard without a majority, and must not slow the others down. */
   private static final int MAX_VOTINGS_IN_A_TICK = 4_096;
 
+  /** A forget shares the entry of each tick's first decision. Without one, it waits this long. */
+  private static final long MAX_FORGET_GAP_MILLIS = 2_000;
+
   private final int home;
   private final long term;
   private final Attempts attempts;
@@ -59,6 +62,8 @@ public final class Coordinator {
   private final Map<String, Integer> workflows = new HashMap<>();
 
   private long counter;
+  private long tickedAtMillis;
+  private long forgotAtMillis;
 
   public Coordinator(
       int home,
@@ -154,6 +159,15 @@ public final class Coordinator {
         open.prepare.tick(now);
       }
     }
+    if (now - forgotAtMillis >= MAX_FORGET_GAP_MILLIS) {
+      forgetSettled();
+    }
+    tickedAtMillis = now;
+  }
+
+  /** Has the log forget the attempts that every shard has settled. */
+  public void forgetSettled() {
+    forgotAtMillis = tickedAtMillis;
     if (forgettable.getAttemptsCount() > 0) {
       propose.accept(HomeCommand.newBuilder().setForget(forgettable.build()).build());
       forgettable.clear();
@@ -181,6 +195,9 @@ public final class Coordinator {
 
   private void decide(Decide decide) {
     propose.accept(HomeCommand.newBuilder().setDecide(decide).build());
+    if (forgotAtMillis != tickedAtMillis) {
+      forgetSettled();
+    }
   }
 
   private void settle(Decision decision) {

@@ -63,26 +63,46 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   }
 
   private void propose(Command.Builder command, Consumer<Object> applied) {
-    sendUnhurried();
+    proposeBatchNow();
     send(command, applied);
   }
 
   @Override
   public void proposeBatched(HomeCommand command, Consumer<HomeResponse> applied) {
-    var whole = Command.newBuilder().setHome(command);
-    unhurried.add(new Proposal(whole, result -> applied.accept((HomeResponse) result)));
+    batch(Command.newBuilder().setHome(command), result -> applied.accept((HomeResponse) result));
+  }
+
+  @Override
+  public void proposeBatched(SpaceCommand command, Consumer<Verdict> applied) {
+    batch(Command.newBuilder().setSpace(command), result -> applied.accept((Verdict) result));
+  }
+
+  private void batch(Command.Builder command, Consumer<Object> applied) {
+    unhurried.add(new Proposal(command, applied));
     if (!leisureEndsSoon) {
       leisureEndsSoon = true;
       loop.after(LEISURE_MILLIS, this::endLeisure);
     }
   }
 
-  private void endLeisure() {
-    leisureEndsSoon = false;
-    sendUnhurried();
+  @Override
+  public void afterBatch(Runnable then) {
+    if (unhurried.isEmpty()) {
+      then.run();
+    } else {
+      var last = unhurried.removeLast();
+      unhurried.add(new Proposal(last.command, last.applied.andThen(_ -> then.run())));
+      proposeBatchNow();
+    }
   }
 
-  private void sendUnhurried() {
+  private void endLeisure() {
+    leisureEndsSoon = false;
+    proposeBatchNow();
+  }
+
+  @Override
+  public void proposeBatchNow() {
     unhurried.forEach(proposal -> send(proposal.command, proposal.applied));
     unhurried.clear();
   }

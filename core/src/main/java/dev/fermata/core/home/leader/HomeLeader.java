@@ -116,6 +116,7 @@ public final class HomeLeader implements Home.Listener {
   /** In place of {@link #tick}: no call is retried, no worker is woken and nothing is purged. */
   public void tickReadOnly() {
     coordinator.tick(loop.millis());
+    coordinator.forgetSettled();
     longPolls.tick();
   }
 
@@ -180,6 +181,7 @@ public final class HomeLeader implements Home.Listener {
   /** Whether it drives no attempt. It also has the log forget at once those that are settled. */
   public boolean hasSettledItsAttempts() {
     coordinator.tick(loop.millis());
+    coordinator.forgetSettled();
     return coordinator.isIdle();
   }
 

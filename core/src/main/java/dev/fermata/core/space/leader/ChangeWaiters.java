@@ -66,6 +66,10 @@ final class ChangeWaiters {
     }
   }
 
+  boolean isEmpty() {
+    return count == 0;
+  }
+
   void committed(Hold hold) {
     if (byName.isEmpty()) {
       return;

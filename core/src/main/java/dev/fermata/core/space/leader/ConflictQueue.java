@@ -90,6 +90,10 @@ final class ConflictQueue {
     advance();
   }
 
+  boolean isEmpty() {
+    return channelQueues.isEmpty();
+  }
+
   /** Whether a prepare may go to the log, or would push in before an older contender. */
   boolean admits(Prepare prepare) {
     if (channelQueues.isEmpty()) {

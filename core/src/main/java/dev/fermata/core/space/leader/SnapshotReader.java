@@ -151,6 +151,10 @@ final class SnapshotReader {
         heldUp);
   }
 
+  boolean hasWaiting() {
+    return waiting > 0;
+  }
+
   void close() {
     closed = true;
   }

@@ -4,6 +4,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
@@ -22,6 +23,19 @@ public final class SpaceLeader {
   /** The shard's log, as a leader uses it. */
   public interface Host {
     void propose(SpaceCommand command, Consumer<Verdict> applied);
+
+    /** Lets the command wait a few milliseconds for another, to share its entry. Order is kept. */
+    default void proposeBatched(SpaceCommand command, Consumer<Verdict> applied) {
+      propose(command, applied);
+    }
+
+    /** Ends that wait. */
+    default void proposeBatchNow() {}
+
+    /** Ends that wait, and calls back once the commands that waited are applied. */
+    default void afterBatch(Runnable then) {
+      then.run();
+    }
 
     void confirm(Runnable confirmed);
   }
@@ -70,10 +84,21 @@ public final class SpaceLeader {
 
   /** A read is refused if it cannot be served within the timeout, unless that is 0. */
   public void serve(SpaceRequest request, long timeoutMillis, Consumer<SpaceResponse> reply) {
-    indexer.whenReadyFor(
-        request,
-        () -> answer(request, timeoutMillis, reply),
-        () -> reply.accept(tooCostly(request)));
+    Runnable serve =
+        () ->
+            indexer.whenReadyFor(
+                request,
+                () -> answer(request, timeoutMillis, reply),
+                () -> reply.accept(tooCostly(request)));
+    if (request.hasFind() && isHeld(request.getFind().getPattern().getChannel())) {
+      // A find ignores holds, so it would miss a commit whose settle is being kept back.
+      host.afterBatch(serve);
+      return;
+    }
+    if (mayWaitForSettles(request)) {
+      host.proposeBatchNow();
+    }
+    serve.run();
   }
 
   /** A backup reads everything, at a position that is not known when it begins. */
@@ -152,6 +177,15 @@ public final class SpaceLeader {
     return response.build();
   }
 
+  private boolean isHeld(ChannelId channel) {
+    return !space.holds.on(channel).channelParts().isEmpty();
+  }
+
+  /** A check without a position never waits for a hold. It is repeated with one if it must. */
+  private static boolean mayWaitForSettles(SpaceRequest request) {
+    return request.hasCheck() ? request.getCheck().hasPosition() : !request.hasSettle();
+  }
+
   private void prepare(Prepare prepare, Consumer<Verdict> reply) {
     Consumer<Verdict> judged =
         verdict -> {
@@ -176,8 +210,15 @@ public final class SpaceLeader {
     return (footprint == null ? vote : vote.setFootprint(footprint)).build();
   }
 
+  /** The commit is acknowledged already, so only those who wait at this shard make it urgent. */
   private void settle(Settle settle, Runnable applied) {
-    host.propose(SpaceCommand.newBuilder().setSettle(settle).build(), _ -> applied.run());
+    host.proposeBatched(SpaceCommand.newBuilder().setSettle(settle).build(), _ -> applied.run());
+    if (snapshotReader.hasWaiting()
+        || !watchers.isEmpty()
+        || !conflictQueue.isEmpty()
+        || !changeWaiters.isEmpty()) {
+      host.proposeBatchNow();
+    }
   }
 
   /** Runs once for a whole batch of settles, and outside the applying of the log. */

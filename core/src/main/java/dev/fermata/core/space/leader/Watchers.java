@@ -157,6 +157,10 @@ final class Watchers {
     watcher.interests = List.of();
   }
 
+  boolean isEmpty() {
+    return topics.isEmpty();
+  }
+
   void committed(Hold hold) {
     for (var channelPart : hold.channelParts()) {
       var watched = topics.get(channelPart.channel());
