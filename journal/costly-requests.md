@@ -4,7 +4,7 @@
 But they are samples, so we read the code for tasks and queues without a bound, and wrote a request for each suspect.
 
 Each row is one run of three nodes with one shard, on four cores of a machine whose load was 30 to 50. Small transactions were sent
-20 times a second. A cell has the longest gap in their commits, and the share that committed within 1 s. An idle cluster's gap was about 0.1 s.
+20 times a second. A cell has the longest gap in their commits, and the share that committed within 1 s.
 
 ## What stopped a shard
 
