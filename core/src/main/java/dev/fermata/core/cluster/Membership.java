@@ -14,6 +14,7 @@ import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,7 @@ public final class Membership {
   private long unbrokenTicks;
   private boolean saving;
   private boolean beating;
+  private boolean reporting;
   private boolean refused;
   private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
 
@@ -81,6 +83,7 @@ public final class Membership {
       askAfterTheMissing();
     }
     beat();
+    reportWhileSaving();
   }
 
   private void askAnyPeer() {
@@ -119,6 +122,25 @@ public final class Membership {
       return;
     }
     beating = true;
+    send(this::onBeaten);
+  }
+
+  /**
+   * A node that cannot save a view sends no heartbeats, so that nothing waits for it for ever. It
+   * still sends its measurements, so that operators are told why.
+   */
+  private void reportWhileSaving() {
+    if (saving && !reporting && !refused && Views.isFounded(router.view())) {
+      reporting = true;
+      send(
+          response -> {
+            reporting = false;
+            offer(response.getView());
+          });
+    }
+  }
+
+  private void send(Consumer<ControlResponse> answered) {
     var zone = nodeState.settings().self().getZone();
     var measurements =
         nodeState
@@ -134,10 +156,11 @@ public final class Membership {
             .setNode(nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming()))
             .addAllMeasurements(measurements)
             .putAllRequestRates(nodeState.routing().measurements().requestRates())
+            .setSaving(saving)
             .setStart(nodeState.self().getStart())
             .setVersion(nodeState.view().getVersion());
     ControlRequests.control(
-        router, ControlRequest.newBuilder().setHeartbeat(heartbeat), this::onBeaten);
+        router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
   }
 
   private void onBeaten(ControlResponse response) {

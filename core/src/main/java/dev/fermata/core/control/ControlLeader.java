@@ -101,6 +101,11 @@ final class ControlLeader implements Server {
       return;
     }
     Runnable answer = () -> reply.accept(viewUnless(heartbeat.getVersion()));
+    if (heartbeat.getSaving()) {
+      heartbeats.noteMeasurements(heartbeat);
+      answer.run();
+      return;
+    }
     heartbeats.hear(heartbeat, answer);
     if (view.getVersion() > heartbeat.getVersion()) {
       answer.run();

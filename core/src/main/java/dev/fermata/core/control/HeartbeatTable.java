@@ -37,6 +37,9 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     long version;
     long silentTicks;
 
+    /** For how much longer its measurements count. */
+    int freshTicks;
+
     boolean isUp() {
       return silentTicks < TICKS_UNTIL_DOWN;
     }
@@ -100,10 +103,18 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     entry.node = heartbeat.getNode();
     entry.start = heartbeat.getStart();
     entry.version = heartbeat.getVersion();
-    entry.measurements = heartbeat.getMeasurementsList();
     entry.requestRates = heartbeat.getRequestRatesMap();
     entry.silentTicks = 0;
     entry.answer = answer;
+    noteMeasurements(heartbeat);
+  }
+
+  void noteMeasurements(Heartbeat heartbeat) {
+    var entry = entries.get(heartbeat.getNode().getId());
+    if (entry != null) {
+      entry.measurements = heartbeat.getMeasurementsList();
+      entry.freshTicks = heartbeat.getNode().getWarming() ? 0 : TICKS_UNTIL_DOWN;
+    }
   }
 
   /**
@@ -114,12 +125,12 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     return ticksToAwaitArrivals > 0;
   }
 
-  /** The last report of each node that is up and warm, and has been heard in this term. */
+  /** The last report of each node that is warm, and has lately been heard in this term. */
   Map<String, List<Measurement>> measurements() {
     var reports = new LinkedHashMap<String, List<Measurement>>();
     entries.forEach(
         (id, entry) -> {
-          if (entry.isUp() && entry.node != null && !entry.node.getWarming()) {
+          if (entry.freshTicks > 0) {
             reports.put(id, entry.measurements);
           }
         });
@@ -155,6 +166,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     long oldestVersion = Long.MAX_VALUE;
     for (var entry : entries.values()) {
       long silence = ++entry.silentTicks;
+      entry.freshTicks = Math.max(0, entry.freshTicks - 1);
       changed |= silence == TICKS_UNTIL_DOWN || silence == ticksUntilLost;
       if (silence >= TICKS_OF_HOLD) {
         entry.answerNow();

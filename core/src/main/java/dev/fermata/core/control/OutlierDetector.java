@@ -96,7 +96,7 @@ final class OutlierDetector {
   /**
    * Judges one round, and says whether a verdict has changed.
    *
-   * @param reports of the nodes that are up
+   * @param reports of the nodes that have lately sent one
    */
   boolean judge(Map<String, List<Measurement>> reports, View view) {
     standings
@@ -142,7 +142,7 @@ final class OutlierDetector {
   private boolean maySetAside(String id, View view) {
     boolean storage = Views.node(view, id).filter(NodeInfo::getStorage).isPresent();
     var nodes = view.getNodesList().stream().filter(node -> node.getStorage() == storage).toList();
-    long out = nodes.stream().filter(node -> !node.getUp() || judged(node).hasSlow()).count();
+    long out = nodes.stream().filter(node -> !node.getId().equals(id)).filter(node -> !node.getUp() || judged(node).hasSlow()).count();
     return 2 * (out + 1) < nodes.size();
   }
 

@@ -2,6 +2,7 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Census;
@@ -146,6 +147,21 @@ class SlowNodeTest {
 
     fleet.scheduler.runFor(3_000);
     assertThat(fleet.view().getNodesList()).filteredOn(NodeInfo::hasSlow).hasSize(1);
+  }
+
+  @Test
+  void aNodeThatCannotSaveTheViewCountsAsDownAndItsDiskIsNamed() {
+    start(1, 3);
+    var victim = leaders().get(0).equals("n2") ? "n3" : "n2";
+    fleet.node(victim).loops().forEach(loop -> loop.setOffloadMillis(60_000));
+    fleet.add("n4"); // A new view.
+    fleet.awaitThat("it is down", () -> !Views.isUp(fleet.view(), victim));
+    fleet.machines.get(victim).disk.setSyncMillis(400);
+    fleet.scheduler.runFor(4_000);
+
+    var node = Views.node(fleet.view(), victim).orElseThrow();
+    assertThat(node.getUp()).isFalse();
+    assertThat(Views.describe(node.getSlow())).contains("disk");
   }
 
   @Test
