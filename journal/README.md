@@ -21,6 +21,7 @@ that was busy with other work; the pages say which.
 | [The leaderless counter](leaderless-counter.md) | Positions that wait for no single node |
 | [A lost coordinator](lost-coordinator.md) | Noticing a death, coming back from one, and cold nodes |
 | [Slow and silent nodes](sick-nodes.md) | One failure detector, judging a node by its peers, pipelining, and one slow start |
+| [Slow nodes on real machines](slow-nodes-on-real-machines.md) | Every target tried, four fixes, two misses, and what the gains cost |
 | [Failover](failover.md) | Detours round broken links, slow elections, and warming a node that returns |
 | [Takeover](takeover.md) | A new leader with a million sleeping workflows |
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |

@@ -2,7 +2,7 @@
 
 **The problem.** The p99 belonged to the worst machine. On six machines, 5% loss at one of them raised everybody's p99 to 528 ms for as long as
 it lasted, and a throttled node refused a quarter of all purchases. No lead moved, and nothing named the node. A silent death cost the
-purchases just after it 800 ms, of which 600 were Raft's timeout. [docs/scenarios.md](../docs/scenarios.md#slow-and-silent-nodes) has the results.
+purchases just after it 800 ms, of which 600 were Raft's timeout. [docs/slow-nodes.md](../docs/slow-nodes.md) has the results.
 
 ## Detecting silence
 

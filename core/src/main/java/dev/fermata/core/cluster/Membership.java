@@ -159,8 +159,7 @@ public final class Membership {
             .setSaving(saving)
             .setStart(nodeState.self().getStart())
             .setVersion(nodeState.view().getVersion());
-    ControlRequests.control(
-        router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
+    ControlRequests.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
   }
 
   private void onBeaten(ControlResponse response) {

@@ -142,7 +142,11 @@ final class OutlierDetector {
   private boolean maySetAside(String id, View view) {
     boolean storage = Views.node(view, id).filter(NodeInfo::getStorage).isPresent();
     var nodes = view.getNodesList().stream().filter(node -> node.getStorage() == storage).toList();
-    long out = nodes.stream().filter(node -> !node.getId().equals(id)).filter(node -> !node.getUp() || judged(node).hasSlow()).count();
+    long out =
+        nodes.stream()
+            .filter(node -> !node.getId().equals(id))
+            .filter(node -> !node.getUp() || judged(node).hasSlow())
+            .count();
     return 2 * (out + 1) < nodes.size();
   }
 
