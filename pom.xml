@@ -265,6 +265,14 @@
   </build>
 
   <profiles>
+    <!-- Apart, so that a first build need not download Spring. `./fermata test` turns it on. -->
+    <profile>
+      <id>spring</id>
+      <modules>
+        <module>spring-boot-starter</module>
+        <module>examples/spring-shop</module>
+      </modules>
+    </profile>
     <!-- Sources and Javadoc beside each JAR. `./fermata publish` turns it on. -->
     <profile>
       <id>publish</id>

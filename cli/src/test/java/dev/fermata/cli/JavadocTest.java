@@ -30,7 +30,7 @@ class JavadocTest {
   private final List<String> undocumented = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"api", "client", "testkit"})
+  @ValueSource(strings = {"api", "client", "testkit", "spring-boot-starter"})
   void everyPublicMemberOfAPublishedModuleHasJavadoc(String module) throws IOException {
     var compiler = ToolProvider.getSystemJavaCompiler();
     try (var files = compiler.getStandardFileManager(null, null, UTF_8);

@@ -126,7 +126,7 @@ public final class AsyncClient {
 
   private CompletableFuture<?> reply(String token, String query, Object answer) {
     var path = "/v1/replies/" + encode(token) + query;
-    var workflow = Homes.workflowOf(token);
+    var workflow = Homes.workflowOf(token).orElse(null);
     return requests.askAsync(workflow, "POST", path, answer, TO_ANSWER, JsonNode.class);
   }
 

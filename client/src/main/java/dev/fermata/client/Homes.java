@@ -8,7 +8,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which node leads each workflow's home shard, as of one answer to {@code GET /v1/cluster}. Asking
@@ -60,14 +59,18 @@ public final class Homes {
     return shard < leaderUrls.size() ? shard : shard - modulus;
   }
 
-  /** The workflow that a reply token seems to belong to. It only picks the node to ask. */
-  static @Nullable String workflowOf(String token) {
+  /**
+   * The id of the workflow that a reply token names. Only a node can tell whether it is genuine.
+   */
+  public static Optional<String> workflowOf(String token) {
     try {
       var bytes = Base64.getUrlDecoder().decode(token);
       int length = bytes.length - TOKEN_KEY_BYTES;
-      return length > 0 ? new String(bytes, TOKEN_KEY_BYTES, length, UTF_8) : null;
+      return length > 0
+          ? Optional.of(new String(bytes, TOKEN_KEY_BYTES, length, UTF_8))
+          : Optional.empty();
     } catch (IllegalArgumentException notBase64) {
-      return null;
+      return Optional.empty();
     }
   }
 }

@@ -45,7 +45,7 @@ class RoutingTest {
   void aReplyGoesToItsWorkflowsHome() throws Exception {
     untilAnsweredBy("home", client);
     var token = Base64.getUrlEncoder().encodeToString("sixteen key bytepo-1".getBytes(UTF_8));
-    assertThat(Homes.workflowOf(token)).isEqualTo("po-1");
+    assertThat(Homes.workflowOf(token)).hasValue("po-1");
     int before = home.asked.get();
     while (home.asked.get() == before) {
       client.reply(token, Map.of());

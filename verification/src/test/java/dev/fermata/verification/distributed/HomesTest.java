@@ -3,10 +3,12 @@ package dev.fermata.verification.distributed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.client.Homes;
 import dev.fermata.client.json.JsonValues;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +61,13 @@ class HomesTest {
         List.of("[]", "{\"status\": 401}", "{\"initialShards\": 9, \"shards\": [{}]}")) {
       assertThat(homes(body).leaderUrl("po-1")).isEmpty();
     }
+  }
+
+  @Test
+  void aReplyTokenNamesItsWorkflow() {
+    var token = new ReplyToken("pö 5%", ByteString.copyFrom(new byte[16]));
+    assertThat(Homes.workflowOf(token.text())).hasValue("pö 5%");
+    assertThat(Homes.workflowOf("no token")).isEmpty();
   }
 
   private static Homes homes(String cluster) {

@@ -1,0 +1,77 @@
+package dev.fermata.spring;
+
+import dev.fermata.client.AsyncClient;
+import dev.fermata.client.Client;
+import dev.fermata.client.Credentials;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.boot.web.servlet.ServletRegistrationBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+
+/** Makes the client's beans, and the servlet for an application that has services. */
+@AutoConfiguration
+@EnableConfigurationProperties(FermataProperties.class)
+public final class FermataAutoConfiguration {
+  FermataAutoConfiguration() {}
+
+  @Bean
+  @ConditionalOnMissingBean
+  Client fermataClient(FermataProperties properties) {
+    var authority = properties.authority();
+    var token = properties.token();
+    var credentials =
+        new Credentials(
+            authority == null || authority.isBlank() ? null : Path.of(authority),
+            token == null || token.isBlank() ? null : token.strip());
+    var client = Client.of(properties.urls(), properties.timeout(), credentials);
+    client.onDelay(
+        trouble -> LoggerFactory.getLogger(Client.class).warn("Still trying Fermata. {}", trouble));
+    if (properties.useAdvertisedAddresses()) {
+      client.useAdvertisedAddresses();
+    }
+    return client;
+  }
+
+  @Bean
+  @ConditionalOnMissingBean
+  AsyncClient fermataAsyncClient(Client client) {
+    return client.async();
+  }
+
+  /** Without this check, the services would be missing silently. */
+  @Bean
+  @ConditionalOnBean(annotation = FermataService.class)
+  @ConditionalOnMissingClass("jakarta.servlet.Servlet")
+  @SuppressWarnings("DoNotCallSuggester")
+  Object fermataServicesNeedAServer(ListableBeanFactory beans) {
+    throw new IllegalStateException(
+        "Workflows cannot call %s, since there is no servlet container. Add spring-boot-starter-web."
+            .formatted(List.of(beans.getBeanNamesForAnnotation(FermataService.class))));
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  @ConditionalOnBean(annotation = FermataService.class)
+  static class Services {
+    @Bean
+    ServletRegistrationBean<ServiceServlet> fermataServices(
+        ListableBeanFactory beans, FermataProperties properties) {
+      var settings = properties.services();
+      if (!settings.path().matches("(/[\\w.-]+)+")) {
+        throw new IllegalArgumentException(
+            "fermata.services.path must be like /fermata, not '" + settings.path() + "'.");
+      }
+      var servlet = new ServiceServlet(Operations.in(beans), settings);
+      return new ServletRegistrationBean<>(servlet, settings.path() + "/*");
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fermata.spring;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+import org.springframework.util.unit.DataSize;
+
+/**
+ * The settings under {@code fermata}.
+ *
+ * @param urls the HTTP addresses of some nodes
+ * @param token a token for a secured cluster, from {@code fermata token}
+ * @param authority the path of a secured cluster's {@code authority.pem}
+ * @param timeout how long the client repeats a request that gets no answer
+ * @param useAdvertisedAddresses whether the client may also ask nodes that are not in {@code urls}
+ * @param services how the application's services are served
+ */
+@ConfigurationProperties("fermata")
+public record FermataProperties(
+    @DefaultValue("http://127.0.0.1:7100") List<String> urls,
+    @Nullable String token,
+    @Nullable String authority,
+    @DefaultValue("60s") Duration timeout,
+    boolean useAdvertisedAddresses,
+    @DefaultValue Services services) {
+
+  /**
+   * The settings under {@code fermata.services}.
+   *
+   * @param path where the services are, below the application's context path
+   * @param secrets the bearer tokens that nodes may send. Give two while you replace one
+   * @param allowUnauthenticated serves whoever can connect, if there are no secrets
+   * @param maxRequestSize a larger request is refused with 413
+   */
+  public record Services(
+      @DefaultValue("/fermata") String path,
+      @DefaultValue List<String> secrets,
+      boolean allowUnauthenticated,
+      @DefaultValue("4MB") DataSize maxRequestSize) {
+
+    @Override
+    public String toString() {
+      return "Services[path=" + path + "]";
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "FermataProperties[urls=%s, services=%s]".formatted(urls, services);
+  }
+}

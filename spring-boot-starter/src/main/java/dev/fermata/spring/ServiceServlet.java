@@ -1,0 +1,150 @@
+package dev.fermata.spring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fermata.client.Homes;
+import dev.fermata.client.json.JsonValues;
+import dev.fermata.spring.Operations.Handler;
+import jakarta.servlet.http.HttpServlet;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.web.ErrorResponse;
+import org.springframework.web.bind.annotation.ResponseStatus;
+
+/**
+ * Serves the calls of workflows. It is a servlet of its own and no controller, so that the
+ * application's JSON settings and exception handlers cannot change what a workflow sees.
+ */
+final class ServiceServlet extends HttpServlet {
+  private static final long serialVersionUID = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(FermataService.class);
+
+  private record Problem(int status, String detail) {}
+
+  private final transient Map<String, Handler> handlers;
+  private final transient Secrets secrets;
+  private final int maxRequestBytes;
+
+  ServiceServlet(Map<String, Handler> handlers, FermataProperties.Services settings) {
+    this.handlers = handlers;
+    this.secrets = new Secrets(settings);
+    this.maxRequestBytes =
+        (int) Math.min(settings.maxRequestSize().toBytes(), Integer.MAX_VALUE - 1);
+    LOG.info("Workflows can call these below {}: {}", settings.path(), handlers.keySet());
+  }
+
+  @Override
+  protected void service(HttpServletRequest request, HttpServletResponse response)
+      throws IOException {
+    try {
+      var handler = handlerOf(request, response);
+      var call = callOf(request);
+      var answer = invoke(handler, bodyOf(request, handler), call);
+      if (call.isDeferred()) {
+        response.setStatus(202);
+      } else {
+        send(response, 200, "application/json", answer);
+      }
+    } catch (CallRefusedException e) {
+      var problem = new Problem(e.status(), String.valueOf(e.getMessage()));
+      var body = JsonValues.print(JsonValues.toJson(problem));
+      send(response, e.status(), "application/problem+json", body);
+    }
+  }
+
+  private Handler handlerOf(HttpServletRequest request, HttpServletResponse response) {
+    if (!secrets.admit(request.getHeader("Authorization"))) {
+      response.setHeader("WWW-Authenticate", "Bearer");
+      throw new CallRefusedException(
+          401, "Give the nodes one of fermata.services.secrets with --service-headers.");
+    }
+    var handler = handlers.get(Objects.toString(request.getPathInfo(), ""));
+    if (handler == null) {
+      // Not 404, which a workflow would take for the operation's own answer.
+      throw new CallRefusedException(501, "This application has only " + handlers.keySet() + ".");
+    }
+    if (!request.getMethod().equals("POST")) {
+      response.setHeader("Allow", "POST");
+      throw new CallRefusedException(405, "Leave the operation's method as POST.");
+    }
+    return handler;
+  }
+
+  private static ServiceCall callOf(HttpServletRequest request) {
+    var key = header(request, "Idempotency-Key");
+    var token = header(request, "Fermata-Reply-Token");
+    // The header escapes some characters but not '%', so only the token has every id exactly.
+    var workflow = Homes.workflowOf(token).orElseGet(() -> header(request, "Fermata-Workflow"));
+    return new ServiceCall(key, workflow, token);
+  }
+
+  private static String header(HttpServletRequest request, String name) {
+    var value = request.getHeader(name);
+    if (value == null) {
+      throw new CallRefusedException(400, "A workflow's call has the header " + name + ".");
+    }
+    return value;
+  }
+
+  private Object bodyOf(HttpServletRequest request, Handler handler) throws IOException {
+    var bytes = request.getInputStream().readNBytes(maxRequestBytes + 1);
+    if (bytes.length > maxRequestBytes) {
+      throw new CallRefusedException(413, "This is over fermata.services.max-request-size.");
+    }
+    try {
+      return JsonValues.fromJson(JsonValues.parse(bytes), handler.request());
+    } catch (IllegalArgumentException e) {
+      throw new CallRefusedException(400, "The request does not fit: " + e.getMessage());
+    }
+  }
+
+  private static byte[] invoke(Handler handler, Object body, ServiceCall call) {
+    var declared = handler.method().getGenericReturnType();
+    try {
+      var answer = handler.invoke(body, call);
+      if (declared == void.class || call.isDeferred()) {
+        return "{}".getBytes(UTF_8);
+      }
+      Objects.requireNonNull(answer, "The operation returned null.");
+      return JsonValues.print(JsonValues.toJson(answer, declared));
+    } catch (InvocationTargetException e) {
+      throw refusalFor(e.getTargetException(), handler, call);
+    } catch (RuntimeException e) {
+      throw refusalFor(e, handler, call);
+    }
+  }
+
+  private static CallRefusedException refusalFor(Throwable thrown, Handler at, ServiceCall call) {
+    if (thrown instanceof CallRefusedException refusal) {
+      return refusal;
+    }
+    if (thrown instanceof ErrorResponse error && error.getStatusCode().isError()) {
+      var detail = Objects.toString(error.getBody().getDetail(), "");
+      return new CallRefusedException(error.getStatusCode().value(), detail);
+    }
+    var status =
+        AnnotatedElementUtils.findMergedAnnotation(thrown.getClass(), ResponseStatus.class);
+    if (status != null && status.code().isError()) {
+      return new CallRefusedException(status.code().value(), status.reason());
+    }
+    LOG.error("{} failed for the workflow {}", at.method(), call.workflowId(), thrown);
+    // The message could hold data that does not belong in a workflow's journal.
+    return new CallRefusedException(
+        500, thrown.getClass().getName() + ". The application's log has more.");
+  }
+
+  private static void send(HttpServletResponse response, int status, String type, byte[] body)
+      throws IOException {
+    response.setStatus(status);
+    response.setContentType(type);
+    response.setContentLength(body.length);
+    response.getOutputStream().write(body);
+  }
+}
