@@ -101,6 +101,11 @@
         <version>1.6.8</version>
       </dependency>
       <dependency>
+        <groupId>ch.qos.logback</groupId>
+        <artifactId>logback-core</artifactId>
+        <version>1.6.8</version>
+      </dependency>
+      <dependency>
         <groupId>io.microraft</groupId>
         <artifactId>microraft</artifactId>
         <version>0.9</version>
@@ -271,6 +276,13 @@
       <modules>
         <module>spring-boot-starter</module>
         <module>examples/spring-shop</module>
+      </modules>
+    </profile>
+    <!-- Apart for the same reason: its tests download Helm. -->
+    <profile>
+      <id>containers</id>
+      <modules>
+        <module>deploy</module>
       </modules>
     </profile>
     <!-- Sources and Javadoc beside each JAR. `./fermata publish` turns it on. -->

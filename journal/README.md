@@ -79,5 +79,6 @@ that was busy with other work; the pages say which.
 | [Values and JSON](values-and-json.md) | Decimals, sets, encodings with versions, and fields that an old program does not know |
 | [Locking the doors](locking-the-doors.md) | TLS, tokens and fuzzing |
 | [Tracing and audit](tracing-and-audit.md) | Span ids without storing them; the audit log; reloading certificates |
+| [A Java team's stack](java-stack.md) | The client's JSON and routing, Maven artifacts, the Spring starter, TypeScript and containers |
 | [Backup](backup.md) | A cut at one position |
 | [Rehearsals](rehearsals.md) | The README, the runbook and the alerts, followed to the letter |

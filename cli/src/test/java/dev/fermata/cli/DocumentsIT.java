@@ -176,6 +176,14 @@ class DocumentsIT {
   }
 
   @Test
+  void theClientsGuideCompilesForJava17() throws IOException {
+    var imports = "import dev.fermata.client.*; import java.math.*; import java.util.concurrent.*;";
+    var code = javaOf("java-client.md").collect(joining());
+    compile(
+        "--release", "17", write("Usage", imports + "class Usage { void all() {" + code + "}}"));
+  }
+
+  @Test
   void everyLinkLeadsSomewhere() throws IOException {
     for (var document : Block.documents()) {
       assertThat(LINK.matcher(Block.read(document)).results().map(link -> link.group(1)))

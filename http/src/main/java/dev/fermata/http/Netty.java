@@ -30,12 +30,16 @@ public final class Netty {
   private static final ChannelFactory<DatagramChannel> DATAGRAMS =
       Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
 
+  /** A new container has a new address, though Docker's answers claim to last for ten minutes. */
+  private static final int MAX_DNS_SECONDS = 5;
+
   /** The JDK's resolver would block the event loop. */
   private static final DnsAddressResolverGroup RESOLVERS =
       new DnsAddressResolverGroup(
           new DnsNameResolverBuilder()
               .datagramChannelFactory(DATAGRAMS)
-              .socketChannelFactory(SOCKETS));
+              .socketChannelFactory(SOCKETS)
+              .ttl(0, MAX_DNS_SECONDS));
 
   private Netty() {}
 

@@ -37,7 +37,7 @@ paths:
               required: [type, input]
               properties:
                 type: { type: string }
-                input: { type: object }
+                input: { type: object, additionalProperties: true }
       responses:
         '202': { $ref: '#/components/responses/Status', description: The workflow is durable. }
         default: { $ref: '#/components/responses/Problem' }
@@ -89,7 +89,7 @@ paths:
                       - $ref: '#/components/schemas/Operation'
                       - required: [tuple]
                         properties:
-                          tuple: { type: object }
+                          tuple: { type: object, additionalProperties: true }
       responses:
         '200': { $ref: '#/components/responses/Status', description: The final status. }
         default: { $ref: '#/components/responses/Problem' }
@@ -138,7 +138,7 @@ paths:
                         required: [key, tuple, count]
                         properties:
                           key: { type: string }
-                          tuple: { type: object }
+                          tuple: { type: object, additionalProperties: true }
                           count: { type: integer, minimum: 1 }
                   next: { type: [string, 'null'] }
         default: { $ref: '#/components/responses/Problem' }
@@ -185,7 +185,7 @@ paths:
                         position: { type: string }
                         workflow: { type: string, description: The id of the workflow or transaction. }
                         key: { type: string }
-                        tuple: { type: object }
+                        tuple: { type: object, additionalProperties: true }
                         count: { type: integer, description: Negative for a take. }
                   next: { type: string, description: Send it as `after` for the next page. }
         default: { $ref: '#/components/responses/Problem' }
@@ -479,7 +479,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/java-archive: {}
+          application/java-archive: { schema: { type: string, format: binary } }
       responses:
         '200':
           description: Any node can run it.
@@ -505,7 +505,7 @@ paths:
         '200':
           description: An `Export`, as `inspect.proto` has it.
           content:
-            application/x-protobuf: {}
+            application/x-protobuf: { schema: { type: string, format: binary } }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/pauses/{id}:
@@ -601,12 +601,12 @@ paths:
         required: true
         description: A `BackupRequest`, as `backup.proto` has it.
         content:
-          application/x-protobuf: {}
+          application/x-protobuf: { schema: { type: string, format: binary } }
       responses:
         '200':
           description: A `BackupResponse`.
           content:
-            application/x-protobuf: {}
+            application/x-protobuf: { schema: { type: string, format: binary } }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/shards:
@@ -708,7 +708,7 @@ paths:
         '200':
           description: Prometheus text.
           content:
-            text/plain: {}
+            text/plain: { schema: { type: string } }
         default: { $ref: '#/components/responses/Problem' }
 
   /openapi.yaml:
@@ -719,7 +719,7 @@ paths:
         '200':
           description: OpenAPI 3.1.
           content:
-            application/yaml: {}
+            application/yaml: { schema: { type: string } }
 
 components:
   securitySchemes:
@@ -769,7 +769,7 @@ components:
             type: object
             required: [status]
             properties:
-              status: { const: ok }
+              status: { type: string, const: ok }
     Problem:
       description: An RFC 9457 problem document.
       content:
@@ -830,7 +830,7 @@ components:
         lastError: { type: [string, 'null'] }
     Texts: { type: array, items: { type: string } }
     State: { type: string, enum: [running, committed, aborted] }
-    Match: { type: [object, 'null'], description: The fields that must be equal. }
+    Match: { type: [object, 'null'], additionalProperties: true, description: The fields that must be equal. }
     Silent:
       description: The shards that did not answer in time, and are left out.
       type: array
@@ -916,7 +916,7 @@ components:
         - required: [committing, input, incidents, portrait]
           properties:
             committing: { type: boolean, description: An attempt to commit is open. }
-            input: { type: [object, 'null'] }
+            input: { type: [object, 'null'], additionalProperties: true }
             trace: { type: string }
             incidents:
               description: The last 32 migrations, and appends to the journal that followed a resume or a rewind.

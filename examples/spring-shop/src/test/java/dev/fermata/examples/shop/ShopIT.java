@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,12 @@ class ShopIT {
   private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
   private static final Path GUIDE = ROOT.resolve("docs/spring-boot.md");
   private static final int PORTS = 7;
+
+  private static final String LAUNCHER =
+      """
+      #!/usr/bin/env bash
+      exec "$JAVA_HOME/bin/java" -cp "CLI/fermata.jar:CLI/lib/*" dev.fermata.cli.Fermata "$@"
+      """;
 
   /** Whatever fails, nothing is left running. */
   private static final String CLEAN_UP =
@@ -93,7 +100,7 @@ class ShopIT {
     int port = freePorts();
     var log = scratch.resolve("output");
     var onOwnPorts = script.replace("8080", "" + (port + 6)).replaceAll("\\b7100\\b", "" + port);
-    var shell = new ProcessBuilder("bash", "-ec", onOwnPorts).directory(unpack().toFile());
+    var shell = new ProcessBuilder("bash", "-ec", onOwnPorts).directory(standIn().toFile());
     var home = System.getProperty("java.home");
     var java = Objects.requireNonNullElse(System.getenv("JAVA17_HOME"), home) + "/bin:";
     var environment = shell.environment();
@@ -115,16 +122,16 @@ class ShopIT {
     return output;
   }
 
-  /** Lays the launcher out as in the archive, where it builds nothing. */
-  private Path unpack() throws IOException {
-    var folder = scratch.resolve("fermata");
-    var lib = Files.createDirectories(folder.resolve("lib"));
-    Files.createSymbolicLink(folder.resolve("fermata"), ROOT.resolve("fermata"));
-    Files.createSymbolicLink(folder.resolve("examples"), ROOT.resolve("examples"));
-    Files.createSymbolicLink(lib.resolve("fermata.jar"), ROOT.resolve("cli/target/fermata.jar"));
-    for (var jar : Files.readString(ROOT.resolve("cli/target/production.classpath")).split(":")) {
-      Files.createSymbolicLink(folder.resolve(jar), ROOT.resolve("cli/target").resolve(jar));
+  /** A folder that stands for the clone, with a launcher that builds nothing. */
+  private Path standIn() throws IOException {
+    var folder = scratch.resolve("clone");
+    var target = Files.createDirectories(folder.resolve("examples/spring-shop/target"));
+    for (var jar : List.of("shop.jar", "shop-app.jar")) {
+      Files.copy(Path.of("target", jar), target.resolve(jar));
     }
+    var launcher = LAUNCHER.replace("CLI", ROOT.resolve("cli/target").toString());
+    assertThat(Files.writeString(folder.resolve("fermata"), launcher).toFile().setExecutable(true))
+        .isTrue();
     return folder;
   }
 

@@ -1,0 +1,6 @@
+apiVersion: v2
+name: fermata
+description: A replicated tuple space with durable continuations.
+type: application
+version: 0.1.0
+appVersion: 0.1.0

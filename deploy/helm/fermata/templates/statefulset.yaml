@@ -1,0 +1,152 @@
+{{- $security := .Values.security }}
+{{- if eq (empty $security.secret) (not $security.insecure) }}
+{{- fail "Set either security.secret, which docs/containers.md shows how to make, or security.insecure=true. Without security, whoever can reach a node can run code on it." }}
+{{- end }}
+{{- $scheme := include "fermata.scheme" . | upper }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "fermata.labels" . | nindent 4 }}
+spec:
+  replicas: {{ .Values.nodes }}
+  serviceName: {{ .Release.Name }}-pods
+  # After a full stop no node is ready until all are up, so they must not wait for one another.
+  # An update still replaces one pod at a time.
+  podManagementPolicy: Parallel
+  minReadySeconds: 20
+  selector:
+    matchLabels: {{- include "fermata.selector" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "fermata.labels" . | nindent 8 }}
+      annotations: {{- toYaml .Values.podAnnotations | nindent 8 }}
+    spec:
+      # A node takes up to 25 s to hand over its work and to leave its stop token.
+      terminationGracePeriodSeconds: 40
+      automountServiceAccountToken: false
+      # They would set variables that begin with FERMATA_.
+      enableServiceLinks: false
+      imagePullSecrets: {{- toYaml .Values.image.pullSecrets | nindent 8 }}
+      nodeSelector: {{- toYaml .Values.nodeSelector | nindent 8 }}
+      tolerations: {{- toYaml .Values.tolerations | nindent 8 }}
+      {{- if .Values.onePodPerMachine }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "fermata.selector" . | nindent 18 }}
+      {{- end }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- include "fermata.selector" . | nindent 14 }}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        runAsGroup: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: node
+          image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+          imagePullPolicy: {{ .Values.image.pullPolicy }}
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: { fieldPath: metadata.name }
+            {{- with .Values.extraEnv }}
+            {{- toYaml . | nindent 12 }}
+            {{- end }}
+          args:
+            - node
+            - --id=$(POD_NAME)
+            - --host=$(POD_NAME).{{ .Release.Namespace }}.svc
+            - --bind=0.0.0.0
+            - --seeds={{ include "fermata.peers" (dict "release" .Release "count" (min 3 .Values.nodes)) }}
+            - --data=/var/lib/fermata/data
+            - --rebuild-after={{ .Values.rebuildAfter }}
+            - --log-json
+            {{- if $security.insecure }}
+            - --insecure
+            {{- else }}
+            - --security=/etc/fermata/security/$(POD_NAME)
+            {{- end }}
+            {{- if $security.serviceHeadersSecret }}
+            - --service-headers=/etc/fermata/services/headers
+            {{- end }}
+            {{- with .Values.trustDiskAfter }}
+            - --trust-disk-after={{ . }}
+            {{- end }}
+            {{- range .Values.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          ports:
+            - { name: http, containerPort: 7100 }
+            - { name: peer, containerPort: 7101 }
+          startupProbe:
+            httpGet: { path: /health/live, port: http, scheme: {{ $scheme }} }
+            periodSeconds: 2
+            failureThreshold: 300
+          # Patient, since the cluster already works around a node that is slow or silent.
+          livenessProbe:
+            httpGet: { path: /health/live, port: http, scheme: {{ $scheme }} }
+            timeoutSeconds: 5
+            periodSeconds: 10
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { path: /health/ready, port: http, scheme: {{ $scheme }} }
+            periodSeconds: 2
+            failureThreshold: 2
+          resources: {{- toYaml .Values.resources | nindent 12 }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/fermata }
+            - { name: tmp, mountPath: /tmp }
+            - { name: marks, mountPath: /dev/shm }
+            {{- if $security.secret }}
+            - { name: security, mountPath: /etc/fermata/security, readOnly: true }
+            {{- end }}
+            {{- if $security.serviceHeadersSecret }}
+            - { name: service-headers, mountPath: /etc/fermata/services, readOnly: true }
+            {{- end }}
+      volumes:
+        # Native libraries are unpacked here.
+        - { name: tmp, emptyDir: {} }
+        # The marks that prove a disk current. They outlive a container, but must not outlive the pod.
+        - { name: marks, emptyDir: { medium: Memory, sizeLimit: 16Mi } }
+        {{- if $security.secret }}
+        - name: security
+          secret:
+            secretName: {{ $security.secret }}
+            defaultMode: 288 # 0440
+            items:
+              {{- range $i := until (int .Values.nodes) }}
+              {{- $pod := printf "%s-%d" $.Release.Name $i }}
+              - { key: {{ $pod }}.pem, path: {{ $pod }}/node.pem }
+              - { key: {{ $pod }}.key, path: {{ $pod }}/node.key }
+              - { key: authority.pem, path: {{ $pod }}/authority.pem }
+              - { key: tokens.key, path: {{ $pod }}/tokens.key }
+              - { key: revoked, path: {{ $pod }}/revoked }
+              {{- end }}
+        {{- end }}
+        {{- with $security.serviceHeadersSecret }}
+        - name: service-headers
+          secret: { secretName: {{ . }}, defaultMode: 288 }
+        {{- end }}
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.className }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests: { storage: {{ .Values.storage.size }} }

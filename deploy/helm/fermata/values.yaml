@@ -1,0 +1,47 @@
+image:
+  # Where you have pushed the image of deploy/Dockerfile. There is no public one.
+  repository: fermata
+  # The chart's appVersion, if empty.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Before you lower it, drain the nodes with the highest numbers: see docs/containers.md.
+nodes: 3
+
+security:
+  # The Secret with the files of 'fermata certify'. docs/containers.md shows how to make it.
+  secret: ""
+  # No TLS and no tokens: whoever can reach a node can run code on it.
+  insecure: false
+  # A Secret whose key 'headers' is the file for --service-headers.
+  serviceHeadersSecret: ""
+
+# Such as 60s. A replica with an undamaged disk then counts after that long without proof that the
+# disk is current. Leave it empty if a volume could ever come back from a snapshot.
+trustDiskAfter: ""
+
+# How long a pod may be away before its replicas are rebuilt on other nodes. Moving a pod and its
+# volume takes longer than restarting a process.
+rebuildAfter: 2m
+
+# More flags for 'fermata node', such as --journal-retention=6h.
+extraArgs: []
+# More variables, as in a container's env.
+extraEnv: []
+
+storage:
+  size: 50Gi
+  # Every commit waits for two syncs, so choose a class with fast ones.
+  className: ""
+
+resources:
+  requests: { cpu: "2", memory: 4Gi }
+  # No limit for CPU: a throttled node looks slow to its peers, and is set aside.
+  limits: { memory: 4Gi }
+
+# No two pods on one machine. Turn it off only for a trial.
+onePodPerMachine: true
+nodeSelector: {}
+tolerations: []
+podAnnotations: {}
