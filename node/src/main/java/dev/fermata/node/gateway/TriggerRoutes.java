@@ -14,8 +14,6 @@ import java.util.function.Consumer;
 
 /** Lists, defines, pauses and deletes schedules, standing consumers and expiries. */
 final class TriggerRoutes {
-  private static final String TRIGGER = "/v1/admin/triggers/{name}";
-  private static final String PAUSE = "/v1/admin/trigger-pauses/{name}";
 
   private final Triggers triggers;
 
@@ -26,14 +24,22 @@ final class TriggerRoutes {
   List<Route> routes() {
     return List.of(
         new Route(READ, GET, "/v1/triggers", it -> triggers.list(answer(it))),
-        new Route(
-            ADMIN,
-            PUT,
-            TRIGGER,
-            it -> triggers.define(it.subject(), Json.parse(it.body()), answer(it))),
-        new Route(ADMIN, DELETE, TRIGGER, it -> triggers.delete(it.subject(), answer(it))),
-        new Route(ADMIN, PUT, PAUSE, it -> triggers.setPaused(it.subject(), true, answer(it))),
-        new Route(ADMIN, DELETE, PAUSE, it -> triggers.setPaused(it.subject(), false, answer(it))));
+        new Route(ADMIN, PUT, "/v1/admin/triggers/{name}", this::define),
+        new Route(ADMIN, DELETE, "/v1/admin/triggers/{name}", this::delete),
+        new Route(ADMIN, PUT, "/v1/admin/trigger-pauses/{name}", it -> setPaused(it, true)),
+        new Route(ADMIN, DELETE, "/v1/admin/trigger-pauses/{name}", it -> setPaused(it, false)));
+  }
+
+  private void define(Exchange exchange) {
+    triggers.define(exchange.subject(), Json.parse(exchange.body()), answer(exchange));
+  }
+
+  private void delete(Exchange exchange) {
+    triggers.delete(exchange.subject(), answer(exchange));
+  }
+
+  private void setPaused(Exchange exchange, boolean paused) {
+    triggers.setPaused(exchange.subject(), paused, answer(exchange));
   }
 
   private static Consumer<Outcome<Json>> answer(Exchange exchange) {
