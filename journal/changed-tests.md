@@ -75,3 +75,5 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `Placement` events, and `PacketValidator` | No placement is recorded for a key that resharding has moved. A packet for an unknown shard is dropped without an error. | Not yet checked. |
 | `bench reshard`, with deaths | It waits for every shard to have a leader before it kills the next node. | Not yet checked. |
 | `FullDiskTest`, `StorageTest` (`NO_CURRENT`), `DamageTest`; the simulation's `Models.judgeAnswer` | They follow the log's own files, and the new kind of failed call (`REJECTED`). | Not yet checked. |
+| `RunawayIT`, `ProgramLinterTest`, `ReplayTest` | They expect the new names of the source files that their messages cite. | Not yet checked. |
+| `SpaceModelTest` | It asks for a counter on every indexed channel, where it used to ask for one if a pattern had over one candidate. | Not yet checked. |

@@ -18,7 +18,7 @@ class ProgramLinterTest {
   void aRecordThatCannotTravelIsNamedWithItsLineAndField() throws Program.Refused {
     assertThat(proofread(Unfit.class, Set.of("scales"), NONE).errors())
         .allMatch(
-            error -> error.matches("ProofreadingTest.java:\\d+: .* cannot travel as JSON. Use .*"))
+            error -> error.matches("ProgramLinterTest.java:\\d+: .* cannot travel as JSON. Use .*"))
         .satisfiesExactlyInAnyOrder(
             error ->
                 assertThat(error)

@@ -118,7 +118,7 @@ class ReplayTest {
     var replay = new ExecutionHarness(PROGRAM, other.build(), space());
     assertThat(replay.result())
         .startsWith("diverged: Cannot replay event 0: it recorded match(a) in branch 0")
-        .contains("call(echo) in branch 0", "Repertoire.java:");
+        .contains("call(echo) in branch 0", "SamplePrograms.java:");
     assertThat(replay.sent).isEmpty();
 
     other.getStartBuilder().setType("patterns");
