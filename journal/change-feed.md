@@ -71,7 +71,18 @@ Standard purchases at 400 a second on three nodes, 60 s of warm-up and 180 s mea
 | Bytes of state on disk | 3,832 | 3,915 |
 | CPU, ms | 7.27 | 7.25 |
 
-Reading, with one Python client on that busy machine: a long poll had its change 3.4 ms after the ack at the median, and 21 ms at p99 (300 commits). A backlog of 200,000 changes
+The same two commits (0800ced and e496072) on a quiet machine, alternately and three times each: 3,000 a second on 12 cores, 35 s of warm-up and 20 s measured.
+Each cell is the median and the range. Each median after lies within the range before.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU for each purchase, ms | 2.43 (2.35 to 2.50) | 2.40 (2.33 to 2.44) |
+| Bytes written for each, all replicas | 14,123 (13,685 to 15,148) | 13,837 (13,664 to 14,267) |
+| Answer-to-ack p99, ms | 33.6 (23.8 to 36.0) | 28.4 (23.5 to 29.1) |
+
+Those runs end only 10 s after the first segments are archived, so they show the cost on a commit's path and little of the cost of keeping.
+
+Reading, with one Python client on the busy machine: a long poll had its change 3.4 ms after the ack at the median, and 21 ms at p99 (300 commits). A backlog of 200,000 changes
 took 2.3 s in pages of 1,000, and 1.2 s in pages of 10,000.
 
 **Not measured:** hours of load with a full archive, where compaction rewrites old segments; and what readers cost purchases. A reader's footprint makes the commits that race it fetch a second position.

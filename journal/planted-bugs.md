@@ -53,3 +53,16 @@ takes 976; nobody has looked into whether that is chance.
 Some mistakes that threaten safety show first as a cluster that stops (`FINISHES`), and
 `last-decision-stands` trips an invariant. A run ends at its first failure, so the table does not show
 that the checker would have caught those too.
+
+## The change feed and read-only workflows
+
+These came later. The seeds are those of the work that became commit `256ed5c`.
+
+| Patch | The mistake | Caught by | Seed |
+| --- | --- | --- | --- |
+| `feed-continues-lost-history` | A restored cluster accepts a position that the old one gave out after the backup. | `EXACT_BACKUP` | 40 |
+| `feed-leaves-no-footprint` | A commit may take a position below a page of the change feed that has missed it. | `CHANGE_FEED` | 7 |
+| `feed-outruns-a-shard` | A page of the change feed goes beyond where one shard's answer ends. | `CHANGE_FEED` | 1 |
+| `feed-repeats-both-halves` | After a split, both halves report the changes from before it. | `CHANGE_FEED` | 18 |
+| `report-forgets-its-snapshot` | A read-only workflow takes a new snapshot after a wait. | `EXACT_BACKUP` | 2 |
+| `report-skips-the-archive` | An old snapshot does not undo the changes that have been archived. | `SERIAL_ORDER` | 9 |
