@@ -6,6 +6,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -37,6 +38,9 @@ final class Tuning implements AutoCloseable {
   private final LRUCache cache = new LRUCache(64 * MB, 3);
   private final BloomFilter filter = new BloomFilter(10);
 
+  /** Zstandard's default level takes half as long again, for files that are 1% smaller. */
+  private final CompressionOptions quickest = new CompressionOptions().setLevel(1).setEnabled(true);
+
   final Options state =
       common()
           // What is overwritten or deleted within a few seconds then never reaches the disk.
@@ -46,6 +50,7 @@ final class Tuning implements AutoCloseable {
           .setMaxOpenFiles(128)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+          .setBottommostCompressionOptions(quickest)
           .setMemtablePrefixBloomSizeRatio(0.01)
           .setMemtableWholeKeyFiltering(true)
           // New keys land all over the key space, so levels would be rewritten whole again and
@@ -105,6 +110,8 @@ final class Tuning implements AutoCloseable {
 
   private BlockBasedTableConfig table() {
     return new BlockBasedTableConfig()
+        // Compression has a cost for each block, and finds more repeats in a larger one.
+        .setBlockSize(16 << 10)
         .setBlockCache(cache)
         .setCacheIndexAndFilterBlocks(true)
         .setPinL0FilterAndIndexBlocksInCache(true);
@@ -112,6 +119,6 @@ final class Tuning implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(state, filter, cache, files).forEach(resource -> resource.close());
+    List.of(state, quickest, filter, cache, files).forEach(resource -> resource.close());
   }
 }
