@@ -47,6 +47,19 @@ flight and long polls needed no code of their own.
 - [A later review](bugs.md#a-review-of-the-protocols) found four ways in which a split stalled, and one in which it broke an upgrade.
   In `SplitTest`, with a node killed at a random moment, the longest wait in 90 seeds is now 287 ms of virtual time. It was 1,705 ms in 60.
 
+## With deaths, on real processes
+
+`bench reshard --variant deaths --scale 0.1 --rate 200`, with three nodes on one shared machine of 32 cores, and 5,000 purchases parked.
+
+| Shards | The machine's load average | Deaths | Answer-to-ack p99 meanwhile | Longest |
+| --- | --- | --- | --- | --- |
+| 2 to 16 | 6 to 26 | 3 | 241 ms | 475 ms |
+| 4 to 32 | up to 79 | 9 | 930 ms | 2,038 ms |
+| 2 to 16 | up to 168 | unknown | Stopped unfinished after 200 s | unknown |
+
+The two that finished kept every promise and refused nothing. The second misses the target of 1 s. The third left no logs, so it is not
+shown that the machine's load was its cause. The full size has not been run since the review.
+
 ## What is left
 
 - The number of shards cannot be lowered, also not by a restore. A resharding cannot be called off, and no backup can begin during one.
