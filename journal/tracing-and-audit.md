@@ -15,6 +15,18 @@ So tracing changes no record and no message. Calls are traced by a wrapper aroun
 
 The SDK offers no way to give a span its id, so its `IdGenerator` reads a scoped value. We use the exporter's sender for the JDK, since the usual one brings OkHttp and Kotlin.
 
+**The cost in time is not known.** We ran `fermata bench --rate 400 --warm-up 25 --duration 15 --keys 500` four times, on a machine that others were overloading (a load of 40 to 80 on 32 cores).
+The two runs without tracing differ more from each other than from those with it, so they show only that no result was wrong. Repeat this on a quiet machine.
+
+| Every workflow traced | CPU a purchase | Answer-to-ack p99 |
+| --- | --- | --- |
+| No | 7.4 ms | 155 ms |
+| Yes | 6.0 ms | 272 ms |
+| Yes | 8.1 ms | 66 ms |
+| No | 9.0 ms | 8.8 ms |
+
+The collector received 106 MB for about 28,000 commits, uncompressed: some 4 KB each.
+
 ## The audit log
 
 **In files, not in the replicated log.** A replicated audit log would be in one place and survive a lost disk. But strangers could then write to Raft by sending bad tokens, and `vouch`, the action
