@@ -46,6 +46,7 @@
     <!-- Javadoc's checks. Modules that users program against turn them on. -->
     <doclint>none</doclint>
     <protobuf.version>4.36.2</protobuf.version>
+    <coverage.agent/>
   </properties>
 
   <dependencyManagement>
@@ -209,7 +210,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>@{coverage.agent} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -270,6 +271,45 @@
   </build>
 
   <profiles>
+    <!-- `./fermata coverage`. The report of the cli module adds up all that it depends on. -->
+    <profile>
+      <id>coverage</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.16</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>prepare-agent</goal>
+                </goals>
+                <configuration>
+                  <propertyName>coverage.agent</propertyName>
+                  <includes>dev.fermata.*</includes>
+                  <!-- A workflow's classes must stay as the loader has rewritten them. -->
+                  <exclClassLoaders>dev.fermata.continuations.loader.ProgramClassLoader</exclClassLoaders>
+                </configuration>
+              </execution>
+              <execution>
+                <id>report</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>report-aggregate</goal>
+                </goals>
+                <configuration>
+                  <includeCurrentProject>true</includeCurrentProject>
+                  <excludes>
+                    <exclude>**/schema/**</exclude>
+                  </excludes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Apart, so that a first build need not download Spring. `./fermata test` turns it on. -->
     <profile>
       <id>spring</id>

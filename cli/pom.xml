@@ -141,7 +141,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>@{coverage.agent} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- Tests start hundreds of nodes, most of which live for a few seconds. -->
           <environmentVariables>
             <FERMATA_JIT_WARMUP>false</FERMATA_JIT_WARMUP>
