@@ -171,4 +171,48 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The coverage report takes in direct dependencies alone. -->
+    <profile>
+      <id>coverage</id>
+      <dependencies>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-api</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-continuations</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-core</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-memory</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-replication</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-warmup</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-http</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>
