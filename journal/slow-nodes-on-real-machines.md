@@ -54,6 +54,21 @@ One `FailureDetector` decides elections, rerouting and the loss of a process's c
 stuck; a leader's pings to quiet followers; those of `Link` and `RelayNetwork` for one connection; the 2.5 s after which the control group calls a node down; and those of `MembershipChanger`.
 For cold code only the warm-up and `SlowStart` are left.
 
+## What the gains cost
+
+Each commit alternated three times with its parent, on one machine of 32 virtual cores: three nodes on 8 cores, 1,000 purchases a second, 10 s measured after 25 s, every result checked.
+The three pairs ran side by side, and shared the disk. Idle traffic is that of three nodes with 8 shards. Each cell has the parent's three runs, then the commit's.
+
+| Commit | p50 in ms | p99 in ms | CPU ms a purchase | Idle packets a second |
+| --- | --- | --- | --- | --- |
+| The leaderless counter, `a654c98` | 19, 21, 18; 24, 18, 20 | 56, 38, 32; 58, 31, 35 | 2.66, 2.64, 2.52; 2.91, 2.43, 2.62 | 376; 379 |
+| The failure detector, `c78dbd4` | 21, 22, 20; 24, 20, 25 | 51, 43, 34; 139, 35, 47 | 2.66, 2.68, 2.47; 2.92, 2.56, 2.91 | **377; 496** |
+| Pipelining, `4c9a72d` | 22, 23, 20; 28, 20, 23 | 78, 53, 34; 85, 33, 38 | 2.76, 2.78, 2.58; 3.14, 2.52, 2.80 | 497; 496 |
+
+**Only the detector's idle traffic is a clear cost:** a third more packets, and 20 KB a second for 16. Latency and CPU followed the host's noise, which spoiled four runs of the six.
+In the two quiet ones (the parent's third and the commit's second), every p99 was within 2 ms of its parent's, and CPU changed by -4%, +4% and -2%. The detector's medians are 9% higher in CPU and
+2.6 ms in p50, so a cost of that size is not ruled out. Measuring at least four peers, which came later, adds up to 40 packets a second for a node that had only two.
+
 ## The runs
 
 Figures are p50/p99/worst in ms. Runs 2 to 5 used the fixes of `5822921`, and run 6 also the reports while saving. No run refused a purchase or broke a promise.
