@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,9 @@ final class ChangeMerge {
 
   private final Map<Integer, PendingRequest> unanswered = new LinkedHashMap<>();
   private final NavigableMap<Position, AppliedCommit> round = new TreeMap<>(SerialOrder::compare);
+  private final List<Integer> refused = new ArrayList<>();
+  private Request roundRequest = Request.getDefaultInstance();
+  private int askedTogether;
   private Position roundUntil = Position.getDefaultInstance();
   private Loop.Timer pause = () -> {};
   private Loop.Timer cutOffCheck;
@@ -116,14 +120,37 @@ final class ChangeMerge {
             .build();
     round.clear();
     roundUntil = position;
-    for (int i = 0; i < shards; i++) {
-      int shard = i;
+    roundRequest = asked;
+    ask(IntStream.range(0, shards).boxed().toList(), position);
+  }
+
+  private void ask(List<Integer> shards, Position position) {
+    refused.clear();
+    askedTogether = shards.size();
+    for (int shard : shards) {
       unanswered.put(
           shard,
           feed.router.ask(
               Groups.ofShard(shard),
-              asked,
+              roundRequest,
               response -> onPage(shard, response.getSpace().getChanges(), position)));
+    }
+  }
+
+  /**
+   * Shards that share a lane can crowd each other out, so those are asked again while any is
+   * served.
+   */
+  private void onAnswered(Position position) {
+    if (!unanswered.isEmpty()) {
+      return;
+    }
+    if (refused.isEmpty()) {
+      endRound(position);
+    } else if (refused.size() < askedTogether) {
+      ask(List.copyOf(refused), position);
+    } else {
+      endEarly(ChangeFeed.overloaded());
     }
   }
 
@@ -136,7 +163,10 @@ final class ChangeMerge {
           ChangeFeed.gone(
               "The changes after %s are no longer kept. Shard %d has those after %s."
                   .formatted(after, shard, horizon)));
-    } else if (page.getOverloaded() || isOutOfMemory()) {
+    } else if (page.getOverloaded()) {
+      refused.add(shard);
+      onAnswered(position);
+    } else if (isOutOfMemory()) {
       endEarly(ChangeFeed.overloaded());
     } else if (page.getHeldUp() || !page.hasUntil()) {
       // The shard may have split, so the whole round is repeated with the newest map.
@@ -147,9 +177,7 @@ final class ChangeMerge {
       feed.gatheredBytes += page.getSerializedSize();
       roundUntil = SerialOrder.earlier(roundUntil, page.getUntil());
       page.getCommitsList().forEach(it -> round.merge(it.getPosition(), it, ChangeMerge::join));
-      if (unanswered.isEmpty()) {
-        endRound(position);
-      }
+      onAnswered(position);
     }
   }
 
