@@ -1,6 +1,8 @@
 package dev.fermata.stubs;
 
-/** Is told all that the stubs see and do, on their event loops. */
+/**
+ * Receives every request and reply of the stubs, on their event loops.
+ */
 public interface StubListener {
   StubListener NOBODY = new StubListener() {};
 

@@ -38,7 +38,7 @@ public final class Bench {
                 load.rate(), load.warmUp().toSeconds(), load.duration().toSeconds(), load.seed()));
     load.traffic().tune(rig.stubs());
     var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
-    System.gc(); // The last chapter's history must not be collected in this one's window.
+    System.gc(); // Collect now, so that the previous phase's history is not collected during this window.
 
     long stateBytes = rig.isLocal() ? rig.processes().stateBytes() : 0;
     long start = rig.now();
@@ -71,9 +71,8 @@ public final class Bench {
   }
 
   /**
-   * Raises the rate until the wait's p99 passes the limit or work is refused, then closes in.
-   * Returns the highest rate that was sustained, or 0.
-   */
+ * Raises the rate until the p99 of answer-to-ack passes the limit or work is refused, and then bisects. Returns the highest rate that was sustained, or 0.
+ */
   public double findSustainedRate(Load first, double p99Millis, Scorecard card) throws IOException {
     double sustained = 0;
     double tooHigh = Double.POSITIVE_INFINITY;

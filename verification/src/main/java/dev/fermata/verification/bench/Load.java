@@ -6,10 +6,11 @@ import dev.fermata.verification.history.Event.Window;
 import java.time.Duration;
 
 /**
- * How much of which traffic, for how long.
- *
+ * A load: its traffic, rate and duration.
+ * 
  * @param rate purchases a second
- * @param warmUp trade that goes before the measured window, and is checked but not timed
+ * 
+ * @param warmUp load before the measured window, which is checked but not timed
  */
 public record Load(Traffic traffic, double rate, Duration warmUp, Duration duration, long seed) {
 

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 
 /**
- * One run: load, faults, and then the reckoning, in which all that was accepted must end.
- *
+ * One fault test on real processes: it applies load, injects faults, waits until all accepted work has ended, and checks the history.
+ * 
  * @param rate purchases a second
  */
 public record Chaos(Setup setup, double rate, long seed) {

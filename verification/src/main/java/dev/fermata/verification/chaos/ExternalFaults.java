@@ -9,8 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /**
- * Somebody who can reach the power switches and cables of real machines. They end the run by moving
- * an account of their faults into place: history events, one a line.
+ * Faults that the user injects on real machines. The user ends the run by creating a file that lists those faults, as history events, one a line.
  */
 public record ExternalFaults(Path account) implements FaultSource {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);

@@ -6,7 +6,9 @@ import java.net.URI;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Whoever causes a run's faults. */
+/**
+ * Injects the faults of a run.
+ */
 public interface FaultSource {
 
   /**

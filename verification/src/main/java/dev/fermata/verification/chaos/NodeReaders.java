@@ -21,8 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * A reader on each node, which stays with it when it is cut off, frozen or just restarted: that is
- * where a stale answer would come from. They also note the signs that a fault has hit something.
+ * One reader for each node. It keeps asking that node when it is cut off, frozen or just restarted, since a stale read would come from such a node. The readers also record evidence that a fault had an effect.
  */
 final class NodeReaders implements AutoCloseable {
   private static final long READ_EVERY_MILLIS = 100;

@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** What a run has shown. */
+/**
+ * The report of a fault test: its faults, latencies and the checker's verdict.
+ */
 public final class Report {
   private final long seed;
   private final long purchases;
@@ -68,7 +70,9 @@ public final class Report {
             verdict);
   }
 
-  /** Some may rightly go unnoticed, such as one broken link that the cluster can do without. */
+  /**
+ * Whether the faults had a visible effect. Some rightly have none, such as one broken link that is bypassed.
+ */
   private boolean faultsHit() {
     return 2 * hits() > impacts.size() && impacts.stream().anyMatch(i -> i.newLeaders() > 0);
   }

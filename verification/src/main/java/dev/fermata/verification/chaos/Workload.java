@@ -33,8 +33,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Every kind of request, arriving whatever the cluster's state. In one market nothing runs out. In
- * two small ones supply stays below demand, so purchases fight for the last unit or the last cent.
+ * The load of a fault test: every kind of request, at arrivals that ignore the cluster's state. In one market nothing runs out. In two small ones supply stays below demand, so purchases compete for the last unit or the last cent.
  */
 final class Workload {
   private static final long APPROVAL_MILLIS = 500;
@@ -103,7 +102,9 @@ final class Workload {
         Query.all("reservations", rich.item(cold)));
   }
 
-  /** Asks for every outcome again, since an ack that a fault has undone shows nowhere else. */
+  /**
+ * Asks for every outcome again, since nothing else would show that a fault has undone an ack.
+ */
   void recall() {
     var ids = List.copyOf(ended);
     var _ = Await.askEach(ids, driver::await);

@@ -12,7 +12,9 @@ import java.util.function.Predicate;
  * stale, but cannot include a commit that began after the call arrived.
  */
 final class CallViews {
-  /** What one request rests on. */
+  /**
+ * The observations of the space on which one request depends.
+ */
   record View(Call call, List<Observation> observations) {}
 
   private final List<View> unexplained;
@@ -28,7 +30,9 @@ final class CallViews {
     latestBeginning = Math.max(latestBeginning, commit.beganAt());
   }
 
-  /** Is shown the empty space, and then the space after each commit. */
+  /**
+ * Tries the observations against one state. It is called for the empty space, and then after each commit.
+ */
   void tryState(Predicate<Observation> holds) {
     unexplained.removeIf(
         view ->

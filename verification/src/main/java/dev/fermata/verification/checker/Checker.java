@@ -17,9 +17,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a history to every {@link Rule}. Each story is first judged alone, by the model of its
- * type; then all are replayed in order of position. The history must begin with empty channels, and
- * end with an outcome for all that was accepted.
+ * Checks a history against every {@link Rule}. Each workflow is first checked alone, by the model of its type. Then all are replayed in order of position, which checks strict serializability. The history must begin with empty channels, and end with an outcome for all that was accepted.
  */
 public final class Checker {
   private final Map<String, Model> models;
@@ -28,7 +26,9 @@ public final class Checker {
   private final Repeats repeats;
   private final Majorities majorities;
 
-  /** One story's part in the verdict. */
+  /**
+ * What checking one workflow has found.
+ */
   private record Finding(
       List<Violation> violations, @Nullable Step step, List<CallViews.View> views, int repeats) {
     static Finding of(WorkflowHistory story, String complaint) {

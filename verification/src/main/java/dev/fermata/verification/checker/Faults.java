@@ -3,7 +3,9 @@ package dev.fermata.verification.checker;
 import dev.fermata.verification.history.Event.Fault;
 import java.util.List;
 
-/** The faults of a run, as excuses: each lingers for a while after it has ended. */
+/**
+ * The faults of a run, which explain some repeated calls and timeouts. Each counts for a while after it has ended.
+ */
 record Faults(List<Fault> all, long lingerMicros) {
 
   boolean anyDuring(long from, long to) {

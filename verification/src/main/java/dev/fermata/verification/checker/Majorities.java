@@ -41,7 +41,9 @@ final class Majorities {
             .anyMatch(observation -> needs(shard, observation));
   }
 
-  /** However long ago a program looked, its commit must hear from the shard that it is still so. */
+  /**
+ * Whether the commit needs this shard. Every observation is validated at the commit, however long ago it was made.
+ */
   private boolean needs(int shard, Observation observation) {
     return switch (observation) {
       case Count(var query, _, _) -> query.key() == null || liesOn(shard, query.key());

@@ -4,7 +4,9 @@ import dev.fermata.api.Retry;
 import dev.fermata.verification.history.Event.Call;
 import java.util.List;
 
-/** What one type of workflow means, were it to run alone. Called from many threads. */
+/**
+ * The sequential specification of one type of workflow. Called from many threads.
+ */
 @FunctionalInterface
 public interface Model {
 

@@ -8,7 +8,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 
-/** What a purchase may have made of the quotes that its suppliers gave. */
+/**
+ * Works out which of its suppliers' quotes a purchase could have used.
+ */
 final class Quotes {
   private Quotes() {}
 

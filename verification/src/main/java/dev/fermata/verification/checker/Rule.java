@@ -1,6 +1,8 @@
 package dev.fermata.verification.checker;
 
-/** What a history is held to. */
+/**
+ * The rules against which a history is checked.
+ */
 public enum Rule {
   /** Each id has exactly one outcome, or none and no trace if it was refused. */
   ONE_OUTCOME,

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 
-/** Runs the steps one after another on a sequential space, which each of them must agree with. */
+/**
+ * Replays commits, aborts and reads in serial order on a sequential space, and checks that each agrees with it.
+ */
 final class SerialRun {
   private static final int ROWS_SHOWN = 3;
 

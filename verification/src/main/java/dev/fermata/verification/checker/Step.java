@@ -3,10 +3,14 @@ package dev.fermata.verification.checker;
 import dev.fermata.verification.history.Event.Read;
 import java.util.Comparator;
 
-/** Something with a place in the serial order. */
+/**
+ * A commit, an abort or a read, with its position in the serial order.
+ */
 sealed interface Step {
 
-  /** What looks at a position sees the commits below it, so it goes before the commit there. */
+  /**
+ * A read at a position sees the commits below it, so it sorts before the commit at that position.
+ */
   Comparator<Step> SERIAL_ORDER =
       Comparator.comparing(Step::position).thenComparing(step -> step instanceof Commit);
 

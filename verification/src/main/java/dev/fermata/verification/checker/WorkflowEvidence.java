@@ -15,7 +15,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** An ended workflow before its {@link Model}: the evidence, and the violations found so far. */
+/**
+ * All that was recorded of one ended workflow, for its {@link Model} to check, and the violations found so far.
+ */
 public final class WorkflowEvidence {
   private final Submission submission;
   private final Outcome outcome;
@@ -116,7 +118,9 @@ public final class WorkflowEvidence {
     violations.add(new Violation(rule, id() + ": " + format.formatted(details)));
   }
 
-  /** Records that the abort's reason is not one that the evidence bears out. */
+  /**
+ * Records a violation: the evidence does not support the abort's reason.
+ */
   public WorkflowEffects abortedWithoutReason() {
     violates(Rule.BUSINESS_REASON, "nothing explains its abort with '%s'", outcome.reason());
     return WorkflowEffects.NONE;

@@ -1,2 +1,4 @@
-/** The story that {@code ./fermata demo} tells. Builds on {@code driver} and {@code checker}. */
+/**
+ * What {@code ./fermata demo} runs. Builds on {@code driver} and {@code checker}.
+ */
 package dev.fermata.verification.demo;

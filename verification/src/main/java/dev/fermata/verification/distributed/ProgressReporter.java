@@ -28,7 +28,7 @@ public final class ProgressReporter implements Consumer<Event>, AutoCloseable {
           Thread.ofPlatform().daemon().name("pulse").factory());
   private volatile boolean swamped;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It beats until it is closed.
+  @SuppressWarnings("FutureReturnValueIgnored") // Prints progress at intervals until it is closed.
   public ProgressReporter() {
     timer.scheduleAtFixedRate(this::beat, BEAT_SECONDS, BEAT_SECONDS, TimeUnit.SECONDS);
   }
@@ -49,8 +49,8 @@ public final class ProgressReporter implements Consumer<Event>, AutoCloseable {
   }
 
   /**
-   * Whether the cluster was so far behind at the last beat that a higher rate would show nothing.
-   */
+ * Whether the cluster was so far behind at the last report that a higher rate would show nothing.
+ */
   public boolean isSwamped() {
     return swamped;
   }

@@ -14,7 +14,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Waiting, for the thread that tells a run's story: a stuck cluster ends the run with an error. */
+/**
+ * Blocking waits for a run's main thread. A cluster that is stuck ends the run with an error.
+ */
 public final class Await {
   /** Far beyond any target, so that a slow run is reported with its figures. */
   public static final Duration AMPLE = Duration.ofMinutes(3);
@@ -56,7 +58,9 @@ public final class Await {
     }
   }
 
-  /** Looks again and again, and returns the first sight that is good. */
+  /**
+ * Polls until a result is acceptable, and returns it.
+ */
   public static <T> T poll(String what, Supplier<T> look, Predicate<T> good) {
     long deadline = Clock.LOCAL.now() + micros(AMPLE);
     for (; Clock.LOCAL.now() < deadline; sleep(POLL)) {

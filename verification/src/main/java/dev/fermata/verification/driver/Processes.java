@@ -61,7 +61,9 @@ public final class Processes {
     history.accept(new Fault(Fault.Kind.FREEZE, "freeze " + node, since, Clock.LOCAL.now()));
   }
 
-  /** Stops a node for a moment, and leaves no excuse for that in the history. */
+  /**
+ * Stops a node for a moment, without recording a fault. So the checker tolerates no repeated call because of it.
+ */
   public void pauseUnrecorded(String node, Duration time) {
     long pid = cluster.member(node).pid();
     Commands.run(

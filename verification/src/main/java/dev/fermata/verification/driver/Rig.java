@@ -26,8 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * A cluster with a program deployed, the stubs and a driver, all recorded in one history. A run is
- * a series of chapters, each on channels of its own and each checked alone.
+ * A test harness: a cluster with a program deployed, the stubs and a driver, all recorded in one history. A run is a series of phases. Each phase uses channels of its own and is checked alone.
  */
 public final class Rig implements AutoCloseable {
   private static final Duration SPREADING = Duration.ofSeconds(10);
@@ -128,13 +127,17 @@ public final class Rig implements AutoCloseable {
             new IllegalArgumentException("This run needs nodes of its own. Leave out --cluster."));
   }
 
-  /** A prefix for keys and ids that no other chapter or run has. */
+  /**
+ * A prefix for keys and ids that no other phase or run has.
+ */
   public String chapter() {
     scratch.unproven();
     return run + chapter;
   }
 
-  /** Lets open work end, reads the books back, and returns the chapter's history. */
+  /**
+ * Lets open work end, reads the seeded channels back, and returns the phase's history.
+ */
   public History endChapter(SeededChannels... books) throws IOException {
     driver.drain(Await.AMPLE);
     for (var each : books) {
@@ -147,7 +150,9 @@ public final class Rig implements AutoCloseable {
     return HistoryFile.read(List.of(scratch.history(chapter++)));
   }
 
-  /** Checks a chapter. The rig's folder is kept, as evidence, unless every chapter has passed. */
+  /**
+ * Checks a phase. The rig's folder is kept, as evidence, unless every phase has passed.
+ */
   public Verdict check(History chapter, long minCommits, Map<String, Model> models) {
     var verdict = Checker.check(chapter, Limits.atLeast(minCommits), models);
     scratch.proven(verdict.passed());

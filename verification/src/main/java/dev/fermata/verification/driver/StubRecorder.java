@@ -8,7 +8,9 @@ import dev.fermata.verification.history.Event.Handling;
 import dev.fermata.verification.history.Event.Reply;
 import java.util.function.Consumer;
 
-/** Writes what the stubs witness into a history. */
+/**
+ * Records the stubs' requests and replies in a history.
+ */
 public record StubRecorder(Consumer<Event> history) implements StubListener {
 
   @Override

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Event {
 
-  /** An event that belongs to the story of one workflow or transaction. */
+  /**
+ * An event that belongs to one workflow or transaction.
+ */
   sealed interface OfWorkflow extends Event {
     String workflow();
   }
@@ -37,7 +39,9 @@ public sealed interface Event {
       implements OfWorkflow {
     public static final String TRANSACTION = "transaction";
 
-    /** The id in the cluster. A story that uses an id again is named with a prime after it. */
+    /**
+ * The id in the cluster. In the history, each reuse of an id adds an apostrophe to it.
+ */
     public static String idOf(String story) {
       return story.replace("'", "");
     }

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Runs each system alone through the same trials, and then finds the floor under all of them. */
+/**
+ * Runs each system alone through the same trials, and then measures the lower bound for all of them.
+ */
 public final class Comparison {
   private static final int CALM_RATE = 25;
   private static final int USUAL_PORT = 24_000;

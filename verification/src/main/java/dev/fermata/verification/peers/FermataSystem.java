@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Fermata, held to all its promises. The checker needs fresh channels, so each trial has its own.
+ * Fermata in the comparison, with every promise checked. The checker needs fresh channels, so each trial has its own.
  */
 final class FermataSystem implements SystemUnderTest {
   private final Rig rig;

@@ -3,9 +3,10 @@ package dev.fermata.verification.peers;
 import dev.fermata.verification.bench.Latency;
 
 /**
- * What no design avoids on this machine.
- *
+ * The costs that no design avoids on this machine.
+ * 
  * @param http a purchase's HTTP exchanges alone, at Fermata's sustained rate
+ * 
  * @param twoWrites two replicated writes in sequence, at the calm rate
  */
 record LowerBound(Point http, Latency twoWrites) {}

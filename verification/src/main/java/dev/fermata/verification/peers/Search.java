@@ -1,8 +1,7 @@
 package dev.fermata.verification.peers;
 
 /**
- * Closes in on the highest sustained rate: it strides up or down until one rate has passed and one
- * has failed, and then tries between them. No rate is tried twice, so a failure stands.
+ * Searches for the highest sustained rate: it steps up or down until one rate has passed and one has failed, and then bisects. No rate is tried twice, so a failure stands.
  */
 final class Search {
   private static final double FIRST_STRIDE = 1.25;

@@ -70,7 +70,7 @@ final class Crowd {
   List<Status> ended() {
     var all = CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
     for (long before = -1; !all.isDone() && done() > before; ) {
-      before = done(); // Patience lasts for as long as there is progress.
+      before = done(); // The wait goes on for as long as there is progress.
       var _ = Await.until(Await.AMPLE, all::isDone);
     }
     return outcomes.stream().filter(CompletableFuture::isDone).map(Await::join).toList();

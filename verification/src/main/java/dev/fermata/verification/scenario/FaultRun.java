@@ -32,7 +32,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Steady trade on a cluster, first calm and then under faults, and the figures for each fault. */
+/**
+ * Steady load on a cluster, first without faults and then with them, and the figures for each fault.
+ */
 final class FaultRun implements AutoCloseable {
   /** How long the cluster may take to leave a slow node. */
   private static final long REACTION_MICROS = 5_000_000;

@@ -44,7 +44,9 @@ final class LostCoordinator implements Scenario {
     }
   }
 
-  /** While the frozen nodes are, the item's shard has no majority, but home and sequencer have. */
+  /**
+ * The shards that the scenario uses. While the chosen nodes are frozen, the item's shard has no majority, but the home and the control group do.
+ */
   private record Trap(Group home, Group itemShard, List<String> frozen) {}
 
   @Override

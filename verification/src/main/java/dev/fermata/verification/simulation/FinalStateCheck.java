@@ -10,7 +10,9 @@ import dev.fermata.verification.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Looks over a cluster that should have come to rest. */
+/**
+ * Checks, after the faults and the load have ended, that no work is left and all replicas are equal.
+ */
 final class FinalStateCheck {
   private static final long TIMEOUT_MILLIS = 120_000;
   private static final long ROUND_MILLIS = 250;
@@ -43,7 +45,9 @@ final class FinalStateCheck {
     }
   }
 
-  /** Why groups are not serving, in the replicas' own words. */
+  /**
+ * The reasons that replicas give for not serving.
+ */
   List<String> troubles() {
     var troubles = new ArrayList<String>();
     var view = fleet.view();

@@ -25,14 +25,17 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * What a cluster of some size sends with nothing to do: while it is founded, and then at rest.
- * Rates are packets a second, sent and received.
- *
+ * Measures what a cluster sends with nothing to do: during its bootstrap, and then when idle. Rates are packets a second, sent and received.
+ * 
  * @param foundingMillis until every group is led from where it should be
+ * 
  * @param bareRate of the busiest node that has no replica
+ * 
  * @param replicaRate of the busiest that has replicas of shards alone
+ * 
  * @param controlRate of the control group's leader
- * @param maxPeers how many others the best connected of the bare nodes talks to
+ * 
+ * @param maxPeers how many others the best connected of the nodes without replicas talks to
  */
 public record IdleTraffic(
     int nodes,

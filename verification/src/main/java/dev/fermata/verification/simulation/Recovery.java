@@ -23,7 +23,9 @@ import java.util.List;
  * after a freeze of two, whether of one node or of all.
  */
 public final class Recovery {
-  /** What a run found. The story has its figures. */
+  /**
+ * What a run found: its failures, and lines with its figures.
+ */
   public record Result(List<String> failures, List<String> story) {}
 
   private static final ClusterShape SHAPE =

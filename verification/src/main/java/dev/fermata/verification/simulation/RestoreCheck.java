@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * and the whole must have one serial order.
  */
 record RestoreCheck(World world, String position) {
-  /** The world was not restored, so a call may rightly have been sent by both clusters. */
+  /**
+ * The outside services were not restored, so both clusters may rightly have sent the same call.
+ */
   private static final Set<Rule> RULES =
       EnumSet.of(Rule.ONE_OUTCOME, Rule.SERIAL_ORDER, Rule.CHANGE_FEED);
 

@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One seed: a cluster is founded, works through a storm, heals, and is judged. */
+/**
+ * One run of the deterministic simulation, in the style of FoundationDB's. A seed decides all of it: a cluster starts, serves clients under faults, recovers, and is checked.
+ */
 public final class Simulation {
   private static final long TIMEOUT_MILLIS = 180_000;
   private static final int MIN_COMMITS = 15;
@@ -92,7 +94,9 @@ public final class Simulation {
     }
   }
 
-  /** The cluster is lost. Another is restored from its backup, perhaps in a storm, and goes on. */
+  /**
+ * Discards the cluster, and restores another from its backup, perhaps under faults. The clients go on there.
+ */
   private void restore() {
     fleet.all().forEach(Computer::retire);
     world.beginAnotherHistory();
@@ -192,7 +196,8 @@ public final class Simulation {
     }
     var failures = new ArrayList<>(world.failures());
     long commits = 0;
-    // A run that was cut short has stories without an end, which would only bury the cause.
+    // A run that was cut short has workflows without an outcome, whose violations would hide the
+    // cause.
     if (failures.isEmpty()) {
       try {
         var verdict = Checker.check(history, Limits.atLeast(MIN_COMMITS), Models.byType());

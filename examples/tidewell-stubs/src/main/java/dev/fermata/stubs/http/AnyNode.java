@@ -121,7 +121,9 @@ public final class AnyNode implements AutoCloseable {
     lanes.forEach(lane -> lane.interleave(senders));
   }
 
-  /** Sends a request once, to the node with this index, however sick it seems. */
+  /**
+ * Sends a request once, to the node with this index, even if that node seems to be down.
+ */
   public CompletableFuture<Response> sendOnce(int node, Request request) {
     var answer = new CompletableFuture<Response>();
     var lane = lane();
@@ -232,7 +234,8 @@ public final class AnyNode implements AutoCloseable {
                 if (!response.isUnknown() && !(insist && response.isOverloaded())) {
                   answer.complete(response);
                 } else if (!closed) {
-                  // Growing slowly keeps a failover brief, and still calms a storm of retries.
+                  // A slowly growing backoff keeps a failover brief, and still limits the rate of
+                  // retries.
                   long now = response.isOverloaded() ? MAX_PAUSE_MILLIS : pause;
                   long next = Math.min(now + now / 4, MAX_PAUSE_MILLIS);
                   vertx.setTimer(now, _ -> attempt(request, true, next, answer));

@@ -16,8 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's connection to one node. A node that dies silently resets no connection, and a
- * long poll is silent anyway, so the link pings, and gives its requests up if the pings go unheard.
+ * One event loop's connection to one node. A node that dies silently resets no connection, and a long poll is silent anyway. So the link sends pings, and fails its requests if the pings go unanswered.
  */
 final class Link {
   static final long TICK_MILLIS = 100;
@@ -50,7 +49,9 @@ final class Link {
   private int failedProbes;
   private boolean probing;
 
-  /** A node that is given up again and again is only slow: its time doubles, and then fades. */
+  /**
+ * Extra time before the node counts as lost. It doubles each time that happens, since such a node is probably only slow, and then decays.
+ */
   private double graceTicks;
 
   Link(HttpClientAgent client, URI node, ApiPaths apiPaths, @Nullable String token) {

@@ -4,9 +4,10 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What it takes to be let into nodes whose URLs are https.
- *
+ * The credentials for nodes whose URLs are https.
+ * 
  * @param authority the certificate to trust
+ * 
  * @param token null for a service, whose replies need none
  */
 public record NodeAccess(@Nullable Path authority, @Nullable String token) {

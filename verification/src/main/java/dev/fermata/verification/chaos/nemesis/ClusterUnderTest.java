@@ -23,7 +23,9 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** The cluster as the strikes see it. Each strike finds it calm, and undoes what it has done. */
+/**
+ * The cluster as the faults see it. Each fault begins on a healthy cluster, and undoes what it has done.
+ */
 final class ClusterUnderTest {
   private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
   private static final Duration STEADY_FOR = Duration.ofMillis(700);
@@ -50,7 +52,9 @@ final class ClusterUnderTest {
     this.replicas = calm.shards().getFirst().replicas().size();
   }
 
-  /** The layout before the present strike. */
+  /**
+ * The layout from before the current fault.
+ */
   Layout layout() {
     return calm;
   }
@@ -77,12 +81,16 @@ final class ClusterUnderTest {
     return copy;
   }
 
-  /** Long enough for the cluster to notice a fault, and to act on it. */
+  /**
+ * Waits long enough for the cluster to notice a fault and act on it.
+ */
   void linger() {
     Await.sleep(Duration.ofMillis(random.nextLong(2000, 4000)));
   }
 
-  /** Lingers, and tells the checker which groups had no majority meanwhile for want of these. */
+  /**
+ * Waits like {@link #waitForReaction}, and tells the checker which groups had no majority meanwhile because these nodes were gone.
+ */
   void lingerWithout(List<String> gone) {
     lingerWithout(gone, calm.groups());
   }

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** Strikes at processes. Each says what it did. */
+/**
+ * Faults that kill, pause or restart processes. Each returns a description of what it did.
+ */
 final class Crashes {
   private Crashes() {}
 

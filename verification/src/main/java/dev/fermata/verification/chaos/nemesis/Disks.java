@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Strikes at disks. Each says what it did, and none destroys more than one copy of anything. */
+/**
+ * Faults of disks. Each returns a description of what it did, and destroys at most one copy of any data.
+ */
 final class Disks {
   private static final Duration TO_RUN_OUT = Duration.ofSeconds(5);
 
@@ -89,9 +91,8 @@ final class Disks {
   }
 
   /**
-   * The laggards miss some commits, and the forgetter loses them. Together these are a majority,
-   * which must wait for the keepers and not elect a leader.
-   */
+ * Tests that a lost disk does not count in an election. The laggards miss some commits, and the forgetter loses its disk. Together they are a majority without those commits, so they must wait for the other replicas and not elect a leader.
+ */
   private record Trap(Group shard, List<String> laggards, String forgetter, List<String> keepers) {
     static Trap around(ClusterUnderTest clusterUnderTest) {
       var shard = clusterUnderTest.any(clusterUnderTest.layout().shards());

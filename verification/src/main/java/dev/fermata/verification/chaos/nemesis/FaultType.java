@@ -7,7 +7,9 @@ import dev.fermata.verification.history.Event.Fault;
 import java.io.IOException;
 import java.util.Locale;
 
-/** Every fault that the nemesis knows. */
+/**
+ * Every fault that the {@link Nemesis} can inject.
+ */
 public enum FaultType {
   KILL(CRASH, Need.NOTHING, Crashes::kill),
   STOP(CRASH, Need.NOTHING, Crashes::stop),

@@ -4,7 +4,9 @@ import dev.fermata.verification.history.Json;
 import java.net.URI;
 import java.util.List;
 
-/** Strikes that make replicas move. Each says what it did. */
+/**
+ * Faults that make replicas move between nodes. Each returns a description of what it did.
+ */
 final class Moves {
   private static final int NEW_SHARDS = 3;
 
@@ -46,7 +48,9 @@ final class Moves {
     return "drain " + target + ", and take it back with an empty disk";
   }
 
-  /** The node returns with a disk full of groups that have gone on without it. */
+  /**
+ * Keeps a node down until its replicas are rebuilt elsewhere. It then returns with the old data.
+ */
   static String outstay(ClusterUnderTest clusterUnderTest) {
     makeRoom(clusterUnderTest);
     var target = Target.in(clusterUnderTest);

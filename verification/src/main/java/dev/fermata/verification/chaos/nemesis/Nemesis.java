@@ -12,12 +12,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Deals every strike once a round, in an order that the seed picks. It waits for the cluster to
- * recover between two strikes, and fails the run if it doesn't.
+ * Injects each fault once a round, in an order that the seed picks, like Jepsen's nemesis. It waits for the cluster to recover between two faults, and fails the run if it does not.
  */
 public record Nemesis(List<FaultType> faultTypes, int rounds, long seed) implements FaultSource {
 
-  /** Leaves out the strikes that this machine doesn't allow, and says so. */
+  /**
+ * Leaves out the faults that this machine does not allow, and says so.
+ */
   public static Nemesis of(List<FaultType> wanted, int rounds, long seed) {
     var faultTypes = new ArrayList<>(wanted);
     if (!Sandbox.isInside()) {

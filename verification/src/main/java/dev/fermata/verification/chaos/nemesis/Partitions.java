@@ -2,7 +2,9 @@ package dev.fermata.verification.chaos.nemesis;
 
 import java.util.List;
 
-/** Strikes at the network. Each says what it did. */
+/**
+ * Faults of the network. Each returns a description of what it did.
+ */
 final class Partitions {
   private Partitions() {}
 

@@ -4,7 +4,9 @@ import dev.fermata.verification.driver.Layout.Group;
 import java.util.Comparator;
 import java.util.List;
 
-/** A node that is worth hitting, and why. */
+/**
+ * The node that a fault is aimed at, and its role in the cluster.
+ */
 record Target(String node, String role) {
 
   static Target in(ClusterUnderTest clusterUnderTest) {

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Faults of processes and machines. Each returns whether it could strike. */
+/**
+ * Faults of processes and machines. Each returns whether it could be injected.
+ */
 final class Crashes {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final long OVERLOADED_LAG_MILLIS = 5_000;
@@ -34,8 +36,8 @@ final class Crashes {
   }
 
   /**
-   * A process that has begun to stop never leads again, so it is ended at the latest with the blow.
-   */
+ * Stops a node cleanly. A process that has begun to stop never leads again, so it is killed when the fault ends, if it is still there.
+ */
   static boolean restart(ActiveFault active) {
     var victim = active.victim;
     var loops = victim.loops();
@@ -60,7 +62,9 @@ final class Crashes {
     return !loops.isEmpty();
   }
 
-  /** It counts time in its own ticks, so it wakes sure of its office for one more timeout. */
+  /**
+ * Freezes a leader until it has been replaced. It counts time in its own ticks, so after waking it believes for one more timeout that it leads.
+ */
   static boolean zombie(ActiveFault active) {
     int group = active.random.between(0, active.fleet.lastGroup());
     var leaders = active.fleet.leadersOf(group);

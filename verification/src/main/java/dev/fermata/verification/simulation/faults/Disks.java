@@ -30,10 +30,14 @@ final class Disks {
   private final SeededRandom random;
   private final Map<Computer, List<Computer.Backup>> backups = new HashMap<>();
 
-  /** Machines whose data is gone, and has not been made up for. */
+  /**
+ * Nodes that have lost their data and have not yet recovered it.
+ */
   private final Set<Computer> bereft = new LinkedHashSet<>();
 
-  /** Nodes whose loss is not over, however well they look. */
+  /**
+ * Nodes that count as having lost their data, even if they look healthy.
+ */
   private final List<Computer> keptLost = new ArrayList<>();
 
   /** Nodes that may be on a machine which does not know yet that it has been replaced. */
@@ -48,7 +52,9 @@ final class Disks {
     this.compactionsMeetRot = random.chance(0.5);
   }
 
-  /** Takes backups now and then, and notices who has recovered. */
+  /**
+ * Takes disk images now and then, and notes which nodes have recovered.
+ */
   void attend() {
     if (backups.isEmpty()) {
       backUp();
@@ -56,7 +62,9 @@ final class Disks {
     }
   }
 
-  /** Whether a machine may lose its data now. If so, it is taken to have. */
+  /**
+ * Whether a node may lose its data now, within the minority. If so, it counts as having lost it.
+ */
   boolean bereave(Computer victim) {
     if (victim.info.getStorage()
         && (bereft.contains(victim) || bereft.size() < fleet.shape.minority())) {
@@ -90,7 +98,9 @@ final class Disks {
     return true;
   }
 
-  /** The process ends at its next sync. If it makes none, it is ended with the blow. */
+  /**
+ * Makes syncs fail, which ends the process. If it makes none, it is killed when the fault ends.
+ */
   boolean failSyncs(ActiveFault active) {
     active.victim.disk.failSyncs();
     active.atEnd(active.victim::crash);
@@ -116,7 +126,9 @@ final class Disks {
     return !active.victim.isRetired() && bereave(active.victim) && active.victim.disk.rotState();
   }
 
-  /** The restart at the end shows whether the replicas have made up for the loss. */
+  /**
+ * Damages records of a running node's log. The restart at the end shows whether they were recovered.
+ */
   boolean rotLog(ActiveFault active) {
     var victim = active.victim;
     if (victim.isRetired() || !bereave(victim)) {
@@ -163,7 +175,9 @@ final class Disks {
     return true;
   }
 
-  /** After a power cut no mark is left to give an old disk away. */
+  /**
+ * Damages a disk, perhaps after a power cut, which removes the marks that would reveal an old disk.
+ */
   private boolean damage(ActiveFault active, Computer victim, Runnable damage) {
     if (victim.isRetired() || !bereave(victim)) {
       return false;

@@ -1,6 +1,8 @@
 package dev.fermata.verification.simulation.faults;
 
-/** All that a storm can do. */
+/**
+ * Every kind of fault that the simulation injects.
+ */
 public enum Fault {
   CRASH,
   POWER_CUT,
@@ -20,13 +22,19 @@ public enum Fault {
   ISOLATION,
   SPLIT,
   ONE_WAY,
-  /** Some links are cut, so that nodes disagree about who is there. */
+  /**
+ * Some links are cut, so that nodes disagree about which nodes are up.
+ */
   PARTIAL,
   /** One link breaks, in one direction or both, and never heals. */
   HOLE,
-  /** A leader loses touch with its followers, but with nobody else. */
+  /**
+ * A leader is cut off from its followers, but from nobody else.
+ */
   MUTINY,
-  /** A leader sleeps through its replacement, and wakes where its followers cannot tell it. */
+  /**
+ * A leader is frozen until it has been replaced, and then wakes cut off from its followers.
+ */
   ZOMBIE,
   LOSS,
   /** All that one node sends arrives late, but in order. */
@@ -43,7 +51,9 @@ public enum Fault {
   STATE_ROT,
   /** Records of a running node's log are lost. */
   LOG_ROT,
-  /** One follower lags, the others forget, and then the leader is cut off. */
+  /**
+ * One follower lags, the others lose their disks, and then the leader is cut off.
+ */
   TRAP,
   /** A node moves to a new machine, or back to one that it had left with its marks. */
   RELOCATION,
@@ -57,6 +67,8 @@ public enum Fault {
   ABSENCE,
   ADDITION,
   DRAIN,
-  /** A machine is lost for good, and another is bought. */
+  /**
+ * A machine is lost for good, and a new one is added.
+ */
   REPLACEMENT
 }

@@ -19,8 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deals out faults, which overlap. Each storm uses only some kinds: with all of them at once, the
- * gross ones would keep the subtle ones from ever mattering.
+ * Injects faults, which overlap. Each run uses only some kinds, as in swarm testing (Groce et al.): with all of them at once, the severe ones would keep the subtle ones from ever mattering.
  */
 public final class FaultInjector {
   private static final long SHORTEST_MILLIS = 30;
@@ -81,7 +80,9 @@ public final class FaultInjector {
     next();
   }
 
-  /** Undoes every fault. Machines that are gone stay gone, clocks stay wrong and holes open. */
+  /**
+ * Undoes every fault. Machines that are gone stay gone, clocks stay wrong, and links that broke for good stay broken.
+ */
   public void end() {
     over = true;
     nextFault.cancel();
@@ -181,7 +182,9 @@ public final class FaultInjector {
     };
   }
 
-  /** What the checker may excuse on account of a fault; null if nothing. */
+  /**
+ * The kind as which the checker is told of a fault; null if the fault explains no repeat or timeout.
+ */
   private static Event.Fault.@Nullable Kind kindOf(Fault fault) {
     return switch (fault) {
       case OVERLOAD, CLOCK_JUMP, DUPLICATION, ADDITION, DRAIN -> null;

@@ -17,7 +17,9 @@ final class Operator {
   private static final int MAX_PURCHASES = 3;
   private static final long POLL_MILLIS = 300;
 
-  /** How long a cluster that has lost a machine is left to itself, once all else is well again. */
+  /**
+ * How long the operator waits after the faults before trusting disks, if a machine was lost.
+ */
   private static final long VOUCH_AFTER_MILLIS = 30_000;
 
   private final SimulatedCluster fleet;
@@ -62,9 +64,8 @@ final class Operator {
   }
 
   /**
-   * A replica whose machine has restarted waits to hear from every other, which is for ever if one
-   * is gone and the rest are too few to replace it. Only then does the operator vouch for disks.
-   */
+ * Trusts disks where the runbook says so. A replica whose machine has restarted waits to hear from every other replica. That wait never ends if one is gone and too few are left to replace it.
+ */
   void afterStorm() {
     fleet.world.scheduler.after(VOUCH_AFTER_MILLIS, this::vouchIfStuck);
   }

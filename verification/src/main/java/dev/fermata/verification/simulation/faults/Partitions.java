@@ -29,7 +29,9 @@ final class Partitions {
     return cut(active, (from, to, _) -> active.victim.id.equals(deaf ? to : from));
   }
 
-  /** No detour helps, so that the protocols above them meet such a network too. */
+  /**
+ * Cuts some links, and drops relayed packets too, so that the protocols meet a partial partition.
+ */
   static boolean partial(ActiveFault active) {
     var foes =
         active.random.some(active.fleet.all()).stream().map(computer -> computer.id).toList();
@@ -45,9 +47,8 @@ final class Partitions {
   }
 
   /**
-   * No node has more than one hole, so any third node is a way around it. The hole closes when the
-   * last third node is retired, since nothing can be asked of a cluster that is split for good.
-   */
+ * Breaks one link for good. No node has more than one such link, so any third node can relay. The link heals when the last third node is retired, since a cluster that is split for good cannot commit.
+ */
   static boolean hole(ActiveFault active, Set<Computer> holed) {
     var one = active.victim;
     var other = active.random.pick(active.fleet.all());
@@ -115,7 +116,9 @@ final class Partitions {
     return sometimes(active, delays -> later(delays, someTime(active)));
   }
 
-  /** Connections break for an instant, and take what was in them along. */
+  /**
+ * Resets connections, which loses the packets in flight.
+ */
   static boolean reset(ActiveFault active) {
     var victim = active.victim;
     var other = active.random.pick(active.fleet.all());

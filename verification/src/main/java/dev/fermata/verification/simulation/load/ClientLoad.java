@@ -155,7 +155,9 @@ public final class ClientLoad {
     }
   }
 
-  /** Shows that new work commits, whatever the storm has left behind. */
+  /**
+ * Shows that new work commits after the faults have ended.
+ */
   public void tail() {
     for (int n = 0; n < WORKFLOWS_AFTERWARDS; n++) {
       place(inputs.certainty());
@@ -263,7 +265,7 @@ public final class ClientLoad {
       services.onReleased(order.id);
     }
     if (isPurging() && submission.type().equals("promise")) {
-      order.release(() -> {}); // It stays for as long as a call of its is undelivered.
+      order.release(() -> {}); // The outcome is kept for as long as one of its calls is undelivered.
     } else if (isPurging()) {
       order.release(() -> order.awaitPurge(() -> perhapsReuse(order)));
     }

@@ -59,8 +59,8 @@ final class InputGenerator {
   private int jobs;
 
   /**
-   * Only a long-winded catalogue has workflows long enough to take checkpoints of their own accord.
-   */
+ * @param longWinded whether some workflows are long enough to take checkpoints without being forced to
+ */
   InputGenerator(SeededRandom random, boolean longWinded) {
     this.random = random;
     this.longWinded = longWinded;

@@ -23,8 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client with one channel that no task may scan whole. It counts, searches and reads it during
- * the storm. Nobody else uses the channel, so it checks the answers itself.
+ * A client with one channel that no task may scan whole. It counts, searches and reads it during the faults. Nobody else uses the channel, so it checks the answers itself.
  */
 public final class LargeChannel {
   private static final String KEY = "hall";

@@ -99,7 +99,9 @@ final class Repairs {
     deploy(jar, () -> {});
   }
 
-  /** Its client tells this again for as long as it finds it paused, so one try is enough. */
+  /**
+ * Handles a workflow that was found paused. Its client reports this again for as long as it is, so one try is enough.
+ */
   void onPaused(Submission order, Paused paused) {
     if (paused.getReason().equals("failed") && order.submission.type().equals(TYPE)) {
       if (fixIsWanted) {

@@ -39,7 +39,9 @@ final class SnapshotRead {
     queries.forEach(_ -> results.add(new ArrayList<>()));
   }
 
-  /** Asks one node once, so that its answer counts however late and out of touch it is. */
+  /**
+ * Asks one node once, so that even a late answer from an isolated node is recorded.
+ */
   void tryOnce() {
     clients.ask(page(null), this::onOutcome);
   }

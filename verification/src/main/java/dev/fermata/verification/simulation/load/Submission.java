@@ -19,11 +19,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One workflow or transaction, as its client sees it through. */
+/**
+ * One workflow or transaction, and the client that submits it and waits for its outcome.
+ */
 final class Submission {
   private static final long POLL_MILLIS = 300;
 
-  /** Its name in the cluster. In the history, each reuse of an id adds a prime. */
+  /**
+ * Its name in the cluster. In the history, each reuse of an id adds an apostrophe.
+ */
   final String id;
 
   final Event.Submission submission;
@@ -204,7 +208,9 @@ final class Submission {
     }
   }
 
-  /** Asks just once, so that the answer of a node that is out of date is not overtaken. */
+  /**
+ * Asks one more node for the status, just once, so that a stale answer is recorded and not replaced by a retry's.
+ */
   private void askForSecondOpinion() {
     clients.<Status>ask(
         (lane, then) -> lane.clientService().status(id, 0, then),

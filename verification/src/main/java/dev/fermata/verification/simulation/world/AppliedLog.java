@@ -8,8 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What each group has applied, as its first replica to get there did it. Every other replica is
- * held to that, so a forgotten commit shows at once, whether or not a client would have noticed.
+ * The commands that each group has applied, as its first replica applied them. Every other replica must apply the same, so a lost commit shows at once, whether or not a client would have noticed.
  */
 public final class AppliedLog {
   private record Line(String node, Object command, Object result) {}

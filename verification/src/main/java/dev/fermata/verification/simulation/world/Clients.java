@@ -8,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** How those outside reach the cluster: at any node, be it frozen, cut off or just starting. */
+/**
+ * Sends clients' requests to random nodes, including those that are frozen, cut off or just starting.
+ */
 public final class Clients {
   /** Something to ask of a lane. */
   public interface Request<T> {

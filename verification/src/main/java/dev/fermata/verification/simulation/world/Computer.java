@@ -227,7 +227,9 @@ public final class Computer {
     slowDisk(usualSyncMillis);
   }
 
-  /** Gives one of its lanes something to do, in its turn. Nothing happens if it is down. */
+  /**
+ * Runs a task on one of the node's lanes. Nothing happens if the node is down.
+ */
   public void visit(Consumer<Lane> task) {
     if (process != null) {
       int index = random.between(0, process.loops().size() - 1);

@@ -1,8 +1,7 @@
 package dev.fermata.verification.simulation.world;
 
 /**
- * Something that a run may come to. Runs count these, to show that the rare ones were reached, and
- * faults lie in wait for them.
+ * A point in the protocols that a run may reach. Runs count these, to show that the rare ones were reached, and some faults are injected exactly at them.
  */
 public enum CoveragePoint {
   ELECTION,

@@ -8,9 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The network's weather: quick and orderly, except where a hazard says otherwise. */
+/**
+ * Decides when each packet arrives: quickly and in order, unless a fault says otherwise.
+ */
 public final class Links implements MemoryNetwork.Conditions {
-  /** Trouble for some packets. */
+  /**
+ * A fault that delays, drops or duplicates some packets.
+ */
   public interface Hazard {
     /** When the copies of a packet arrive, given when they would have without this hazard. */
     long[] alter(String from, String to, Packet packet, long[] delaysMicros);
@@ -32,7 +36,9 @@ public final class Links implements MemoryNetwork.Conditions {
     this.latencyMicros = (int) random.scale(50, 3_000);
   }
 
-  /** Returns what ends it. */
+  /**
+ * Applies a network fault, and returns the action that ends it.
+ */
   public Runnable impose(Hazard hazard) {
     hazards.add(hazard);
     return () -> hazards.remove(hazard);

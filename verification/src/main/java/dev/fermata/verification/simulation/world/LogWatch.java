@@ -47,7 +47,7 @@ public final class LogWatch extends TurboFilter {
     if (!level.isGreaterOrEqual(Level.INFO) || !WORLD.isBound()) {
       return FilterReply.NEUTRAL;
     }
-    // No simulated node lies, so a packet that is refused is as much a bug as an error is.
+    // All simulated nodes are correct, so a packet that fails validation is a bug.
     if (format != null
         && (level == Level.ERROR || logger.getName().equals(PacketValidator.class.getName()))) {
       WORLD.get().fail(Check.NO_ERRORS, line(format, arguments, thrown, LogWatch::traceOf));

@@ -15,8 +15,8 @@ final class Outages {
   }
 
   /**
-   * Who votes in a group that is moving is not certain, so it is given the benefit of the doubt.
-   */
+ * The voters of a group that is moving are not certain, so no outage is recorded for it.
+ */
   void begin() {
     var view = fleet.view();
     for (int group = 0; group < view.getGroupsCount(); group++) {

@@ -12,7 +12,9 @@ import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import java.util.function.Consumer;
 
-/** Tells from an applied command which paths the protocols have taken. */
+/**
+ * Works out from an applied command which {@link CoveragePoint}s it has reached.
+ */
 final class PathDetector {
   private final Consumer<CoveragePoint> reached;
 

@@ -5,7 +5,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Chance, in the forms that a simulation needs. */
+/**
+ * Random draws from the run's seed.
+ */
 public record SeededRandom(RandomGenerator random) {
   public static SeededRandom of(World world) {
     return new SeededRandom(world.scheduler.newRandom());

@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 
-/** A replica's machine, under watch. It reports to the ledger, and is otherwise left alone. */
+/**
+ * Wraps a replica's state machine, and reports each command that it applies to the {@link AppliedLog}.
+ */
 public final class WatchedMachine<C, R> implements StateMachine<C, R> {
   /**
    * The count of applied commands lies in the store, so that it is saved and copied with it. Its
@@ -112,7 +114,7 @@ public final class WatchedMachine<C, R> implements StateMachine<C, R> {
    * Where followers only take what their leader saves, nothing checks the leader. So this is a
    * second machine, which has applied all of the group's commands and has never saved.
    */
-  @SuppressWarnings("unchecked") // The ledger has them from this group's own machines.
+  @SuppressWarnings("unchecked") // The applied log has these commands from this group's own machines.
   public Optional<WatchedMachine<C, R>> witness() {
     if (!savesAlike()) {
       return Optional.empty();

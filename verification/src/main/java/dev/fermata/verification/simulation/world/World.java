@@ -14,7 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run's time, and all that it has noticed. */
+/**
+ * The state of one run that is not part of the cluster: its clock, history, coverage counts and failures.
+ */
 public final class World {
   public final Scheduler scheduler;
 
@@ -25,7 +27,9 @@ public final class World {
   private History history = new History();
   private long digest;
 
-  /** The trace, if there is one, is told the whole story. It changes nothing. */
+  /**
+ * @param trace receives a line for every fault, request, command and event, if given. It changes nothing
+ */
   public World(long seed, @Nullable Consumer<String> trace) {
     this.scheduler = new Scheduler(seed);
     this.trace = trace;
@@ -51,7 +55,9 @@ public final class World {
     tell(() -> event);
   }
 
-  /** Counts a path that was taken on a node, and springs the ambush that waits for it. */
+  /**
+ * Counts a coverage point that a node has reached, and injects the fault that waits for it, if any.
+ */
   public void reach(CoveragePoint path, String node) {
     reach(path);
     var ambush = ambushes.remove(path);
@@ -64,7 +70,9 @@ public final class World {
     counts.merge(path, 1L, Long::sum);
   }
 
-  /** Calls back from inside the next task that takes this path, with the node that runs it. */
+  /**
+ * Calls back from inside the next task that reaches this point, with the node that runs it.
+ */
   public void ambush(CoveragePoint path, Consumer<String> ambush) {
     ambushes.put(path, ambush);
   }
