@@ -31,7 +31,7 @@ final class Shop implements AutoCloseable {
             Setup.local(scratch).with(plan -> plan.shards(4).nodeFlags(List.of(nodeFlags))),
             Example.TIDEWELL);
     traffic.tune(rig.stubs());
-    market = Market.open(rig.driver(), rig.chapter(), traffic, 1);
+    market = Market.open(rig.driver(), rig.phase(), traffic, 1);
     market.onCommit((_, _) -> commits.incrementAndGet());
     var always = new Window(rig.now(), Long.MAX_VALUE);
     trading = market.trade(RATE, always, RETRIES, UnaryOperator.identity());
@@ -43,7 +43,7 @@ final class Shop implements AutoCloseable {
 
   History end() throws IOException {
     trading.complete(null);
-    return rig.endChapter(market.seededChannels());
+    return rig.endPhase(market.seededChannels());
   }
 
   @Override

@@ -11,7 +11,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps this process's {@link Clock} in step with that of stubs on another machine, so that their histories can be checked as one. It corrects continually, since two clocks drift milliseconds apart in a run.
+ * Keeps this process's {@link Clock} in step with that of stubs on another machine, so that their
+ * histories can be checked as one. It corrects continually, since two clocks drift milliseconds
+ * apart in a run.
  */
 public final class ClockSync {
   private static final int FIRST_READINGS = 500;
@@ -43,16 +45,15 @@ public final class ClockSync {
     return keeper;
   }
 
-  /**
- * The largest error that any reading allowed, in milliseconds.
- */
+  /** The largest error that any reading allowed, in milliseconds. */
   public double worstErrorMillis() {
     return worstErrorMicros / 1e3;
   }
 
   /**
- * Moves the clock only by as much as the reading proves it wrong, so that a slow reading does no harm.
- */
+   * Moves the clock only by as much as the reading proves it wrong, so that a slow reading does no
+   * harm.
+   */
   private void correct() {
     var reading = bestOf(LATER_READINGS);
     long lead = reading.leadMicros();

@@ -9,9 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.util.List;
 
-/**
- * Collects the body of each request on one event loop, and then passes the request on.
- */
+/** Collects the body of each request on one event loop, and then passes the request on. */
 record RequestAggregator(EventLoop loop, Handler clerk) implements Request.Handler {
   /** Answers a request, on that loop. What it throws is the client's mistake. */
   interface Handler {

@@ -1,8 +1,6 @@
 package dev.fermata.stubs;
 
-/**
- * Receives every request and reply of the stubs, on their event loops.
- */
+/** Receives every request and reply of the stubs, on their event loops. */
 public interface StubListener {
   StubListener NOBODY = new StubListener() {};
 

@@ -17,9 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * One stub service. It may be called on any event loop.
- */
+/** One stub service. It may be called on any event loop. */
 final class StubService {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final AsciiString WORKFLOW = AsciiString.cached("fermata-workflow");

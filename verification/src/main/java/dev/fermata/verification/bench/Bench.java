@@ -37,8 +37,9 @@ public final class Bench {
             .formatted(
                 load.rate(), load.warmUp().toSeconds(), load.duration().toSeconds(), load.seed()));
     load.traffic().tune(rig.stubs());
-    var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
-    System.gc(); // Collect now, so that the previous phase's history is not collected during this window.
+    var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
+    System.gc(); // Collect now, so that the previous phase's history is not collected during this
+    // window.
 
     long stateBytes = rig.isLocal() ? rig.processes().stateBytes() : 0;
     long start = rig.now();
@@ -49,7 +50,7 @@ public final class Bench {
     var after = usageAt(window.endedAt());
     trading.join();
 
-    var history = rig.endChapter(market.seededChannels());
+    var history = rig.endPhase(market.seededChannels());
     var figures = Figures.of(history, window);
     double nodesMillis = after.nodes().minus(before.nodes()).toMillis();
     double driverMillis = after.driver().minus(before.driver()).toMillis();
@@ -71,8 +72,9 @@ public final class Bench {
   }
 
   /**
- * Raises the rate until the p99 of answer-to-ack passes the limit or work is refused, and then bisects. Returns the highest rate that was sustained, or 0.
- */
+   * Raises the rate until the p99 of answer-to-ack passes the limit or work is refused, and then
+   * bisects. Returns the highest rate that was sustained, or 0.
+   */
   public double findSustainedRate(Load first, double p99Millis, Scorecard card) throws IOException {
     double sustained = 0;
     double tooHigh = Double.POSITIVE_INFINITY;

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * The throughput and latency of a market's purchases in a window of time. All of it is computed from the history, so the figures of many machines can be merged. A purchase belongs to the window in which its approval was due. Its wait runs from then, even if the approval was sent later, which avoids coordinated omission.
- * 
+ * The throughput and latency of a market's purchases in a window of time. All of it is computed
+ * from the history, so the figures of many machines can be merged. A purchase belongs to the window
+ * in which its approval was due. Its wait runs from then, even if the approval was sent later,
+ * which avoids coordinated omission.
+ *
  * @param ended the outcomes that were seen in the window, whenever they were due
  */
 public record Figures(

@@ -7,9 +7,8 @@ import java.time.Duration;
 
 /**
  * A load: its traffic, rate and duration.
- * 
+ *
  * @param rate purchases a second
- * 
  * @param warmUp load before the measured window, which is checked but not timed
  */
 public record Load(Traffic traffic, double rate, Duration warmUp, Duration duration, long seed) {

@@ -10,8 +10,9 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 
 /**
- * One fault test on real processes: it applies load, injects faults, waits until all accepted work has ended, and checks the history.
- * 
+ * One fault test on real processes: it applies load, injects faults, waits until all accepted work
+ * has ended, and checks the history.
+ *
  * @param rate purchases a second
  */
 public record Chaos(Setup setup, double rate, long seed) {
@@ -26,11 +27,11 @@ public record Chaos(Setup setup, double rate, long seed) {
       var chance = new SplittableRandom(seed);
       long beganAt = rig.now();
       NodeReaders.Signs signs;
-      try (var nodeReaders = new NodeReaders(rig, () -> workload.glance(chance))) {
+      try (var nodeReaders = new NodeReaders(rig, () -> workload.snapshotQueries(chance))) {
         rig.urls().forEach(nodeReaders::post);
         workload.start(rate);
         Await.sleep(CALM);
-        faultSource.harass(new FaultSource.Context(rig, workload::latestWorker, nodeReaders::post));
+        faultSource.inject(new FaultSource.Context(rig, workload::latestWorker, nodeReaders::post));
         Await.sleep(CALM);
         signs = nodeReaders.signs();
       }
@@ -39,8 +40,8 @@ public record Chaos(Setup setup, double rate, long seed) {
 
       rig.driver().drain(Await.AMPLE);
       Await.require("the last holds and open commits to go", () -> isSettled(rig));
-      workload.recall();
-      var history = rig.endChapter(workload.books());
+      workload.askOutcomesAgain();
+      var history = rig.endPhase(workload.books());
       var verdict = rig.check(history, (long) (purchases * MIN_COMMITTED_SHARE));
       return new Report(seed, purchases, new Timeline(history, window, signs), verdict);
     }

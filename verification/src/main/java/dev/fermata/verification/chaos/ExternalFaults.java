@@ -9,13 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /**
- * Faults that the user injects on real machines. The user ends the run by creating a file that lists those faults, as history events, one a line.
+ * Faults that the user injects on real machines. The user ends the run by creating a file that
+ * lists those faults, as history events, one a line.
  */
 public record ExternalFaults(Path account) implements FaultSource {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
   @Override
-  public void harass(Context context) throws IOException {
+  public void inject(Context context) throws IOException {
     System.out.println("Under load. Cause the faults, undo them, then create " + account + ".");
     while (Files.notExists(account)) {
       Await.sleep(BETWEEN_LOOKS);

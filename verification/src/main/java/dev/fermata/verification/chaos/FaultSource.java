@@ -6,9 +6,7 @@ import java.net.URI;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/**
- * Injects the faults of a run.
- */
+/** Injects the faults of a run. */
 public interface FaultSource {
 
   /**
@@ -20,5 +18,5 @@ public interface FaultSource {
   record Context(Rig rig, Supplier<String> latestWorker, Consumer<URI> onNewNode) {}
 
   /** Records each fault in the rig's history, and returns once all of them are undone. */
-  void harass(Context context) throws IOException;
+  void inject(Context context) throws IOException;
 }

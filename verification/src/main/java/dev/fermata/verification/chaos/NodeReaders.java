@@ -21,7 +21,9 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * One reader for each node. It keeps asking that node when it is cut off, frozen or just restarted, since a stale read would come from such a node. The readers also record evidence that a fault had an effect.
+ * One reader for each node. It keeps asking that node when it is cut off, frozen or just restarted,
+ * since a stale read would come from such a node. The readers also record evidence that a fault had
+ * an effect.
  */
 final class NodeReaders implements AutoCloseable {
   private static final long READ_EVERY_MILLIS = 100;

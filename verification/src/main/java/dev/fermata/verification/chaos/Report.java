@@ -8,9 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/**
- * The report of a fault test: its faults, latencies and the checker's verdict.
- */
+/** The report of a fault test: its faults, latencies and the checker's verdict. */
 public final class Report {
   private final long seed;
   private final long purchases;
@@ -71,8 +69,9 @@ public final class Report {
   }
 
   /**
- * Whether the faults had a visible effect. Some rightly have none, such as one broken link that is bypassed.
- */
+   * Whether the faults had a visible effect. Some rightly have none, such as one broken link that
+   * is bypassed.
+   */
   private boolean faultsHit() {
     return 2 * hits() > impacts.size() && impacts.stream().anyMatch(i -> i.newLeaders() > 0);
   }

@@ -33,7 +33,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The load of a fault test: every kind of request, at arrivals that ignore the cluster's state. In one market nothing runs out. In two small ones supply stays below demand, so purchases compete for the last unit or the last cent.
+ * The load of a fault test: every kind of request, at arrivals that ignore the cluster's state. In
+ * one market nothing runs out. In two small ones supply stays below demand, so purchases compete
+ * for the last unit or the last cent.
  */
 final class Workload {
   private static final long APPROVAL_MILLIS = 500;
@@ -62,9 +64,9 @@ final class Workload {
     this.driver = rig.driver();
     this.stubs = rig.stubs();
     this.random = new SplittableRandom(seed);
-    this.rich = Market.open(driver, rig.chapter() + "r", LARGE, random.nextLong());
-    this.scarce = Market.open(driver, rig.chapter() + "s", SMALL, random.nextLong(), 10, PLENTY);
-    this.poor = Market.open(driver, rig.chapter() + "p", SMALL, random.nextLong(), PLENTY, 50_000);
+    this.rich = Market.open(driver, rig.phase() + "r", LARGE, random.nextLong());
+    this.scarce = Market.open(driver, rig.phase() + "s", SMALL, random.nextLong(), 10, PLENTY);
+    this.poor = Market.open(driver, rig.phase() + "p", SMALL, random.nextLong(), PLENTY, 50_000);
     LARGE.tune(stubs);
   }
 
@@ -87,7 +89,7 @@ final class Workload {
   }
 
   /** One snapshot over what a purchase changes together, so that half a commit would show. */
-  List<Query> glance(RandomGenerator chance) {
+  List<Query> snapshotQueries(RandomGenerator chance) {
     if (chance.nextInt(20) == 0) {
       return List.of(Query.all("stock", null), Query.all("escrow", null));
     }
@@ -102,10 +104,8 @@ final class Workload {
         Query.all("reservations", rich.item(cold)));
   }
 
-  /**
- * Asks for every outcome again, since nothing else would show that a fault has undone an ack.
- */
-  void recall() {
+  /** Asks for every outcome again, since nothing else would show that a fault has undone an ack. */
+  void askOutcomesAgain() {
     var ids = List.copyOf(ended);
     var _ = Await.askEach(ids, driver::await);
     var keys = new ArrayList<>(keys(rich, LARGE));

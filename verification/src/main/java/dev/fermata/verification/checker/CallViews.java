@@ -12,9 +12,7 @@ import java.util.function.Predicate;
  * stale, but cannot include a commit that began after the call arrived.
  */
 final class CallViews {
-  /**
- * The observations of the space on which one request depends.
- */
+  /** The observations of the space on which one request depends. */
   record View(Call call, List<Observation> observations) {}
 
   private final List<View> unexplained;
@@ -31,8 +29,9 @@ final class CallViews {
   }
 
   /**
- * Tries the observations against one state. It is called for the empty space, and then after each commit.
- */
+   * Tries the observations against one state. It is called for the empty space, and then after each
+   * commit.
+   */
   void tryState(Predicate<Observation> holds) {
     unexplained.removeIf(
         view ->

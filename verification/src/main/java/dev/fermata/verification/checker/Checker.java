@@ -17,7 +17,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a history against every {@link Rule}. Each workflow is first checked alone, by the model of its type. Then all are replayed in order of position, which checks strict serializability. The history must begin with empty channels, and end with an outcome for all that was accepted.
+ * Checks a history against every {@link Rule}. Each workflow is first checked alone, by the model
+ * of its type. Then all are replayed in order of position, which checks strict serializability. The
+ * history must begin with empty channels, and end with an outcome for all that was accepted.
  */
 public final class Checker {
   private final Map<String, Model> models;
@@ -26,9 +28,7 @@ public final class Checker {
   private final Repeats repeats;
   private final Majorities majorities;
 
-  /**
- * What checking one workflow has found.
- */
+  /** What checking one workflow has found. */
   private record Finding(
       List<Violation> violations, @Nullable Step step, List<CallViews.View> views, int repeats) {
     static Finding of(WorkflowHistory story, String complaint) {

@@ -4,7 +4,8 @@ import dev.fermata.verification.history.Event.Fault;
 import java.util.List;
 
 /**
- * The faults of a run, which explain some repeated calls and timeouts. Each counts for a while after it has ended.
+ * The faults of a run, which explain some repeated calls and timeouts. Each counts for a while
+ * after it has ended.
  */
 record Faults(List<Fault> all, long lingerMicros) {
 

@@ -4,12 +4,11 @@ import java.time.Duration;
 
 /**
  * The assumptions that the checker cannot derive from a history.
- * 
+ *
  * @param minCommits a run in which fewer workflows committed proves nothing, and fails
- * 
  * @param clockError how far apart the clocks of the history's recorders may have been
- * 
- * @param inFlight how long a request may travel, an answer may take to be recorded, or a cluster may go on losing workers after a fault has ended
+ * @param inFlight how long a request may travel, an answer may take to be recorded, or a cluster
+ *     may go on losing workers after a fault has ended
  */
 public record Limits(long minCommits, Duration clockError, Duration inFlight) {
 

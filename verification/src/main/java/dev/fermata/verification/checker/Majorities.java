@@ -42,8 +42,9 @@ final class Majorities {
   }
 
   /**
- * Whether the commit needs this shard. Every observation is validated at the commit, however long ago it was made.
- */
+   * Whether the commit needs this shard. Every observation is validated at the commit, however long
+   * ago it was made.
+   */
   private boolean needs(int shard, Observation observation) {
     return switch (observation) {
       case Count(var query, _, _) -> query.key() == null || liesOn(shard, query.key());

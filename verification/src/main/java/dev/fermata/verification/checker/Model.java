@@ -4,9 +4,7 @@ import dev.fermata.api.Retry;
 import dev.fermata.verification.history.Event.Call;
 import java.util.List;
 
-/**
- * The sequential specification of one type of workflow. Called from many threads.
- */
+/** The sequential specification of one type of workflow. Called from many threads. */
 @FunctionalInterface
 public interface Model {
 

@@ -8,9 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 
-/**
- * Works out which of its suppliers' quotes a purchase could have used.
- */
+/** Works out which of its suppliers' quotes a purchase could have used. */
 final class Quotes {
   private Quotes() {}
 

@@ -1,8 +1,6 @@
 package dev.fermata.verification.checker;
 
-/**
- * The rules against which a history is checked.
- */
+/** The rules against which a history is checked. */
 public enum Rule {
   /** Each id has exactly one outcome, or none and no trace if it was refused. */
   ONE_OUTCOME,

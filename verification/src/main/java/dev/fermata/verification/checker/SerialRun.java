@@ -11,7 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 
 /**
- * Replays commits, aborts and reads in serial order on a sequential space, and checks that each agrees with it.
+ * Replays commits, aborts and reads in serial order on a sequential space, and checks that each
+ * agrees with it.
  */
 final class SerialRun {
   private static final int ROWS_SHOWN = 3;

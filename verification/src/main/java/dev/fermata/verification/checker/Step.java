@@ -3,14 +3,12 @@ package dev.fermata.verification.checker;
 import dev.fermata.verification.history.Event.Read;
 import java.util.Comparator;
 
-/**
- * A commit, an abort or a read, with its position in the serial order.
- */
+/** A commit, an abort or a read, with its position in the serial order. */
 sealed interface Step {
 
   /**
- * A read at a position sees the commits below it, so it sorts before the commit at that position.
- */
+   * A read at a position sees the commits below it, so it sorts before the commit at that position.
+   */
   Comparator<Step> SERIAL_ORDER =
       Comparator.comparing(Step::position).thenComparing(step -> step instanceof Commit);
 

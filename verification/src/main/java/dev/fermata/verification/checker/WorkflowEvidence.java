@@ -16,7 +16,8 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that was recorded of one ended workflow, for its {@link Model} to check, and the violations found so far.
+ * All that was recorded of one ended workflow, for its {@link Model} to check, and the violations
+ * found so far.
  */
 public final class WorkflowEvidence {
   private final Submission submission;
@@ -118,9 +119,7 @@ public final class WorkflowEvidence {
     violations.add(new Violation(rule, id() + ": " + format.formatted(details)));
   }
 
-  /**
- * Records a violation: the evidence does not support the abort's reason.
- */
+  /** Records a violation: the evidence does not support the abort's reason. */
   public WorkflowEffects abortedWithoutReason() {
     violates(Rule.BUSINESS_REASON, "nothing explains its abort with '%s'", outcome.reason());
     return WorkflowEffects.NONE;

@@ -14,7 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a person be Tidewell's approver. It answers their purchases with 202, and posts the reply when they decide.
+ * Lets a person be Tidewell's approver. It answers their purchases with 202, and posts the reply
+ * when they decide.
  */
 final class Approvals {
   /** The call that asks for an approval. */
@@ -23,10 +24,10 @@ final class Approvals {
   record Verdict(String ref, boolean approved) {}
 
   /**
- * A purchase in the person's list.
- * 
- * @param outcome null until they have decided
- */
+   * A purchase in the person's list.
+   *
+   * @param outcome null until they have decided
+   */
   record Item(Request request, String token, @Nullable String outcome) {}
 
   private static final String PREFIX = "for-you-";
@@ -42,9 +43,7 @@ final class Approvals {
     this.wishes = wishes;
   }
 
-  /**
- * Starts a purchase, and returns once it is in the list.
- */
+  /** Starts a purchase, and returns once it is in the list. */
   void order() {
     var id = PREFIX + "%02d".formatted(orders.incrementAndGet());
     client.start(id, Purchase.TYPE, wishes.get());

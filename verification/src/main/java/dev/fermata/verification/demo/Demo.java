@@ -49,7 +49,7 @@ public final class Demo {
     this.rig = rig;
     this.out = out;
     long seed = ThreadLocalRandom.current().nextLong();
-    this.market = Market.open(rig.driver(), rig.chapter(), TRAFFIC, seed, UNITS, CENTS);
+    this.market = Market.open(rig.driver(), rig.phase(), TRAFFIC, seed, UNITS, CENTS);
   }
 
   /** Returns whether the books balance and every promise held, unless it is to stay up. */
@@ -142,7 +142,7 @@ public final class Demo {
         "   Escrow: %,d cents left + %,d spent = %,d, of %,d.%n",
         totals.escrow(), totals.spent(), totals.escrow() + totals.spent(), KEYS * CENTS);
     out.printf("   Recorded answers that were fetched again: %d.%n", fetchedAgain);
-    var verdict = rig.check(rig.endChapter(), FIRST_WAVE);
+    var verdict = rig.check(rig.endPhase(), FIRST_WAVE);
     out.printf("   %s%n", verdict);
 
     boolean sound = balanced && fetchedAgain == 0 && verdict.passed();

@@ -1,4 +1,2 @@
-/**
- * What {@code ./fermata demo} runs. Builds on {@code driver} and {@code checker}.
- */
+/** What {@code ./fermata demo} runs. Builds on {@code driver} and {@code checker}. */
 package dev.fermata.verification.demo;

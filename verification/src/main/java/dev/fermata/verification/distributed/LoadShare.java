@@ -21,8 +21,9 @@ public final class LoadShare {
   private static final Duration RAMP_STEP = Duration.ofSeconds(2);
 
   /**
- * Time for the other shares to see their last outcomes, so that the final read meets no open work.
- */
+   * Time for the other shares to see their last outcomes, so that the final read meets no open
+   * work.
+   */
   private static final Duration STRAGGLERS = Duration.ofSeconds(2);
 
   /** Share {@code index}, counted from 0, of {@code count}. */

@@ -49,8 +49,8 @@ public final class ProgressReporter implements Consumer<Event>, AutoCloseable {
   }
 
   /**
- * Whether the cluster was so far behind at the last report that a higher rate would show nothing.
- */
+   * Whether the cluster was so far behind at the last report that a higher rate would show nothing.
+   */
   public boolean isSwamped() {
     return swamped;
   }

@@ -14,9 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/**
- * Blocking waits for a run's main thread. A cluster that is stuck ends the run with an error.
- */
+/** Blocking waits for a run's main thread. A cluster that is stuck ends the run with an error. */
 public final class Await {
   /** Far beyond any target, so that a slow run is reported with its figures. */
   public static final Duration AMPLE = Duration.ofMinutes(3);
@@ -58,9 +56,7 @@ public final class Await {
     }
   }
 
-  /**
- * Polls until a result is acceptable, and returns it.
- */
+  /** Polls until a result is acceptable, and returns it. */
   public static <T> T poll(String what, Supplier<T> look, Predicate<T> good) {
     long deadline = Clock.LOCAL.now() + micros(AMPLE);
     for (; Clock.LOCAL.now() < deadline; sleep(POLL)) {

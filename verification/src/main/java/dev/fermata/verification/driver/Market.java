@@ -14,7 +14,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * A set of skewed items and buyers, and an open-loop load of purchases among them. Its keys and ids begin with its name, so that many markets can share a cluster. One thread at a time may draw from it.
+ * A set of skewed items and buyers, and an open-loop load of purchases among them. Its keys and ids
+ * begin with its name, so that many markets can share a cluster. One thread at a time may draw from
+ * it.
  */
 public final class Market {
   /** Stock and escrow that no run can use up. */

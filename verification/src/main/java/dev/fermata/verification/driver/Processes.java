@@ -62,8 +62,9 @@ public final class Processes {
   }
 
   /**
- * Stops a node for a moment, without recording a fault. So the checker tolerates no repeated call because of it.
- */
+   * Stops a node for a moment, without recording a fault. So the checker tolerates no repeated call
+   * because of it.
+   */
   public void pauseUnrecorded(String node, Duration time) {
     long pid = cluster.member(node).pid();
     Commands.run(

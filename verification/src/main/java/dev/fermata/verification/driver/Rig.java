@@ -26,7 +26,8 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * A test harness: a cluster with a program deployed, the stubs and a driver, all recorded in one history. A run is a series of phases. Each phase uses channels of its own and is checked alone.
+ * A test harness: a cluster with a program deployed, the stubs and a driver, all recorded in one
+ * history. A run is a series of phases. Each phase uses channels of its own and is checked alone.
  */
 public final class Rig implements AutoCloseable {
   private static final Duration SPREADING = Duration.ofSeconds(10);
@@ -39,11 +40,11 @@ public final class Rig implements AutoCloseable {
   private final Driver driver;
   private final String run = Integer.toString(ThreadLocalRandom.current().nextInt(1 << 30), 36);
   private volatile HistoryFile history;
-  private int chapter = 1;
+  private int phase = 1;
 
   private Rig(Setup setup, ScratchFolder scratch) throws IOException {
     this.scratch = scratch;
-    this.history = new HistoryFile(scratch.history(chapter));
+    this.history = new HistoryFile(scratch.history(phase));
     if (setup.existing().isEmpty()) {
       var cluster = LocalCluster.up(setup.plan().apply(scratch.cluster()));
       this.urls = cluster.urls().stream().map(URI::create).toList();
@@ -127,40 +128,34 @@ public final class Rig implements AutoCloseable {
             new IllegalArgumentException("This run needs nodes of its own. Leave out --cluster."));
   }
 
-  /**
- * A prefix for keys and ids that no other phase or run has.
- */
-  public String chapter() {
+  /** A prefix for keys and ids that no other phase or run has. */
+  public String phase() {
     scratch.unproven();
-    return run + chapter;
+    return run + phase;
   }
 
-  /**
- * Lets open work end, reads the seeded channels back, and returns the phase's history.
- */
-  public History endChapter(SeededChannels... books) throws IOException {
+  /** Lets open work end, reads the seeded channels back, and returns the phase's history. */
+  public History endPhase(SeededChannels... books) throws IOException {
     driver.drain(Await.AMPLE);
     for (var each : books) {
       var _ = each.audit();
     }
     var _ = Await.until(Await.AMPLE, () -> stubs.owed() == stubs.held());
     var ended = history;
-    history = new HistoryFile(scratch.history(chapter + 1));
+    history = new HistoryFile(scratch.history(phase + 1));
     ended.close();
-    return HistoryFile.read(List.of(scratch.history(chapter++)));
+    return HistoryFile.read(List.of(scratch.history(phase++)));
   }
 
-  /**
- * Checks a phase. The rig's folder is kept, as evidence, unless every phase has passed.
- */
-  public Verdict check(History chapter, long minCommits, Map<String, Model> models) {
-    var verdict = Checker.check(chapter, Limits.atLeast(minCommits), models);
+  /** Checks a phase. The rig's folder is kept, as evidence, unless every phase has passed. */
+  public Verdict check(History phase, long minCommits, Map<String, Model> models) {
+    var verdict = Checker.check(phase, Limits.atLeast(minCommits), models);
     scratch.proven(verdict.passed());
     return verdict;
   }
 
-  public Verdict check(History chapter, long minCommits) {
-    return check(chapter, minCommits, Map.of());
+  public Verdict check(History phase, long minCommits) {
+    return check(phase, minCommits, Map.of());
   }
 
   @Override

@@ -28,8 +28,8 @@ public final class ScratchFolder implements AutoCloseable {
     return folder.resolve("cluster");
   }
 
-  public Path history(int chapter) {
-    return folder.resolve("chapter-" + chapter + HistoryFile.SUFFIX);
+  public Path history(int phase) {
+    return folder.resolve("chapter-" + phase + HistoryFile.SUFFIX);
   }
 
   void unproven() {

@@ -56,9 +56,7 @@ public final class SeededChannels {
     return audit(0, 1);
   }
 
-  /**
- * Reads one of so many parts of the accounts, for drivers that share the channels.
- */
+  /** Reads one of so many parts of the accounts, for drivers that share the channels. */
   public List<Read> audit(int part, int parts) {
     return IntStream.range(0, accounts.size())
         .filter(n -> n % parts == part)

@@ -8,9 +8,7 @@ import dev.fermata.verification.history.Event.Handling;
 import dev.fermata.verification.history.Event.Reply;
 import java.util.function.Consumer;
 
-/**
- * Records the stubs' requests and replies in a history.
- */
+/** Records the stubs' requests and replies in a history. */
 public record StubRecorder(Consumer<Event> history) implements StubListener {
 
   @Override

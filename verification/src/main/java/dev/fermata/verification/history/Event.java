@@ -27,9 +27,7 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Event {
 
-  /**
- * An event that belongs to one workflow or transaction.
- */
+  /** An event that belongs to one workflow or transaction. */
   sealed interface OfWorkflow extends Event {
     String workflow();
   }
@@ -39,9 +37,7 @@ public sealed interface Event {
       implements OfWorkflow {
     public static final String TRANSACTION = "transaction";
 
-    /**
- * The id in the cluster. In the history, each reuse of an id adds an apostrophe to it.
- */
+    /** The id in the cluster. In the history, each reuse of an id adds an apostrophe to it. */
     public static String idOf(String story) {
       return story.replace("'", "");
     }

@@ -6,9 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * The events of one run, grouped by workflow. Not safe for many threads.
- */
+/** The events of one run, grouped by workflow. Not safe for many threads. */
 public final class History {
   private final Map<String, WorkflowHistory> stories = new LinkedHashMap<>();
   private final List<Event> others = new ArrayList<>();
@@ -25,9 +23,7 @@ public final class History {
     return stories.values();
   }
 
-  /**
- * The events of a kind that belongs to no workflow, such as reads or faults.
- */
+  /** The events of a kind that belongs to no workflow, such as reads or faults. */
   public <E extends Event> List<E> all(Class<E> kind) {
     return others.stream().filter(kind::isInstance).map(kind::cast).toList();
   }

@@ -14,7 +14,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Checks a peer's final balances. Peers report no serial order, so this checks less than the checker does: that each order uses answers which the stubs really gave, and that every balance is right.
+ * Checks a peer's final balances. Peers report no serial order, so this checks less than the
+ * checker does: that each order uses answers which the stubs really gave, and that every balance is
+ * right.
  */
 final class Audit {
   private final Map<String, Long> taken = new TreeMap<>();

@@ -15,7 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Runs each system alone through the same trials, and then measures the lower bound for all of them.
+ * Runs each system alone through the same trials, and then measures the lower bound for all of
+ * them.
  */
 public final class Comparison {
   private static final int CALM_RATE = 25;
@@ -60,11 +61,11 @@ public final class Comparison {
       out.println("Installing the peers, unless they are there...");
       PeerFiles.install("node");
     }
-    FreshMemory.breakIn();
+    FreshMemory.preTouch();
     var systemResults = new ArrayList<SystemResult>();
     Optional<LowerBound> floor = Optional.empty();
     for (var systemKind : terms.systemKinds()) {
-      var systemResult = compete(systemKind);
+      var systemResult = measure(systemKind);
       systemResults.add(systemResult);
       if (systemKind == SystemKind.FERMATA) {
         floor =
@@ -81,7 +82,7 @@ public final class Comparison {
   }
 
   /** A system that breaks keeps the points it has, and does not cost the others theirs. */
-  private SystemResult compete(SystemKind systemKind) {
+  private SystemResult measure(SystemKind systemKind) {
     out.println(systemKind.title());
     var points = new ArrayList<Point>();
     var problems = new ArrayList<String>();

@@ -14,7 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Fermata in the comparison, with every promise checked. The checker needs fresh channels, so each trial has its own.
+ * Fermata in the comparison, with every promise checked. The checker needs fresh channels, so each
+ * trial has its own.
  */
 final class FermataSystem implements SystemUnderTest {
   private final Rig rig;
@@ -33,7 +34,7 @@ final class FermataSystem implements SystemUnderTest {
   @Override
   public Market market(Traffic traffic, long seed) {
     traffic.tune(rig.stubs());
-    var market = Market.open(rig.driver(), rig.chapter(), traffic, seed);
+    var market = Market.open(rig.driver(), rig.phase(), traffic, seed);
     unaudited.add(market.seededChannels());
     return market;
   }
@@ -45,7 +46,7 @@ final class FermataSystem implements SystemUnderTest {
 
   @Override
   public Figures endTrial(Window whole, Window measured) throws IOException {
-    var history = rig.endChapter(unaudited.removeLast());
+    var history = rig.endPhase(unaudited.removeLast());
     var figures = Figures.of(history, measured);
     Bench.noteStarvation(history, figures, new Window(whole.beganAt(), rig.now()));
     rig.check(history, 1).violations().forEach(each -> violations.add(each.toString()));

@@ -16,7 +16,7 @@ final class FreshMemory {
   private FreshMemory() {}
 
   /** Touches up to a third of the free memory, and gives it back. */
-  static void breakIn() {
+  static void preTouch() {
     long free =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getFreeMemorySize();
     try (var arena = Arena.ofShared()) {

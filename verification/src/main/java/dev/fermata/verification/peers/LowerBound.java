@@ -4,9 +4,8 @@ import dev.fermata.verification.bench.Latency;
 
 /**
  * The costs that no design avoids on this machine.
- * 
+ *
  * @param http a purchase's HTTP exchanges alone, at Fermata's sustained rate
- * 
  * @param twoWrites two replicated writes in sequence, at the calm rate
  */
 record LowerBound(Point http, Latency twoWrites) {}

@@ -27,8 +27,9 @@ final class Restate implements Peer {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(30);
 
   /**
- * Restate asks for its latest version at start, even without telemetry. This proxy address stops that request.
- */
+   * Restate asks for its latest version at start, even without telemetry. This proxy address stops
+   * that request.
+   */
   private static final String NO_WAY_OUT = "HTTPS_PROXY=http://127.0.0.1:1";
 
   private final List<URI> ingress;

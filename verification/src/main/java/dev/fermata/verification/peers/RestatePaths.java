@@ -20,7 +20,7 @@ final class RestatePaths implements ApiPaths {
   }
 
   @Override
-  public Request say(Request request) {
+  public Request translateRequest(Request request) {
     var to = Address.of(request);
     if (request.method().equals(HttpMethod.GET)) {
       return Request.get("/restate/workflow/" + to.kind() + "/" + to.id() + "/attach");
@@ -36,7 +36,7 @@ final class RestatePaths implements ApiPaths {
 
   /** A submission that is sent again finds its workflow running, and goes on to wait for it. */
   @Override
-  public Response hear(Request request, Response response) {
+  public Response translateResponse(Request request, Response response) {
     return response.status() == BEGUN_ALREADY
         ? new Response(202, Json.write(Map.of("id", Address.of(request).id(), "state", "running")))
         : response;

@@ -1,7 +1,8 @@
 package dev.fermata.verification.peers;
 
 /**
- * Searches for the highest sustained rate: it steps up or down until one rate has passed and one has failed, and then bisects. No rate is tried twice, so a failure stands.
+ * Searches for the highest sustained rate: it steps up or down until one rate has passed and one
+ * has failed, and then bisects. No rate is tried twice, so a failure stands.
  */
 final class Search {
   private static final double FIRST_STRIDE = 1.25;

@@ -4,9 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 
-/**
- * An SVG image, drawn in pixels from its top left corner.
- */
+/** An SVG image, drawn in pixels from its top left corner. */
 public final class Svg {
   private final StringBuilder shapes = new StringBuilder();
   private final int width;

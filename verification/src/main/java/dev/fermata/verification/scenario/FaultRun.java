@@ -33,7 +33,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Steady load on a cluster, first without faults and then with them, and the figures for each fault.
+ * Steady load on a cluster, first without faults and then with them, and the figures for each
+ * fault.
  */
 final class FaultRun implements AutoCloseable {
   /** How long the cluster may take to leave a slow node. */
@@ -70,7 +71,7 @@ final class FaultRun implements AutoCloseable {
     }
     shards = Layout.of(rig.driver()).shards().size();
     load.traffic().tune(rig.stubs());
-    market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
+    market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
     beforeTrading.accept(rig, market);
     calm = load.window(rig.now());
     trading = market.trade(load.rate(), new Window(rig.now(), Long.MAX_VALUE));
@@ -117,7 +118,7 @@ final class FaultRun implements AutoCloseable {
   /** Ends the trade, and checks all of it. */
   History finish(Scorecard card) throws IOException {
     trading.complete(null);
-    var whole = rig.endChapter(market.seededChannels());
+    var whole = rig.endPhase(market.seededChannels());
     history = whole;
     card.note("calmMs", figures(calm).answerToAck());
     card.atMost("leaderChangesWhileCalm", leaderChanges(calm), 0);

@@ -25,7 +25,7 @@ final class HotCounter implements Scenario {
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
     try (var rig = Rig.start(terms.setup(), Example.CLASSICS)) {
-      var counter = rig.chapter();
+      var counter = rig.phase();
       var seededChannels = new SeededChannels(rig.driver(), counter);
       seededChannels.put(List.of(new Put(CHANNEL, counter, Map.of("value", 0), 1)));
       seededChannels.watch(CHANNEL, counter);
@@ -41,8 +41,7 @@ final class HotCounter implements Scenario {
       card.atLeast("committed", crowd.ended().stream().filter(Status::isCommitted).count(), size);
       card.atMost("rewindsEach", crowd.meanRewinds(), REWINDS);
       card.note("mostRewinds", crowd.ended().stream().mapToLong(Status::rewinds).max().orElse(0));
-      var verdict =
-          rig.check(rig.endChapter(seededChannels), size, Map.of(TYPE, HotCounter::judge));
+      var verdict = rig.check(rig.endPhase(seededChannels), size, Map.of(TYPE, HotCounter::judge));
       card.atMost("fetchedAgain", verdict.repeats(), 0);
       card.checked(verdict);
     }

@@ -58,7 +58,7 @@ final class HotItem implements Scenario {
   private void rush(Rig rig, Variant variant, Duration warmUp, Terms terms, Scorecard card)
       throws IOException {
     var load = terms.load();
-    var name = rig.chapter();
+    var name = rig.phase();
     boolean http1 = variant == Variant.HTTP1;
     int size = terms.scaled(http1 ? HTTP1_CROWD : CROWD);
     if (http1) {
@@ -90,7 +90,7 @@ final class HotItem implements Scenario {
     var storm = new Window(releasedAt, settledAt);
     trading.complete(null);
 
-    var history = rig.endChapter(market.seededChannels());
+    var history = rig.endPhase(market.seededChannels());
     var before = Figures.of(history, calm).answerToAck();
     var during = Figures.of(history, storm);
     card.atMost("settledSeconds", storm.seconds(), SETTLED_SECONDS);

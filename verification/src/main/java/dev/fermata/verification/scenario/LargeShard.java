@@ -48,13 +48,13 @@ final class LargeShard implements Scenario {
         terms.setup().with(plan -> Soak.withShortRetentions(plan).nodes(4).shards(1).replicas(3));
     try (var rig = Rig.start(setup, Example.TIDEWELL);
         var client = Client.of(urlsOf(rig), Await.AMPLE, rig.credentials())) {
-      var data = new BulkData(client, rig.chapter() + "-bulk");
+      var data = new BulkData(client, rig.phase() + "-bulk");
       int megabytes = terms.scaled(MEGABYTES);
       fill(rig, data, megabytes, card);
 
       var load = terms.load();
       load.traffic().tune(rig.stubs());
-      var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
+      var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
       long beganAt = rig.now();
       var trading = market.trade(load.rate(), new Window(beganAt, Long.MAX_VALUE));
       var over = new AtomicBoolean();
@@ -73,7 +73,7 @@ final class LargeShard implements Scenario {
 
       var keys = ThreadLocalRandom.current().ints(SAMPLES, 0, data.size());
       card.atLeast("tuplesReadBack", keys.filter(data::readsBack).count(), SAMPLES);
-      var history = rig.endChapter(market.seededChannels());
+      var history = rig.endPhase(market.seededChannels());
       Figures.of(history, load.window(beganAt)).addTo(card.section("before"));
       var figures = Figures.of(history, busy);
       figures.addTo(card.section("meanwhile"));

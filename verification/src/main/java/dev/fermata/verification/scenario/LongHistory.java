@@ -70,7 +70,7 @@ final class LongHistory implements Scenario {
   /** Returns the seconds from the kill until all of the victim's workflows ran again. */
   private double interrupt(Rig rig, Variant variant, Terms terms, Scorecard card)
       throws IOException {
-    var name = rig.chapter();
+    var name = rig.phase();
     var seededChannels = new SeededChannels(rig.driver(), name);
     var ids = Crowd.names(name + "-", terms.scaled(CROWD));
     var crowd = start(rig, variant, seededChannels, ids).watched();
@@ -92,7 +92,7 @@ final class LongHistory implements Scenario {
     card.atMost("mostReplayed", mostReplayed, MAX_REPLAYED);
     card.checked(
         rig.check(
-            rig.endChapter(seededChannels),
+            rig.endPhase(seededChannels),
             ids.size(),
             Map.of(SHARED_TYPE, LongHistory::judgeSurvey)));
     return seconds;

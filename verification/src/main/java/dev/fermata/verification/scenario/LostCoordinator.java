@@ -45,8 +45,9 @@ final class LostCoordinator implements Scenario {
   }
 
   /**
- * The shards that the scenario uses. While the chosen nodes are frozen, the item's shard has no majority, but the home and the control group do.
- */
+   * The shards that the scenario uses. While the chosen nodes are frozen, the item's shard has no
+   * majority, but the home and the control group do.
+   */
   private record Trap(Group home, Group itemShard, List<String> frozen) {}
 
   @Override
@@ -62,7 +63,7 @@ final class LostCoordinator implements Scenario {
 
   private void lose(Rig rig, Variant variant, Terms terms, Scorecard card) throws IOException {
     var trap = trap(Layout.of(rig.driver()), variant.deaths);
-    var name = rig.chapter();
+    var name = rig.phase();
     var item = placed(rig, "key", name + "-i", trap.itemShard(), 1).getFirst();
     var buyer = placed(rig, "key", name + "-b", trap.home(), 1).getFirst();
     var ids = placed(rig, "workflow", name + "-po", trap.home(), terms.scaled(CROWD));
@@ -93,7 +94,7 @@ final class LostCoordinator implements Scenario {
     Await.join(rig.driver().read(held, rig.now()));
     Await.require("all commits to settle", () -> Layout.of(rig.driver()).committing() == 0);
     card.atMost("holdsGoneSeconds", new Window(killedAt, rig.now()).seconds(), SETTLED_SECONDS);
-    card.checked(rig.check(rig.endChapter(seededChannels), ids.size()));
+    card.checked(rig.check(rig.endPhase(seededChannels), ids.size()));
   }
 
   private static Trap trap(Layout layout, int deaths) {

@@ -41,10 +41,10 @@ final class Migration implements Scenario {
     try (var rig = Rig.start(terms.setup(), Example.TIDEWELL);
         var client = Client.of(urls(rig), rig.credentials())) {
       var load = terms.load();
-      var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
+      var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
       int size = terms.scaled(PARKED);
       card.say("Parking %,d purchases.".formatted(size));
-      var prefix = rig.chapter() + "-parked";
+      var prefix = rig.phase() + "-parked";
       var crowd =
           Crowd.submit(rig, Crowd.names(prefix, size), Purchase.TYPE, _ -> market.nextPurchase())
               .parked(1);
@@ -66,7 +66,7 @@ final class Migration implements Scenario {
 
       crowd.watched().release();
       card.atLeast("committed", crowd.ended().stream().filter(Status::isCommitted).count(), size);
-      var history = rig.endChapter(market.seededChannels());
+      var history = rig.endPhase(market.seededChannels());
       card.atMost("repeatedCalls", repeatedCalls(history, prefix), 0);
       card.note("calmMs", Figures.of(history, calm).answerToAck());
       card.note("beforeTheKillMs", Figures.of(history, beforeKill).answerToAck());

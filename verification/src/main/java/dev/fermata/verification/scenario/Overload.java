@@ -74,7 +74,7 @@ final class Overload implements Scenario {
 
   private void trouble(Rig rig, Variant variant, Load best, Scorecard card) throws IOException {
     best.traffic().tune(rig.stubs());
-    var market = Market.open(rig.driver(), rig.chapter(), best.traffic(), best.seed());
+    var market = Market.open(rig.driver(), rig.phase(), best.traffic(), best.seed());
     double normalRate = best.rate() * NORMAL_SHARE;
     boolean flood = variant == Variant.FLOOD;
     boolean silent = variant == Variant.SILENT_SUPPLIER;
@@ -103,7 +103,7 @@ final class Overload implements Scenario {
     var after = next(rig, NORMAL);
     market.trade(normalRate, after, 0, vary).join();
 
-    var history = rig.endChapter(market.seededChannels());
+    var history = rig.endPhase(market.seededChannels());
     var troubled = Figures.of(history, secondHalf);
     troubled.addTo(card);
     card.note("sentAnswerToAckMs", sentAnswerToAck(history, secondHalf));

@@ -44,7 +44,7 @@ final class Reshard implements Scenario {
             terms.load(),
             (rig, market) -> {
               card.say("Parking %,d purchases.".formatted(size));
-              var ids = Crowd.names(rig.chapter() + "-parked", size);
+              var ids = Crowd.names(rig.phase() + "-parked", size);
               parked[0] =
                   Crowd.submit(rig, ids, Purchase.TYPE, _ -> market.nextPurchase()).parked(1);
               parked[0].holdNoMore();

@@ -10,9 +10,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/**
- * A benchmark of load and faults on real processes, which ends in figures with targets.
- */
+/** A benchmark of load and faults on real processes, which ends in figures with targets. */
 public interface Scenario {
 
   void run(Terms terms, Scorecard card) throws IOException;

@@ -59,7 +59,7 @@ final class ServiceOutage implements Scenario {
       rig.deploy(Example.CLASSICS, Map.of(), Map.of());
       load.traffic().tune(rig.stubs());
       var auditor = Behaviour.PROMPT.after(load.traffic().stubMillis());
-      var name = rig.chapter();
+      var name = rig.phase();
       var market = Market.open(rig.driver(), name, load.traffic(), load.seed());
       var trading = market.trade(load.rate(), new Window(rig.now(), Long.MAX_VALUE));
       var reporting = report(rig, name, rate, trading);
@@ -83,7 +83,7 @@ final class ServiceOutage implements Scenario {
       Await.sleep(Duration.ofSeconds(2));
       Await.require("the last calls to be delivered", () -> pending(rig) == 0);
 
-      var history = rig.endChapter(market.seededChannels());
+      var history = rig.endPhase(market.seededChannels());
       var usual = Figures.of(history, calm).answerToAck();
       card.note("calmMs", usual);
       Map.of("outage", outage, "recovery", recovery).entrySet().stream()

@@ -30,7 +30,7 @@ final class Sleepers implements Scenario {
   public void run(Terms terms, Scorecard card) throws IOException {
     try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
       var load = terms.load();
-      var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
+      var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
       load.traffic().tune(rig.stubs());
       market.trade(load.rate(), new Window(rig.now(), load.window(rig.now()).beganAt())).join();
       rig.driver().drain(Await.AMPLE);
@@ -47,7 +47,7 @@ final class Sleepers implements Scenario {
       long releasedAt = crowd.watched().release();
       card.note("wakingSeconds", new Window(releasedAt, crowd.settledAt()).seconds());
       card.atLeast("finished", crowd.ended().stream().filter(Status::isCommitted).count(), size);
-      card.checked(rig.check(rig.endChapter(market.seededChannels()), size));
+      card.checked(rig.check(rig.endPhase(market.seededChannels()), size));
     }
   }
 
@@ -57,7 +57,7 @@ final class Sleepers implements Scenario {
     var crowd =
         Crowd.submit(
                 rig,
-                Crowd.names(rig.chapter() + "-sleeper", size),
+                Crowd.names(rig.phase() + "-sleeper", size),
                 Purchase.TYPE,
                 _ -> Purchase.of(market.nextBuyer(), market.nextPurchase().lines(), suppliers))
             .parked(BRANCHES);

@@ -66,7 +66,7 @@ final class SlowNode implements Scenario {
     var reports = new ArrayList<Runnable>();
     for (boolean control : List.of(false, true)) {
       var victim = run.leader(control);
-      var cure = infect(variant, victim, run, shaper);
+      var cure = slowDown(variant, victim, run, shaper);
       var sickness = run.pass(SICKNESS);
       boolean named = isNamedAsSlow(victim, run);
       cure.close();
@@ -85,7 +85,7 @@ final class SlowNode implements Scenario {
   }
 
   /** Returns what ends the fault. */
-  private static Closeable infect(Variant variant, String victim, FaultRun run, LinkShaper shaper)
+  private static Closeable slowDown(Variant variant, String victim, FaultRun run, LinkShaper shaper)
       throws IOException {
     var processes = run.rig.processes();
     var member = processes.cluster().member(victim);
@@ -112,7 +112,7 @@ final class SlowNode implements Scenario {
     int leads = Math.ceilDiv(groups, run.rig.urls().size());
     long began = run.rig.now();
     for (int turn = 0; turn < terms.scaled(TURNS); turn++) {
-      var cure = infect(variant, victim, run, shaper);
+      var cure = slowDown(variant, victim, run, shaper);
       Await.sleep(TURN);
       if (variant == Variant.BY_TURNS) {
         cure.close();

@@ -41,7 +41,7 @@ final class Soak implements Scenario {
     try (var rig = Rig.start(setup, Example.TIDEWELL)) {
       var load = terms.load();
       load.traffic().tune(rig.stubs());
-      var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
+      var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
       market.onCommit((purchase, order) -> ship(rig.driver(), purchase, order));
       long length = Await.micros(terms.duration().orElse(USUAL));
       var time = new Window(rig.now(), rig.now() + length);
@@ -57,7 +57,7 @@ final class Soak implements Scenario {
       }
       trading.join();
 
-      var history = rig.endChapter(market.seededChannels());
+      var history = rig.endPhase(market.seededChannels());
       var figures = Figures.of(history, time);
       figures.addTo(card);
       card.atMost("memoryGrowth", growth(memory), GROWTH);

@@ -81,7 +81,7 @@ final class Stall implements Scenario {
   private static void stall(Load load, Terms terms, Scorecard card) throws IOException {
     try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
       load.traffic().tune(rig.stubs());
-      var market = Market.open(rig.driver(), rig.chapter(), load.traffic(), load.seed());
+      var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
       long beganAt = rig.now();
       var trading = market.trade(load.rate(), new Window(beganAt, Long.MAX_VALUE));
       // The compiler gets the usual warm-up on top of the time that a recovery may take.
@@ -95,7 +95,7 @@ final class Stall implements Scenario {
       long bytesAfter = rig.processes().residentBytes();
       trading.complete(null);
 
-      var history = rig.endChapter(market.seededChannels());
+      var history = rig.endPhase(market.seededChannels());
       judge(history, cold, terms, card.section("cold-start"));
       judge(history, one, terms, card.section("one-frozen"));
       judge(history, all, terms, card.section("all-frozen"));

@@ -31,7 +31,7 @@ final class Takeover implements Scenario {
     for (var variant : terms.chosen(Variant.values())) {
       try (var rig = Rig.start(terms.setup().with(plan -> plan.shards(1)), Example.CLASSICS)) {
         var section = card.section(Terms.label(variant));
-        var ids = Crowd.names(rig.chapter() + "-sleeper", terms.scaled(SLEEPERS));
+        var ids = Crowd.names(rig.phase() + "-sleeper", terms.scaled(SLEEPERS));
         card.say("Parking %,d workflows.".formatted(ids.size()));
         var _ = Await.askEach(ids, id -> park(rig, id, variant).thenApply(Status::hasEnded));
         section.note("liveMiB", rig.processes().memory().liveBytes() >> 20);

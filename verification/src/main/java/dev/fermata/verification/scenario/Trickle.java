@@ -40,7 +40,7 @@ final class Trickle implements Scenario {
       var scattered = Behaviour.PROMPT.by(Delivery.SCATTERED).withTerms(QUOTE_BYTES);
       rig.stubs()
           .behave(Service.SUPPLIER, scattered.after(terms.duration().orElse(TRICKLING).toMillis()));
-      var market = Market.open(rig.driver(), rig.chapter(), traffic, terms.load().seed());
+      var market = Market.open(rig.driver(), rig.phase(), traffic, terms.load().seed());
 
       var before = Costs.of(rig);
       var cpuBefore = rig.processes().cpu();
@@ -51,7 +51,7 @@ final class Trickle implements Scenario {
       Await.sleep(FLUSHING);
       var costs = Costs.of(rig).since(before);
 
-      var history = rig.endChapter(market.seededChannels());
+      var history = rig.endPhase(market.seededChannels());
       long purchases = Figures.dueIn(history, new Window(time.beganAt(), Long.MAX_VALUE)).size();
       double answerBytes = (double) purchases * SUPPLIERS * QUOTE_BYTES;
       card.note("purchases", purchases);

@@ -87,7 +87,7 @@ final class UnfriendlySuppliers implements Scenario {
   /** Returns the p99 of answer-to-ack. */
   private static double trade(Rig rig, Terms terms, Scorecard card) throws IOException {
     var load = terms.load();
-    var market = Market.open(rig.driver(), rig.chapter(), TRAFFIC, load.seed());
+    var market = Market.open(rig.driver(), rig.phase(), TRAFFIC, load.seed());
     long start = rig.now();
     long from = start + 1_000 * TRAFFIC.approvalMillis() + Await.micros(load.warmUp());
     var window = new Window(from, from + Await.micros(load.duration()));
@@ -104,7 +104,7 @@ final class UnfriendlySuppliers implements Scenario {
     cpu = rig.processes().cpu().minus(cpu);
     var costs = Costs.of(rig).since(before);
 
-    var history = rig.endChapter(market.seededChannels());
+    var history = rig.endPhase(market.seededChannels());
     var figures = Figures.of(history, window);
     var purchases = Figures.dueIn(history, new Window(start, Long.MAX_VALUE));
     var orders =

@@ -36,7 +36,7 @@ final class WorkQueue implements Scenario {
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
     try (var rig = Rig.start(terms.setup(), Example.CLASSICS)) {
-      var name = rig.chapter();
+      var name = rig.phase();
       var seededChannels = new SeededChannels(rig.driver(), name);
       int jobs = terms.scaled(JOBS);
       fill(seededChannels, name + "-warm-up", jobs / 3);
@@ -59,7 +59,7 @@ final class WorkQueue implements Scenario {
       card.note("cpuMsPerJobOfFew", fewMillis);
       card.note("cpuMsPerJobOfMany", manyMillis);
       card.atMost("costRatio", manyMillis / fewMillis, SAME_COST);
-      card.checked(rig.check(rig.endChapter(seededChannels), jobs, Map.of(TYPE, WorkQueue::judge)));
+      card.checked(rig.check(rig.endPhase(seededChannels), jobs, Map.of(TYPE, WorkQueue::judge)));
     }
   }
 

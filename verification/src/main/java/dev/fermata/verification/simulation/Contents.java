@@ -13,9 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/**
- * What a replica stores, without the hint of each channel's oldest tuple, which reads advance.
- */
+/** What a replica stores, without the hint of each channel's oldest tuple, which reads advance. */
 record Contents(Map<ByteString, ByteString> records) {
   static Contents of(WatchedMachine<?, ?> replica) {
     var records = new LinkedHashMap<>(replica.contents());

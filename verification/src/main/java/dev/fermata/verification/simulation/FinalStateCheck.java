@@ -11,7 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Checks, after the faults and the load have ended, that no work is left and all replicas are equal.
+ * Checks, after the faults and the load have ended, that no work is left and all replicas are
+ * equal.
  */
 final class FinalStateCheck {
   private static final long TIMEOUT_MILLIS = 120_000;
@@ -30,7 +31,7 @@ final class FinalStateCheck {
    *
    * @param thorough also waits out the half minute for which workers may cache a workflow
    */
-  void hold(boolean thorough) {
+  void check(boolean thorough) {
     long deadline = world.scheduler.millis() + TIMEOUT_MILLIS;
     for (var left = leftovers(thorough);
         !left.isEmpty() && !world.hasFailed();
@@ -45,9 +46,7 @@ final class FinalStateCheck {
     }
   }
 
-  /**
- * The reasons that replicas give for not serving.
- */
+  /** The reasons that replicas give for not serving. */
   List<String> troubles() {
     var troubles = new ArrayList<String>();
     var view = fleet.view();
@@ -63,7 +62,7 @@ final class FinalStateCheck {
             computer.disk.hasRot(group)
                 ? "its state is damaged"
                 : computer
-                    .resident(group)
+                    .replicaOf(group)
                     .map(FinalStateCheck::troubleWith)
                     .orElse("it is not running");
         if (!trouble.isEmpty()) {
@@ -103,7 +102,7 @@ final class FinalStateCheck {
 
   private List<String> censuses() {
     var answer = new ArrayList<ClusterOverview>();
-    fleet.all().getFirst().visit(lane -> lane.admin().cluster(answer::add));
+    fleet.all().getFirst().runOnLane(lane -> lane.admin().cluster(answer::add));
     world.runUntil(() -> !answer.isEmpty(), TIMEOUT_MILLIS);
     if (answer.isEmpty() || answer.getFirst().shards().isEmpty()) {
       return List.of(fleet.all().getFirst() + " knows of no cluster");
@@ -125,8 +124,8 @@ final class FinalStateCheck {
 
   private void compareReplicas(int group) {
     var replicas = new ArrayList<WatchedMachine<?, ?>>();
-    fleet.replicasOf(group).forEach(c -> replicas.add(c.resident(group).orElseThrow()));
-    replicas.getFirst().witness().ifPresent(replicas::add);
+    fleet.replicasOf(group).forEach(c -> replicas.add(c.replicaOf(group).orElseThrow()));
+    replicas.getFirst().replayedCopy().ifPresent(replicas::add);
     var contents = replicas.stream().map(Contents::of).toList();
     for (int i = 1; i < replicas.size(); i++) {
       var differences = contents.getFirst().differences(contents.get(i));

@@ -25,16 +25,13 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Measures what a cluster sends with nothing to do: during its bootstrap, and then when idle. Rates are packets a second, sent and received.
- * 
+ * Measures what a cluster sends with nothing to do: during its bootstrap, and then when idle. Rates
+ * are packets a second, sent and received.
+ *
  * @param foundingMillis until every group is led from where it should be
- * 
  * @param bareRate of the busiest node that has no replica
- * 
  * @param replicaRate of the busiest that has replicas of shards alone
- * 
  * @param controlRate of the control group's leader
- * 
  * @param maxPeers how many others the best connected of the nodes without replicas talks to
  */
 public record IdleTraffic(
@@ -52,7 +49,7 @@ public record IdleTraffic(
   private static final long SETTLING_MILLIS = 15_000;
   private static final int IDLE_SECONDS = 10;
 
-  private static final class Meter implements Links.Hazard {
+  private static final class Meter implements Links.LinkFault {
     final Map<String, Long> packets = new HashMap<>();
     final Map<String, Set<String>> peers = new HashMap<>();
     long total;
@@ -118,7 +115,7 @@ public record IdleTraffic(
     var world = fleet.world;
     var founding = new Meter();
     var stopMetering = fleet.links.impose(founding);
-    fleet.found(new Clients(fleet), null);
+    fleet.bootstrap(new Clients(fleet), null);
     while (!isInPlace(fleet) && !world.hasFailed()) {
       world.scheduler.runFor(50);
       if (world.scheduler.millis() > TIMEOUT_MILLIS) {

@@ -23,10 +23,8 @@ import java.util.List;
  * after a freeze of two, whether of one node or of all.
  */
 public final class Recovery {
-  /**
- * What a run found: its failures, and lines with its figures.
- */
-  public record Result(List<String> failures, List<String> story) {}
+  /** What a run found: its failures, and lines with its figures. */
+  public record Result(List<String> failures, List<String> lines) {}
 
   private static final ClusterShape SHAPE =
       new ClusterShape(
@@ -76,10 +74,10 @@ public final class Recovery {
   }
 
   private void live() {
-    fleet.found(clients, null);
-    world.runUntil(clients::areContent, TIMEOUT_MILLIS);
+    fleet.bootstrap(clients, null);
+    world.runUntil(clients::allAnswered, TIMEOUT_MILLIS);
     trade.open();
-    world.runUntil(clients::areContent, TIMEOUT_MILLIS);
+    world.runUntil(clients::allAnswered, TIMEOUT_MILLIS);
     pass(RECOVERY_MILLIS); // Leads find their places.
     loopsOf(fleet.all()).forEach(loop -> loop.slowDown(MICROS_PER_TASK));
 

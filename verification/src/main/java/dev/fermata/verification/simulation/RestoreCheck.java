@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RestoreCheck(World world, String position) {
   /**
- * The outside services were not restored, so both clusters may rightly have sent the same call.
- */
+   * The outside services were not restored, so both clusters may rightly have sent the same call.
+   */
   private static final Set<Rule> RULES =
       EnumSet.of(Rule.ONE_OUTCOME, Rule.SERIAL_ORDER, Rule.CHANGE_FEED);
 

@@ -27,7 +27,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of the deterministic simulation, in the style of FoundationDB's. A seed decides all of it: a cluster starts, serves clients under faults, recovers, and is checked.
+ * One run of the deterministic simulation, in the style of FoundationDB's. A seed decides all of
+ * it: a cluster starts, serves clients under faults, recovers, and is checked.
  */
 public final class Simulation {
   private static final long TIMEOUT_MILLIS = 180_000;
@@ -73,12 +74,12 @@ public final class Simulation {
   public static Report run(long seed, @Nullable Consumer<String> trace) {
     var world = new World(seed, trace);
     var simulation = new Simulation(world, ClusterShape.draw(SeededRandom.of(world)));
-    LogWatch.over(world, simulation::live);
+    LogWatch.over(world, simulation::runPhases);
     return simulation.judge(seed);
   }
 
-  private void live() {
-    finish(() -> fleet.found(clients, null));
+  private void runPhases() {
+    finish(() -> fleet.bootstrap(clients, null));
     finish(this::open);
     finish(largeChannel::fill);
     finish(triggers::define);
@@ -87,7 +88,7 @@ public final class Simulation {
     finish(clientLoad::audit);
     if (!world.hasFailed()) {
       clientLoad.outcomes().forEach(readOnly::check);
-      finalStateCheck.hold(random.chance(0.05));
+      finalStateCheck.check(random.chance(0.05));
     }
     if (!world.hasFailed() && fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       restore();
@@ -95,8 +96,9 @@ public final class Simulation {
   }
 
   /**
- * Discards the cluster, and restores another from its backup, perhaps under faults. The clients go on there.
- */
+   * Discards the cluster, and restores another from its backup, perhaps under faults. The clients
+   * go on there.
+   */
   private void restore() {
     fleet.all().forEach(Computer::retire);
     world.beginAnotherHistory();
@@ -104,21 +106,21 @@ public final class Simulation {
     var restored = new SimulatedCluster(world, fleet.shape, services::seenFrom);
     var newClients = new Clients(restored);
     services.moveTo(newClients);
-    var newInquest = new FinalStateCheck(restored);
-    Consumer<Runnable> finish = phase -> finish(phase, newClients, newInquest);
-    finish.accept(() -> restored.found(newClients, backup.manifest().getShards(), origin));
+    var newCheck = new FinalStateCheck(restored);
+    Consumer<Runnable> finish = phase -> finish(phase, newClients, newCheck);
+    finish.accept(() -> restored.bootstrap(newClients, backup.manifest().getShards(), origin));
     finish.accept(
         () -> {
           backup.restoreThrough(newClients);
           if (random.chance(0.4)) {
-            weather(new FaultInjector(restored, newClients), random.between(200, 2_000));
+            injectFaults(new FaultInjector(restored, newClients), random.between(200, 2_000));
           }
         });
     var moved = clientLoad.movedTo(restored, newClients);
     finish.accept(fleet.shape.reshards() ? () -> reshard(newClients) : () -> {});
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
-      newInquest.hold(false);
+      newCheck.check(false);
     }
     if (!world.hasFailed()) {
       new RestoreCheck(world, SerialOrder.text(origin.getPosition()))
@@ -130,7 +132,7 @@ public final class Simulation {
   private void open() {
     clientLoad.open();
     if (random.chance(0.15)) {
-      weather(injector, random.between(200, 2_000));
+      injectFaults(injector, random.between(200, 2_000));
     }
   }
 
@@ -148,13 +150,13 @@ public final class Simulation {
     if (fleet.shape.becomesReadOnly()) {
       readOnly.beginAfter(random.between(0, millis));
     }
-    weather(injector, millis);
+    injectFaults(injector, millis);
   }
 
   /** Asks until it is done. It is refused while too few nodes are up. */
   private void reshard(Clients clients) {
     int shards = fleet.shape.finalShards();
-    clients.<Integer>insist(
+    clients.<Integer>retryUntilKnown(
         "the resharding",
         (lane, then) -> lane.admin().reshard(shards, then),
         outcome -> {
@@ -166,7 +168,7 @@ public final class Simulation {
         });
   }
 
-  private void weather(FaultInjector injector, int millis) {
+  private void injectFaults(FaultInjector injector, int millis) {
     injector.begin();
     world.runUntil(() -> false, millis);
     injector.end();
@@ -182,7 +184,7 @@ public final class Simulation {
       return;
     }
     phase.run();
-    if (!world.runUntil(clients::areContent, TIMEOUT_MILLIS)) {
+    if (!world.runUntil(clients::allAnswered, TIMEOUT_MILLIS)) {
       var waits = clients.unanswered().stream().limit(WAITS_SHOWN).toList();
       world.fail(
           Check.FINISHES,

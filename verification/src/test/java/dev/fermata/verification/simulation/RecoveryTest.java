@@ -12,7 +12,7 @@ class RecoveryTest {
   @CsvSource({"200, 3, 0", "20, 3, 4", "1, 10, 1"})
   void aFreezeLeavesNoTraceAfterTenSeconds(int keys, int suppliers, int reads) {
     var result = Recovery.run(Long.getLong("seed", 1), new SteadyTrade.Mix(keys, suppliers, reads));
-    System.out.println(result.story());
+    System.out.println(result.lines());
     assertThat(result.failures()).isEmpty();
   }
 }

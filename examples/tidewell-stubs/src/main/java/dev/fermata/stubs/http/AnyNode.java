@@ -121,9 +121,7 @@ public final class AnyNode implements AutoCloseable {
     lanes.forEach(lane -> lane.interleave(senders));
   }
 
-  /**
- * Sends a request once, to the node with this index, even if that node seems to be down.
- */
+  /** Sends a request once, to the node with this index, even if that node seems to be down. */
   public CompletableFuture<Response> sendOnce(int node, Request request) {
     var answer = new CompletableFuture<Response>();
     var lane = lane();

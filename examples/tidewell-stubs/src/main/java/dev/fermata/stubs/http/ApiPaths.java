@@ -7,12 +7,12 @@ public interface ApiPaths {
   ApiPaths FERMATA = new ApiPaths() {};
 
   /** What to send in place of a request to Fermata. */
-  default Request say(Request request) {
+  default Request translateRequest(Request request) {
     return request;
   }
 
   /** What Fermata would have answered to that request. */
-  default Response hear(Request request, Response response) {
+  default Response translateResponse(Request request, Response response) {
     return response;
   }
 }

@@ -16,7 +16,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's connection to one node. A node that dies silently resets no connection, and a long poll is silent anyway. So the link sends pings, and fails its requests if the pings go unanswered.
+ * One event loop's connection to one node. A node that dies silently resets no connection, and a
+ * long poll is silent anyway. So the link sends pings, and fails its requests if the pings go
+ * unanswered.
  */
 final class Link {
   static final long TICK_MILLIS = 100;
@@ -50,8 +52,9 @@ final class Link {
   private boolean probing;
 
   /**
- * Extra time before the node counts as lost. It doubles each time that happens, since such a node is probably only slow, and then decays.
- */
+   * Extra time before the node counts as lost. It doubles each time that happens, since such a node
+   * is probably only slow, and then decays.
+   */
   private double graceTicks;
 
   Link(HttpClientAgent client, URI node, ApiPaths apiPaths, @Nullable String token) {
@@ -97,7 +100,7 @@ final class Link {
   /** Calls back exactly once, with a 5xx if the connection is lost. */
   void send(Request request, Consumer<Response> callback) {
     waiting.add(callback);
-    var said = apiPaths.say(request);
+    var said = apiPaths.translateRequest(request);
     var options = new RequestOptions().setMethod(said.method()).setURI(said.path());
     if (authorization != null) {
       options.putHeader(HttpHeaders.AUTHORIZATION, authorization);
@@ -111,7 +114,9 @@ final class Link {
               }
               if (waiting.remove(callback)) {
                 callback.accept(
-                    result.succeeded() ? apiPaths.hear(request, result.result()) : LOST);
+                    result.succeeded()
+                        ? apiPaths.translateResponse(request, result.result())
+                        : LOST);
               }
             });
   }

@@ -5,9 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The credentials for nodes whose URLs are https.
- * 
+ *
  * @param authority the certificate to trust
- * 
  * @param token null for a service, whose replies need none
  */
 public record NodeAccess(@Nullable Path authority, @Nullable String token) {

@@ -7,9 +7,7 @@ import dev.fermata.verification.history.Event.Fault;
 import java.io.IOException;
 import java.util.Locale;
 
-/**
- * Every fault that the {@link Nemesis} can inject.
- */
+/** Every fault that the {@link Nemesis} can inject. */
 public enum FaultType {
   KILL(CRASH, Need.NOTHING, Crashes::kill),
   STOP(CRASH, Need.NOTHING, Crashes::stop),
@@ -29,7 +27,7 @@ public enum FaultType {
   OLD_TRAP(FREEZE, Need.FIREWALL, Disks::trapWithOldDisk),
   ADD(CRASH, Need.NOTHING, Moves::add),
   DRAIN(CRASH, Need.NOTHING, Moves::drain),
-  OUTSTAY(CRASH, Need.NOTHING, Moves::outstay),
+  OUTSTAY(CRASH, Need.NOTHING, Moves::stayDownUntilRebuilt),
   RESHARD(CRASH, Need.NOTHING, Moves::reshard);
 
   enum Need {
@@ -39,7 +37,7 @@ public enum FaultType {
   }
 
   interface Action {
-    String deal(ClusterUnderTest clusterUnderTest) throws IOException;
+    String deal(Testbed testbed) throws IOException;
   }
 
   final Fault.Kind kind;

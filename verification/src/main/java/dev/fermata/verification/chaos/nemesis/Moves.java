@@ -4,112 +4,96 @@ import dev.fermata.verification.history.Json;
 import java.net.URI;
 import java.util.List;
 
-/**
- * Faults that make replicas move between nodes. Each returns a description of what it did.
- */
+/** Faults that make replicas move between nodes. Each returns a description of what it did. */
 final class Moves {
   private static final int NEW_SHARDS = 3;
 
   private Moves() {}
 
   /** A leader dies while replicas are on their way to the newcomer. */
-  static String add(ClusterUnderTest clusterUnderTest) {
-    var newcomer = join(clusterUnderTest);
-    var target = Target.in(clusterUnderTest);
-    clusterUnderTest.cluster.kill(target.node());
-    clusterUnderTest.linger();
-    clusterUnderTest.cluster.restart(target.node());
-    clusterUnderTest.require(
-        newcomer + " to get a replica", () -> holdsReplicas(clusterUnderTest, newcomer));
+  static String add(Testbed testbed) {
+    var newcomer = join(testbed);
+    var target = Target.in(testbed);
+    testbed.cluster.kill(target.node());
+    testbed.waitForReaction();
+    testbed.cluster.restart(target.node());
+    testbed.require(newcomer + " to get a replica", () -> holdsReplicas(testbed, newcomer));
     return "add " + newcomer + ", and kill " + target + " meanwhile";
   }
 
   /** A drained node must be needed for nothing, so its disk is thrown away. */
-  static String drain(ClusterUnderTest clusterUnderTest) {
-    makeRoom(clusterUnderTest);
-    var target = Target.in(clusterUnderTest);
-    var other = clusterUnderTest.any(clusterUnderTest.nodesBut(List.of(target.node())));
+  static String drain(Testbed testbed) {
+    makeRoom(testbed);
+    var target = Target.in(testbed);
+    var other = testbed.any(testbed.nodesBut(List.of(target.node())));
     var path = "/v1/admin/drains/" + target.node();
-    clusterUnderTest.require(
+    testbed.require(
         target + " to drain",
         () ->
-            clusterUnderTest
+            testbed
                 .ask(other, "PUT", path)
                 .filter(body -> Json.parse(body).path("replicas").asInt() == 0)
                 .isPresent());
-    clusterUnderTest.cluster.kill(target.node());
-    clusterUnderTest.folder(target.node()).wipe();
-    clusterUnderTest.cluster.restart(target.node());
-    clusterUnderTest.require(
-        target + " to be taken back",
-        () -> clusterUnderTest.ask(other, "DELETE", path).isPresent());
-    clusterUnderTest.require(
-        target + " to get a replica", () -> holdsReplicas(clusterUnderTest, target.node()));
+    testbed.cluster.kill(target.node());
+    testbed.folder(target.node()).wipe();
+    testbed.cluster.restart(target.node());
+    testbed.require(
+        target + " to be taken back", () -> testbed.ask(other, "DELETE", path).isPresent());
+    testbed.require(target + " to get a replica", () -> holdsReplicas(testbed, target.node()));
     return "drain " + target + ", and take it back with an empty disk";
   }
 
   /**
- * Keeps a node down until its replicas are rebuilt elsewhere. It then returns with the old data.
- */
-  static String outstay(ClusterUnderTest clusterUnderTest) {
-    makeRoom(clusterUnderTest);
-    var target = Target.in(clusterUnderTest);
-    clusterUnderTest.cluster.kill(target.node());
-    clusterUnderTest.require(
+   * Keeps a node down until its replicas are rebuilt elsewhere. It then returns with the old data.
+   */
+  static String stayDownUntilRebuilt(Testbed testbed) {
+    makeRoom(testbed);
+    var target = Target.in(testbed);
+    testbed.cluster.kill(target.node());
+    testbed.require(
         "the replicas of " + target + " to be rebuilt",
-        () -> !holdsReplicas(clusterUnderTest, target.node()));
-    clusterUnderTest.cluster.restart(target.node());
-    clusterUnderTest.require(
-        target + " to get a replica", () -> holdsReplicas(clusterUnderTest, target.node()));
+        () -> !holdsReplicas(testbed, target.node()));
+    testbed.cluster.restart(target.node());
+    testbed.require(target + " to get a replica", () -> holdsReplicas(testbed, target.node()));
     return "kill " + target + " until its replicas are rebuilt elsewhere";
   }
 
-  static String reshard(ClusterUnderTest clusterUnderTest) {
-    var target = Target.in(clusterUnderTest);
-    var other = clusterUnderTest.any(clusterUnderTest.nodesBut(List.of(target.node())));
+  static String reshard(Testbed testbed) {
+    var target = Target.in(testbed);
+    var other = testbed.any(testbed.nodesBut(List.of(target.node())));
     int before =
-        clusterUnderTest
-            .await(other + " to answer", () -> clusterUnderTest.layoutSeenBy(other))
-            .shards()
-            .size();
+        testbed.await(other + " to answer", () -> testbed.layoutSeenBy(other)).shards().size();
     int shards = before + NEW_SHARDS;
     var body = "{\"shards\": " + shards + "}";
-    clusterUnderTest.require(
+    testbed.require(
         "resharding to begin",
-        () -> clusterUnderTest.ask(other, "PUT", "/v1/admin/shards", body).isPresent());
-    clusterUnderTest.cluster.kill(target.node());
-    clusterUnderTest.require(
+        () -> testbed.ask(other, "PUT", "/v1/admin/shards", body).isPresent());
+    testbed.cluster.kill(target.node());
+    testbed.require(
         shards + " shards to serve",
-        () ->
-            clusterUnderTest
-                .layoutSeenBy(other)
-                .filter(it -> it.shards().size() == shards)
-                .isPresent());
-    clusterUnderTest.cluster.restart(target.node());
+        () -> testbed.layoutSeenBy(other).filter(it -> it.shards().size() == shards).isPresent());
+    testbed.cluster.restart(target.node());
     return "reshard from %d to %d, and kill %s as that begins".formatted(before, shards, target);
   }
 
   /** Replicas can leave a node only if there is another for them to go to. */
-  private static void makeRoom(ClusterUnderTest clusterUnderTest) {
-    if (clusterUnderTest.nodes().size() == clusterUnderTest.replicas) {
-      var _ = join(clusterUnderTest);
-      clusterUnderTest.awaitCalm();
+  private static void makeRoom(Testbed testbed) {
+    if (testbed.nodes().size() == testbed.replicas) {
+      var _ = join(testbed);
+      testbed.awaitCalm();
     }
   }
 
-  private static String join(ClusterUnderTest clusterUnderTest) {
-    var newcomer = clusterUnderTest.cluster.add(Nemesis.host(clusterUnderTest.nodes().size()));
-    clusterUnderTest.context.onNewNode().accept(URI.create(newcomer.http()));
-    clusterUnderTest.require(
-        newcomer.id() + " to join", () -> clusterUnderTest.isReady(newcomer.id()));
+  private static String join(Testbed testbed) {
+    var newcomer = testbed.cluster.add(Nemesis.host(testbed.nodes().size()));
+    testbed.context.onNewNode().accept(URI.create(newcomer.http()));
+    testbed.require(newcomer.id() + " to join", () -> testbed.isReady(newcomer.id()));
     return newcomer.id();
   }
 
-  private static boolean holdsReplicas(ClusterUnderTest clusterUnderTest, String node) {
-    var witness = clusterUnderTest.nodesBut(List.of(node)).getFirst();
-    var layout =
-        clusterUnderTest.await(
-            witness + " to answer", () -> clusterUnderTest.layoutSeenBy(witness));
+  private static boolean holdsReplicas(Testbed testbed, String node) {
+    var witness = testbed.nodesBut(List.of(node)).getFirst();
+    var layout = testbed.await(witness + " to answer", () -> testbed.layoutSeenBy(witness));
     return layout.shards().stream().anyMatch(shard -> shard.replicas().contains(node));
   }
 }

@@ -12,13 +12,12 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Injects each fault once a round, in an order that the seed picks, like Jepsen's nemesis. It waits for the cluster to recover between two faults, and fails the run if it does not.
+ * Injects each fault once a round, in an order that the seed picks, like Jepsen's nemesis. It waits
+ * for the cluster to recover between two faults, and fails the run if it does not.
  */
 public record Nemesis(List<FaultType> faultTypes, int rounds, long seed) implements FaultSource {
 
-  /**
- * Leaves out the faults that this machine does not allow, and says so.
- */
+  /** Leaves out the faults that this machine does not allow, and says so. */
   public static Nemesis of(List<FaultType> wanted, int rounds, long seed) {
     var faultTypes = new ArrayList<>(wanted);
     if (!Sandbox.isInside()) {
@@ -53,19 +52,19 @@ public record Nemesis(List<FaultType> faultTypes, int rounds, long seed) impleme
   }
 
   @Override
-  public void harass(Context context) throws IOException {
+  public void inject(Context context) throws IOException {
     var rig = context.rig();
-    var clusterUnderTest = new ClusterUnderTest(context, new SplittableRandom(seed));
-    clusterUnderTest.awaitCalm();
+    var testbed = new Testbed(context, new SplittableRandom(seed));
+    testbed.awaitCalm();
     for (int round = 0; round < rounds; round++) {
-      for (var faultType : clusterUnderTest.shuffled(faultTypes)) {
+      for (var faultType : testbed.shuffled(faultTypes)) {
         System.out.printf("%-12s", faultType);
         long beganAt = rig.now();
-        var description = faultType.action.deal(clusterUnderTest);
+        var description = faultType.action.deal(testbed);
         long endedAt = rig.now();
         rig.driver().record(new Fault(faultType.kind, description, beganAt, endedAt));
         System.out.print(description);
-        clusterUnderTest.awaitCalm();
+        testbed.awaitCalm();
         System.out.printf("; calm %.1f s later%n", new Window(endedAt, rig.now()).seconds());
       }
     }

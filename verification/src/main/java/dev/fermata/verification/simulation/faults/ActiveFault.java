@@ -6,9 +6,7 @@ import dev.fermata.verification.simulation.world.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * One fault, from when it is injected until it is undone.
- */
+/** One fault, from when it is injected until it is undone. */
 final class ActiveFault {
   final SimulatedCluster fleet;
   final SeededRandom random;

@@ -6,9 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * Faults of processes and machines. Each returns whether it could be injected.
- */
+/** Faults of processes and machines. Each returns whether it could be injected. */
 final class Crashes {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final long OVERLOADED_LAG_MILLIS = 5_000;
@@ -36,8 +34,9 @@ final class Crashes {
   }
 
   /**
- * Stops a node cleanly. A process that has begun to stop never leads again, so it is killed when the fault ends, if it is still there.
- */
+   * Stops a node cleanly. A process that has begun to stop never leads again, so it is killed when
+   * the fault ends, if it is still there.
+   */
   static boolean restart(ActiveFault active) {
     var victim = active.victim;
     var loops = victim.loops();
@@ -47,7 +46,7 @@ final class Crashes {
             victim.crash();
           }
         };
-    victim.visit(
+    victim.runOnLane(
         lane -> lane.admin().handOverLeads(() -> active.fleet.world.scheduler.after(0, exit)));
     active.atEnd(exit);
     active.atEnd(victim::start);
@@ -63,9 +62,10 @@ final class Crashes {
   }
 
   /**
- * Freezes a leader until it has been replaced. It counts time in its own ticks, so after waking it believes for one more timeout that it leads.
- */
-  static boolean zombie(ActiveFault active) {
+   * Freezes a leader until it has been replaced. It counts time in its own ticks, so after waking
+   * it believes for one more timeout that it leads.
+   */
+  static boolean freezeLeader(ActiveFault active) {
     int group = active.random.between(0, active.fleet.lastGroup());
     var leaders = active.fleet.leadersOf(group);
     if (leaders.isEmpty()) {

@@ -30,14 +30,10 @@ final class Disks {
   private final SeededRandom random;
   private final Map<Computer, List<Computer.Backup>> backups = new HashMap<>();
 
-  /**
- * Nodes that have lost their data and have not yet recovered it.
- */
-  private final Set<Computer> bereft = new LinkedHashSet<>();
+  /** Nodes that have lost their data and have not yet recovered it. */
+  private final Set<Computer> withoutData = new LinkedHashSet<>();
 
-  /**
- * Nodes that count as having lost their data, even if they look healthy.
- */
+  /** Nodes that count as having lost their data, even if they look healthy. */
   private final List<Computer> keptLost = new ArrayList<>();
 
   /** Nodes that may be on a machine which does not know yet that it has been replaced. */
@@ -52,9 +48,7 @@ final class Disks {
     this.compactionsMeetRot = random.chance(0.5);
   }
 
-  /**
- * Takes disk images now and then, and notes which nodes have recovered.
- */
+  /** Takes disk images now and then, and notes which nodes have recovered. */
   void attend() {
     if (backups.isEmpty()) {
       backUp();
@@ -63,19 +57,19 @@ final class Disks {
   }
 
   /**
- * Whether a node may lose its data now, within the minority. If so, it counts as having lost it.
- */
-  boolean bereave(Computer victim) {
+   * Whether a node may lose its data now, within the minority. If so, it counts as having lost it.
+   */
+  boolean tryLoseData(Computer victim) {
     if (victim.info.getStorage()
-        && (bereft.contains(victim) || bereft.size() < fleet.shape.minority())) {
-      bereft.add(victim);
+        && (withoutData.contains(victim) || withoutData.size() < fleet.shape.minority())) {
+      withoutData.add(victim);
     }
-    return !victim.info.getStorage() || bereft.contains(victim);
+    return !victim.info.getStorage() || withoutData.contains(victim);
   }
 
-  /** Like {@link #bereave}, for a node that is to run on another machine. */
+  /** Like {@link #tryLoseData}, for a node that is to run on another machine. */
   boolean changeMachine(Computer victim) {
-    if (victim.isRetired() || !bereave(victim)) {
+    if (victim.isRetired() || !tryLoseData(victim)) {
       return false;
     }
     relocated.add(victim);
@@ -89,7 +83,7 @@ final class Disks {
   }
 
   boolean isHonest(Computer computer) {
-    return !bereft.contains(computer);
+    return !withoutData.contains(computer);
   }
 
   boolean slow(ActiveFault active) {
@@ -99,8 +93,8 @@ final class Disks {
   }
 
   /**
- * Makes syncs fail, which ends the process. If it makes none, it is killed when the fault ends.
- */
+   * Makes syncs fail, which ends the process. If it makes none, it is killed when the fault ends.
+   */
   boolean failSyncs(ActiveFault active) {
     active.victim.disk.failSyncs();
     active.atEnd(active.victim::crash);
@@ -123,15 +117,18 @@ final class Disks {
   }
 
   boolean rotState(ActiveFault active) {
-    return !active.victim.isRetired() && bereave(active.victim) && active.victim.disk.rotState();
+    return !active.victim.isRetired()
+        && tryLoseData(active.victim)
+        && active.victim.disk.rotState();
   }
 
   /**
- * Damages records of a running node's log. The restart at the end shows whether they were recovered.
- */
+   * Damages records of a running node's log. The restart at the end shows whether they were
+   * recovered.
+   */
   boolean rotLog(ActiveFault active) {
     var victim = active.victim;
-    if (victim.isRetired() || !bereave(victim)) {
+    if (victim.isRetired() || !tryLoseData(victim)) {
       return false;
     }
     for (long records = random.scale(1, 30); records > 0; records--) {
@@ -176,10 +173,11 @@ final class Disks {
   }
 
   /**
- * Damages a disk, perhaps after a power cut, which removes the marks that would reveal an old disk.
- */
+   * Damages a disk, perhaps after a power cut, which removes the marks that would reveal an old
+   * disk.
+   */
   private boolean damage(ActiveFault active, Computer victim, Runnable damage) {
-    if (victim.isRetired() || !bereave(victim)) {
+    if (victim.isRetired() || !tryLoseData(victim)) {
       return false;
     }
     Crashes.stop(
@@ -202,13 +200,13 @@ final class Disks {
     if (++rounds % ROUNDS_BETWEEN_BACKUPS == 0) {
       backUp();
     }
-    for (var computer : List.copyOf(bereft)) {
+    for (var computer : List.copyOf(withoutData)) {
       if (computer.disk.hasRot() && random.chance(SCRUBS_IN_A_ROUND)) {
         computer.disk.scrub(compactionsMeetRot && random.chance(0.5));
       }
-      if (!keptLost.contains(computer) && isMadeUpFor(computer)) {
+      if (!keptLost.contains(computer) && hasRecovered(computer)) {
         relocated.remove(computer);
-        bereft.remove(computer);
+        withoutData.remove(computer);
         fleet.world.reach(
             computer.isRetired() ? CoveragePoint.NODE_REPLACED : CoveragePoint.DISK_RECOVERED);
       }
@@ -222,7 +220,7 @@ final class Disks {
   /**
    * The control group must have noticed a lost machine: until then it may still be given replicas.
    */
-  private boolean isMadeUpFor(Computer computer) {
+  private boolean hasRecovered(Computer computer) {
     var view = fleet.view();
     var groups = Views.groupsOn(view, computer.id);
     if (computer.isRetired()) {
@@ -232,7 +230,7 @@ final class Disks {
         && computer.disk.isSynced()
         && !computer.disk.hasRot()
         && groups.stream()
-            .allMatch(g -> computer.resident(g).filter(r -> r.report().proven()).isPresent())
+            .allMatch(g -> computer.replicaOf(g).filter(r -> r.report().proven()).isPresent())
         && (!relocated.contains(computer) || groups.stream().allMatch(g -> isLatest(computer, g)));
   }
 
@@ -240,7 +238,7 @@ final class Disks {
   private boolean isLatest(Computer computer, int group) {
     Function<Computer, Optional<Long>> known =
         node ->
-            node.resident(group)
+            node.replicaOf(group)
                 .map(WatchedMachine::report)
                 .filter(Log.Report::proven)
                 .map(report -> report.incarnations().getOrDefault(computer.id, 0L));

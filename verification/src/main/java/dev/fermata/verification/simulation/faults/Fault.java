@@ -1,8 +1,6 @@
 package dev.fermata.verification.simulation.faults;
 
-/**
- * Every kind of fault that the simulation injects.
- */
+/** Every kind of fault that the simulation injects. */
 public enum Fault {
   CRASH,
   POWER_CUT,
@@ -22,20 +20,14 @@ public enum Fault {
   ISOLATION,
   SPLIT,
   ONE_WAY,
-  /**
- * Some links are cut, so that nodes disagree about which nodes are up.
- */
+  /** Some links are cut, so that nodes disagree about which nodes are up. */
   PARTIAL,
   /** One link breaks, in one direction or both, and never heals. */
-  HOLE,
-  /**
- * A leader is cut off from its followers, but from nobody else.
- */
-  MUTINY,
-  /**
- * A leader is frozen until it has been replaced, and then wakes cut off from its followers.
- */
-  ZOMBIE,
+  BROKEN_LINK,
+  /** A leader is cut off from its followers, but from nobody else. */
+  LEADER_CUT_OFF,
+  /** A leader is frozen until it has been replaced, and then wakes cut off from its followers. */
+  STALE_LEADER,
   LOSS,
   /** All that one node sends arrives late, but in order. */
   DELAY,
@@ -51,9 +43,7 @@ public enum Fault {
   STATE_ROT,
   /** Records of a running node's log are lost. */
   LOG_ROT,
-  /**
- * One follower lags, the others lose their disks, and then the leader is cut off.
- */
+  /** One follower lags, the others lose their disks, and then the leader is cut off. */
   TRAP,
   /** A node moves to a new machine, or back to one that it had left with its marks. */
   RELOCATION,
@@ -67,8 +57,6 @@ public enum Fault {
   ABSENCE,
   ADDITION,
   DRAIN,
-  /**
- * A machine is lost for good, and a new one is added.
- */
+  /** A machine is lost for good, and a new one is added. */
   REPLACEMENT
 }

@@ -19,7 +19,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects faults, which overlap. Each run uses only some kinds, as in swarm testing (Groce et al.): with all of them at once, the severe ones would keep the subtle ones from ever mattering.
+ * Injects faults, which overlap. Each run uses only some kinds, as in swarm testing (Groce et al.):
+ * with all of them at once, the severe ones would keep the subtle ones from ever mattering.
  */
 public final class FaultInjector {
   private static final long SHORTEST_MILLIS = 30;
@@ -75,20 +76,21 @@ public final class FaultInjector {
   /** It may begin again after it has ended. */
   public void begin() {
     over = false;
-    world.tell(() -> "a storm of " + repertoire);
+    world.trace(() -> "a storm of " + repertoire);
     disks.attend();
     next();
   }
 
   /**
- * Undoes every fault. Machines that are gone stay gone, clocks stay wrong, and links that broke for good stay broken.
- */
+   * Undoes every fault. Machines that are gone stay gone, clocks stay wrong, and links that broke
+   * for good stay broken.
+   */
   public void end() {
     over = true;
     nextFault.cancel();
     List.copyOf(endings).forEach(Runnable::run);
-    operator.afterStorm();
-    world.tell(() -> "the storm is over");
+    operator.afterFaults();
+    world.trace(() -> "the storm is over");
   }
 
   /** The faults that struck while clients were waiting for something. */
@@ -99,7 +101,7 @@ public final class FaultInjector {
   private void next() {
     var fault = random.pick(repertoire);
     if (random.chance(0.4) && !hits.isEmpty()) {
-      world.ambush(
+      world.onNext(
           random.pick(MOMENTS),
           node ->
               world.scheduler.afterMicros(
@@ -129,9 +131,9 @@ public final class FaultInjector {
   private boolean strike(Fault fault, Computer victim, long millis) {
     var active = new ActiveFault(fleet, random, victim, millis);
     var description = "%s at %s".formatted(fault, victim);
-    world.tell(() -> "%s, for %d ms".formatted(description, millis));
+    world.trace(() -> "%s, for %d ms".formatted(description, millis));
     boolean struck = deal(fault, active);
-    if (struck && !clients.areContent()) {
+    if (struck && !clients.allAnswered()) {
       hits.merge(fault, 1L, Long::sum);
     }
     endLater(active, kindOf(fault), description);
@@ -155,9 +157,9 @@ public final class FaultInjector {
       case SPLIT -> Partitions.isolate(active, random.some(fleet.all()));
       case ONE_WAY -> Partitions.oneWay(active);
       case PARTIAL -> Partitions.partial(active);
-      case HOLE -> Partitions.hole(active, holed);
-      case MUTINY -> Partitions.mutiny(active);
-      case ZOMBIE -> Crashes.zombie(active);
+      case BROKEN_LINK -> Partitions.breakLink(active, holed);
+      case LEADER_CUT_OFF -> Partitions.cutOffLeader(active);
+      case STALE_LEADER -> Crashes.freezeLeader(active);
       case LOSS -> Partitions.lose(active);
       case DELAY -> Partitions.delay(active);
       case DUPLICATION -> Partitions.duplicate(active);
@@ -183,17 +185,18 @@ public final class FaultInjector {
   }
 
   /**
- * The kind as which the checker is told of a fault; null if the fault explains no repeat or timeout.
- */
+   * The kind as which the checker is told of a fault; null if the fault explains no repeat or
+   * timeout.
+   */
   private static Event.Fault.@Nullable Kind kindOf(Fault fault) {
     return switch (fault) {
       case OVERLOAD, CLOCK_JUMP, DUPLICATION, ADDITION, DRAIN -> null;
       case CRASH, POWER_CUT, BLACKOUT, OUTAGE, RESTART, FAILED_SYNC -> Event.Fault.Kind.CRASH;
       case WIPE, ROLLBACK, CORRUPTION, STATE_ROT, LOG_ROT, REPLACEMENT -> Event.Fault.Kind.CRASH;
       case RELOCATION, TWIN, NEW_CONTAINER, STOPPED_TWIN, ABSENCE -> Event.Fault.Kind.CRASH;
-      case PAUSE, STALL, THROTTLE, DELAY, SLOW_DISK, TRAP, MUTINY, ZOMBIE ->
+      case PAUSE, STALL, THROTTLE, DELAY, SLOW_DISK, TRAP, LEADER_CUT_OFF, STALE_LEADER ->
           Event.Fault.Kind.FREEZE;
-      case ISOLATION, SPLIT, ONE_WAY, PARTIAL, HOLE, LOSS, REORDERING, RESET ->
+      case ISOLATION, SPLIT, ONE_WAY, PARTIAL, BROKEN_LINK, LOSS, REORDERING, RESET ->
           Event.Fault.Kind.FREEZE;
     };
   }

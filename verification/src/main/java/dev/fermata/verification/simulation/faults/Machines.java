@@ -157,8 +157,9 @@ final class Machines {
   }
 
   /**
- * Starts a second machine under the node's id. When the fault ends, one of the two goes on as the node.
- */
+   * Starts a second machine under the node's id. When the fault ends, one of the two goes on as the
+   * node.
+   */
   private Computer startTwin(ActiveFault active, Machine machine, Predicate<String> reach) {
     var original = active.victim;
     var twin = fleet.addTwin(original);

@@ -17,9 +17,7 @@ final class Operator {
   private static final int MAX_PURCHASES = 3;
   private static final long POLL_MILLIS = 300;
 
-  /**
- * How long the operator waits after the faults before trusting disks, if a machine was lost.
- */
+  /** How long the operator waits after the faults before trusting disks, if a machine was lost. */
   private static final long VOUCH_AFTER_MILLIS = 30_000;
 
   private final SimulatedCluster fleet;
@@ -40,7 +38,7 @@ final class Operator {
       return false;
     }
     purchases++;
-    fleet.buy(storage).start();
+    fleet.addMachine(storage).start();
     return true;
   }
 
@@ -54,7 +52,7 @@ final class Operator {
   }
 
   boolean replace(Computer victim) {
-    if (purchases == MAX_PURCHASES || !isMember(victim) || !disks.bereave(victim)) {
+    if (purchases == MAX_PURCHASES || !isMember(victim) || !disks.tryLoseData(victim)) {
       return false;
     }
     add(victim.info.getStorage());
@@ -64,9 +62,11 @@ final class Operator {
   }
 
   /**
- * Trusts disks where the runbook says so. A replica whose machine has restarted waits to hear from every other replica. That wait never ends if one is gone and too few are left to replace it.
- */
-  void afterStorm() {
+   * Trusts disks where the runbook says so. A replica whose machine has restarted waits to hear
+   * from every other replica. That wait never ends if one is gone and too few are left to replace
+   * it.
+   */
+  void afterFaults() {
     fleet.world.scheduler.after(VOUCH_AFTER_MILLIS, this::vouchIfStuck);
   }
 
@@ -76,23 +76,23 @@ final class Operator {
     }
     var needed = lost.stream().filter(this::isOneOfTwoVoters).toList();
     if (!needed.isEmpty()) {
-      fleet.world.tell(() -> "the operator starts blank nodes under the ids " + needed);
+      fleet.world.trace(() -> "the operator starts blank nodes under the ids " + needed);
       lost.removeAll(needed);
       needed.forEach(Computer::revive);
-      afterStorm();
+      afterFaults();
       return;
     }
-    fleet.world.tell(() -> "the operator vouches");
+    fleet.world.trace(() -> "the operator vouches");
     fleet.world.reach(CoveragePoint.VOUCH);
     fleet.all().stream()
         .filter(disks::isHonest)
-        .forEach(computer -> computer.visit(lane -> lane.admin().vouch(_ -> {})));
+        .forEach(computer -> computer.runOnLane(lane -> lane.admin().vouch(_ -> {})));
   }
 
   /** A group that had dropped an absent voter cannot go on without either of the other two. */
   private boolean isOneOfTwoVoters(Computer gone) {
     return Views.groupsOn(fleet.view(), gone.id).stream()
-        .flatMap(group -> fleet.all().stream().flatMap(node -> node.resident(group).stream()))
+        .flatMap(group -> fleet.all().stream().flatMap(node -> node.replicaOf(group).stream()))
         .map(watchedMachine -> watchedMachine.report().waitingFor())
         .anyMatch(reason -> reason.contains("start a blank node") && reason.contains(gone.id));
   }
@@ -103,7 +103,7 @@ final class Operator {
   }
 
   private void pollDrain(Computer victim) {
-    clients.<Integer>insist(
+    clients.<Integer>retryUntilKnown(
         "the draining of " + victim,
         (lane, then) -> lane.admin().drain(victim.id, true, then),
         outcome -> {

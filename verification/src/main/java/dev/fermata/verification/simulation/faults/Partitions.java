@@ -30,8 +30,8 @@ final class Partitions {
   }
 
   /**
- * Cuts some links, and drops relayed packets too, so that the protocols meet a partial partition.
- */
+   * Cuts some links, and drops relayed packets too, so that the protocols meet a partial partition.
+   */
   static boolean partial(ActiveFault active) {
     var foes =
         active.random.some(active.fleet.all()).stream().map(computer -> computer.id).toList();
@@ -47,9 +47,11 @@ final class Partitions {
   }
 
   /**
- * Breaks one link for good. No node has more than one such link, so any third node can relay. The link heals when the last third node is retired, since a cluster that is split for good cannot commit.
- */
-  static boolean hole(ActiveFault active, Set<Computer> holed) {
+   * Breaks one link for good. No node has more than one such link, so any third node can relay. The
+   * link heals when the last third node is retired, since a cluster that is split for good cannot
+   * commit.
+   */
+  static boolean breakLink(ActiveFault active, Set<Computer> holed) {
     var one = active.victim;
     var other = active.random.pick(active.fleet.all());
     if (active.fleet.all().size() < 3 || one == other || holed.contains(one) || !holed.add(other)) {
@@ -67,7 +69,7 @@ final class Partitions {
     return true;
   }
 
-  static boolean mutiny(ActiveFault active) {
+  static boolean cutOffLeader(ActiveFault active) {
     int group = active.random.between(0, active.fleet.lastGroup());
     var leaders = active.fleet.leadersOf(group);
     return !leaders.isEmpty() && cut(active, replication(leaders.getFirst(), group));
@@ -116,9 +118,7 @@ final class Partitions {
     return sometimes(active, delays -> later(delays, someTime(active)));
   }
 
-  /**
- * Resets connections, which loses the packets in flight.
- */
+  /** Resets connections, which loses the packets in flight. */
   static boolean reset(ActiveFault active) {
     var victim = active.victim;
     var other = active.random.pick(active.fleet.all());
@@ -130,8 +130,8 @@ final class Partitions {
     active.fleet.world.scheduler.afterMicros(
         untilMicros - active.fleet.world.micros(),
         () -> {
-          victim.visit(lane -> lane.linkLost(other.id));
-          other.visit(lane -> lane.linkLost(victim.id));
+          victim.runOnLane(lane -> lane.linkLost(other.id));
+          other.runOnLane(lane -> lane.linkLost(victim.id));
         });
     return cut(
         active,
@@ -145,8 +145,8 @@ final class Partitions {
         active, (_, _, _, delays) -> active.random.chance(rate) ? mishap.apply(delays) : delays);
   }
 
-  private static boolean impose(ActiveFault active, Links.Hazard hazard) {
-    active.atEnd(active.fleet.links.impose(hazard));
+  private static boolean impose(ActiveFault active, Links.LinkFault fault) {
+    active.atEnd(active.fleet.links.impose(fault));
     return active.fleet.all().size() > 1;
   }
 

@@ -62,7 +62,7 @@ public final class BackupClient {
 
   private static void demand(Clients target, BackupRequest.Builder step, Runnable done) {
     var request = step.build();
-    target.<BackupResponse>demand(
+    target.<BackupResponse>expectSuccess(
         "a step of the restore",
         (lane, then) -> lane.admin().backup(request, then),
         _ -> done.run());
@@ -183,7 +183,7 @@ public final class BackupClient {
 
     private void take(BackupRequest.Builder step, Consumer<BackupResponse> then) {
       var request = step.build();
-      clients.<BackupResponse>insist(
+      clients.<BackupResponse>retryUntilKnown(
           "a step of the backup",
           (lane, answered) -> lane.admin().backup(request, answered),
           outcome -> {

@@ -155,12 +155,10 @@ public final class ClientLoad {
     }
   }
 
-  /**
- * Shows that new work commits after the faults have ended.
- */
+  /** Shows that new work commits after the faults have ended. */
   public void tail() {
     for (int n = 0; n < WORKFLOWS_AFTERWARDS; n++) {
-      place(inputs.certainty());
+      place(inputs.alwaysCommitting());
     }
   }
 
@@ -206,7 +204,7 @@ public final class ClientLoad {
   }
 
   private void deploy(ByteString jar, Map<String, String> addresses) {
-    clients.<Admin.Deployed>demand(
+    clients.<Admin.Deployed>expectSuccess(
         "a deploy",
         (lane, then) ->
             lane.admin().deploy(jar, new ServiceSettings(addresses, limits, limits.keySet()), then),
@@ -253,7 +251,7 @@ public final class ClientLoad {
         && random.chance(0.3)) {
       world.reach(CoveragePoint.ID_REUSED);
       fleet.purges.reuse(purged.id);
-      place(purged.id + "'", inputs.certainty());
+      place(purged.id + "'", inputs.alwaysCommitting());
     }
   }
 
@@ -265,7 +263,8 @@ public final class ClientLoad {
       services.onReleased(order.id);
     }
     if (isPurging() && submission.type().equals("promise")) {
-      order.release(() -> {}); // The outcome is kept for as long as one of its calls is undelivered.
+      order.release(
+          () -> {}); // The outcome is kept for as long as one of its calls is undelivered.
     } else if (isPurging()) {
       order.release(() -> order.awaitPurge(() -> perhapsReuse(order)));
     }

@@ -17,7 +17,7 @@ record Deliveries(Clients clients, String workflow) {
       ListCalls.newBuilder().setFailed(true).setLimit(250).build();
 
   void watch() {
-    clients.<Status>insist(
+    clients.<Status>retryUntilKnown(
         what(),
         (lane, then) -> lane.clientService().status(workflow, 0, then),
         outcome -> {

@@ -39,7 +39,7 @@ final class FeedReader {
   void resumeIn(Clients restored, Position backup) {
     if (SerialOrder.isBefore(backup, after)) {
       var request = new ChangeFeed.Request(channel, after, limit, 0);
-      restored.<ChangeFeed.Page>insist(
+      restored.<ChangeFeed.Page>retryUntilKnown(
           "changes after a lost position",
           (lane, then) -> lane.clientService().changes(request, then),
           outcome -> {
@@ -53,7 +53,7 @@ final class FeedReader {
   private void readUntil(long endMillis) {
     long waitMillis = Math.clamp(endMillis - world.scheduler.millis(), 0, random.scale(1, 2_000));
     var request = new ChangeFeed.Request(channel, after, limit, waitMillis);
-    clients.<ChangeFeed.Page>demand(
+    clients.<ChangeFeed.Page>expectSuccess(
         "the changes of " + channel,
         (lane, then) -> lane.clientService().changes(request, then),
         page -> {

@@ -59,8 +59,9 @@ final class InputGenerator {
   private int jobs;
 
   /**
- * @param longWinded whether some workflows are long enough to take checkpoints without being forced to
- */
+   * @param longWinded whether some workflows are long enough to take checkpoints without being
+   *     forced to
+   */
   InputGenerator(SeededRandom random, boolean longWinded) {
     this.random = random;
     this.longWinded = longWinded;
@@ -127,7 +128,7 @@ final class InputGenerator {
   }
 
   /** An item that commits whatever else has happened. */
-  Item certainty() {
+  Item alwaysCommitting() {
     return new Item("bump", new Counters.Increment(List.of(key()), 0, false));
   }
 

@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client with one channel that no task may scan whole. It counts, searches and reads it during the faults. Nobody else uses the channel, so it checks the answers itself.
+ * A client with one channel that no task may scan whole. It counts, searches and reads it during
+ * the faults. Nobody else uses the channel, so it checks the answers itself.
  */
 public final class LargeChannel {
   private static final String KEY = "hall";
@@ -55,7 +56,7 @@ public final class LargeChannel {
 
   public void fill() {
     if (crates > 0) {
-      clients.<Admin.Deployed>demand(
+      clients.<Admin.Deployed>expectSuccess(
           "a deploy", (lane, then) -> lane.admin().deploy(PROGRAM, Map.of(), then), _ -> fill(0));
     }
   }
@@ -78,7 +79,7 @@ public final class LargeChannel {
             .map(crate -> Map.of("channel", Warehouse.CHANNEL, "key", KEY, "tuple", crate))
             .toList();
     var body = canonical(Map.of("put", puts));
-    clients.<Status>demand(
+    clients.<Status>expectSuccess(
         "filling a large channel",
         (lane, then) -> lane.clientService().transact("crates-" + first, body, then),
         _ -> fill(first + PUTS_AT_ONCE));
@@ -86,7 +87,7 @@ public final class LargeChannel {
 
   private void survey() {
     var input = canonical(new Warehouse.Survey(KEY));
-    clients.<Status>demand(
+    clients.<Status>expectSuccess(
         "a survey",
         (lane, then) -> lane.clientService().start("survey", "survey", input, "", then),
         status -> {
@@ -106,7 +107,7 @@ public final class LargeChannel {
     var match = dev.fermata.core.tuple.Json.parse(canonical(Map.of("sealed", true)));
     var pattern = Patterns.ofMatch(Limits.channel(Warehouse.CHANNEL, KEY), match);
     var queries = List.of(Query.newBuilder().setPattern(pattern).build());
-    clients.<Snapshots.Reading>insist(
+    clients.<Snapshots.Reading>retryUntilKnown(
         "a large read",
         (lane, then) -> lane.clientService().read(queries, Snapshots.MAX_ROWS, after, then),
         outcome -> {

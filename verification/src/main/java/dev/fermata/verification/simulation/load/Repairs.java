@@ -100,8 +100,9 @@ final class Repairs {
   }
 
   /**
- * Handles a workflow that was found paused. Its client reports this again for as long as it is, so one try is enough.
- */
+   * Handles a workflow that was found paused. Its client reports this again for as long as it is,
+   * so one try is enough.
+   */
   void onPaused(Submission order, Paused paused) {
     if (paused.getReason().equals("failed") && order.submission.type().equals(TYPE)) {
       if (fixIsWanted) {
@@ -128,7 +129,7 @@ final class Repairs {
 
   private void pause(Submission order) {
     held.add(order);
-    clients.<Status>insist(
+    clients.<Status>retryUntilKnown(
         "the pause of " + order.id,
         (lane, then) -> lane.clientService().pause(order.id, then),
         outcome -> {
@@ -166,7 +167,7 @@ final class Repairs {
   }
 
   private void onMigrated(Submission order, MigrationResult result, boolean mustLeaveFirstVersion) {
-    world.tell(() -> result);
+    world.trace(() -> result);
     if (!order.submission.type().equals(TYPE)) {
       if (result.kind() == Kind.REFUSED) {
         world.fail(Check.HONEST_ANSWERS, "the same code was refused: " + result);
@@ -189,7 +190,7 @@ final class Repairs {
   }
 
   private void deploy(ByteString jar, Runnable done) {
-    clients.<Admin.Deployed>demand(
+    clients.<Admin.Deployed>expectSuccess(
         "a deploy",
         (lane, then) -> lane.admin().deploy(jar, Map.of(), then),
         _ -> {

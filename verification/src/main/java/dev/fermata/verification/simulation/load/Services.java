@@ -184,7 +184,7 @@ public final class Services {
     deferred.add(call);
     long sentAt = world.micros();
     clients()
-        .<Receipt>insist(
+        .<Receipt>retryUntilKnown(
             "the reply to " + call.workflow(),
             (lane, then) -> lane.clientService().reply(call.token(), OK, answerTo(call), then),
             outcome -> {

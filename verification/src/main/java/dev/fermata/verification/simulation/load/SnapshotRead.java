@@ -39,15 +39,13 @@ final class SnapshotRead {
     queries.forEach(_ -> results.add(new ArrayList<>()));
   }
 
-  /**
- * Asks one node once, so that even a late answer from an isolated node is recorded.
- */
+  /** Asks one node once, so that even a late answer from an isolated node is recorded. */
   void tryOnce() {
     clients.ask(page(null), this::onOutcome);
   }
 
   void insist() {
-    clients.insist("a read", page(null), this::onOutcome);
+    clients.retryUntilKnown("a read", page(null), this::onOutcome);
   }
 
   private Clients.Request<Snapshots.Reading> page(@Nullable String after) {
@@ -85,7 +83,7 @@ final class SnapshotRead {
           new Event.Read(queries, SerialOrder.text(position), results, beganAt, world.micros()));
     } else {
       world.reach(CoveragePoint.NEXT_PAGE);
-      clients.insist("a further page", page(page.next()), this::onOutcome);
+      clients.retryUntilKnown("a further page", page(page.next()), this::onOutcome);
     }
   }
 

@@ -92,7 +92,7 @@ public final class SteadyTrade {
   /** Deploys the program, and fills the space. */
   public void open() {
     var urls = Map.of("supplier", "http://s", "credit", "http://s", "approver", "http://s");
-    clients.<Admin.Deployed>demand(
+    clients.<Admin.Deployed>expectSuccess(
         "a deploy", (lane, then) -> lane.admin().deploy(TIDEWELL, urls, then), _ -> {});
     var puts =
         IntStream.range(0, mix.keys)
@@ -113,7 +113,7 @@ public final class SteadyTrade {
                                     Market.PLENTY)))
             .toList();
     var body = canonical(Map.of("put", puts));
-    clients.<Status>demand(
+    clients.<Status>expectSuccess(
         "the opening",
         (lane, then) -> lane.clientService().transact("opening", body, then),
         _ -> {});

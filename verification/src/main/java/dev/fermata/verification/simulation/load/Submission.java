@@ -19,15 +19,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One workflow or transaction, and the client that submits it and waits for its outcome.
- */
+/** One workflow or transaction, and the client that submits it and waits for its outcome. */
 final class Submission {
   private static final long POLL_MILLIS = 300;
 
-  /**
- * Its name in the cluster. In the history, each reuse of an id adds an apostrophe.
- */
+  /** Its name in the cluster. In the history, each reuse of an id adds an apostrophe. */
   final String id;
 
   final Event.Submission submission;
@@ -116,7 +112,7 @@ final class Submission {
   }
 
   void awaitPurge(Runnable gone) {
-    clients.<Status>insist(
+    clients.<Status>retryUntilKnown(
         "the purge of " + id,
         (lane, then) -> lane.clientService().status(id, 0, then),
         outcome -> {
@@ -131,7 +127,7 @@ final class Submission {
 
   /** For a workflow that a commit has promised, and that may not have been started yet. */
   void expect() {
-    clients.<Status>insist(
+    clients.<Status>retryUntilKnown(
         "the child " + id,
         (lane, then) -> lane.clientService().status(id, 0, then),
         outcome -> {
@@ -147,7 +143,7 @@ final class Submission {
   void cancel() {
     cancelledAt = world.micros();
     world.record(new Event.Cancellation(id, cancelledAt));
-    clients.<Status>insist(
+    clients.<Status>retryUntilKnown(
         "the cancel of " + id,
         (lane, then) -> lane.clientService().cancel(id, then),
         outcome -> {
@@ -167,7 +163,7 @@ final class Submission {
 
   private void demand(String what, Clients.Request<Status> request, Runnable answered) {
     boolean knownToHaveEnded = hasEnded;
-    clients.insist(
+    clients.retryUntilKnown(
         what,
         request,
         outcome -> {
@@ -204,14 +200,15 @@ final class Submission {
       hasEnded = true;
       firstOutcome = outcome;
       ended.accept(this, outcome);
-      askForSecondOpinion();
+      askStatusOnce();
     }
   }
 
   /**
- * Asks one more node for the status, just once, so that a stale answer is recorded and not replaced by a retry's.
- */
-  private void askForSecondOpinion() {
+   * Asks one more node for the status, just once, so that a stale answer is recorded and not
+   * replaced by a retry's.
+   */
+  private void askStatusOnce() {
     clients.<Status>ask(
         (lane, then) -> lane.clientService().status(id, 0, then),
         outcome -> {
@@ -226,7 +223,7 @@ final class Submission {
 
   private Event.Outcome outcomeOf(Ending ending) {
     if (!ending.getDetail().isEmpty()) {
-      world.tell(() -> id + ": " + ending.getDetail());
+      world.trace(() -> id + ": " + ending.getDetail());
     }
     return new Event.Outcome(
         submission.workflow(),

@@ -55,7 +55,7 @@ public final class TriggerLoad {
 
   public void define() {
     if (takesPart) {
-      clients.<Admin.Deployed>demand(
+      clients.<Admin.Deployed>expectSuccess(
           "a deploy",
           (lane, then) -> lane.admin().deploy(PROGRAM, Map.of(), then),
           _ -> {
@@ -81,7 +81,8 @@ public final class TriggerLoad {
 
   private void define(String name, String spec) {
     var json = Json.parse(ByteString.copyFromUtf8(spec));
-    clients.<Json>demand(name, (lane, then) -> lane.triggers().define(name, json, then), _ -> {});
+    clients.<Json>expectSuccess(
+        name, (lane, then) -> lane.triggers().define(name, json, then), _ -> {});
   }
 
   public void useWithin(int millis) {
@@ -108,7 +109,7 @@ public final class TriggerLoad {
       puts.add(Map.of("channel", "offers", "key", key, "tuple", offer));
     }
     var body = LargeChannel.canonical(Map.of("put", puts));
-    clients.<Status>demand(
+    clients.<Status>expectSuccess(
         "some parcels",
         (lane, then) -> lane.clientService().transact("parcels-" + first, body, then),
         _ -> batchesPut++);
@@ -128,7 +129,7 @@ public final class TriggerLoad {
     var queries = CHANNELS.stream().map(Patterns::everyKeyOf).toList();
     clients.<Json>ask(
         (lane, then) -> lane.triggers().setPaused("deliveries", false, then), _ -> {});
-    clients.<Snapshots.Reading>demand(
+    clients.<Snapshots.Reading>expectSuccess(
         "the triggers' channels",
         (lane, then) -> lane.clientService().read(queries, 1_000, null, then),
         page -> {
@@ -142,7 +143,7 @@ public final class TriggerLoad {
   }
 
   private void delete(String name) {
-    clients.<Json>demand(name, (lane, then) -> lane.triggers().delete(name, then), _ -> {});
+    clients.<Json>expectSuccess(name, (lane, then) -> lane.triggers().delete(name, then), _ -> {});
   }
 
   /** Returns whether all the work is done. */

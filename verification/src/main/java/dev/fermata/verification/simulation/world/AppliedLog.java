@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The commands that each group has applied, as its first replica applied them. Every other replica must apply the same, so a lost commit shows at once, whether or not a client would have noticed.
+ * The commands that each group has applied, as its first replica applied them. Every other replica
+ * must apply the same, so a lost commit shows at once, whether or not a client would have noticed.
  */
 public final class AppliedLog {
   private record Line(String node, Object command, Object result) {}
@@ -38,7 +39,7 @@ public final class AppliedLog {
     var known = linesOf(group);
     if (index == known.size()) {
       known.add(new Line(node, command, result));
-      world.tell(() -> "%s group %d #%d %s".formatted(node, group, index, both(command, result)));
+      world.trace(() -> "%s group %d #%d %s".formatted(node, group, index, both(command, result)));
       purges.onApplied(group, command, result);
       PathDetector.of(command, result, path -> world.reach(path, node));
       return;
@@ -65,12 +66,12 @@ public final class AppliedLog {
           Check.ONE_LEADER,
           "%s and %s both led group %d in term %d".formatted(rival, node, group, term));
     }
-    world.tell(() -> "%s leads group %d in term %d".formatted(node, group, term));
+    world.trace(() -> "%s leads group %d in term %d".formatted(node, group, term));
     world.reach(CoveragePoint.ELECTION, node);
   }
 
   void copied(String node, int group) {
-    world.tell(() -> "%s has copied the state of group %d".formatted(node, group));
+    world.trace(() -> "%s has copied the state of group %d".formatted(node, group));
     world.reach(CoveragePoint.STATE_COPY, node);
   }
 

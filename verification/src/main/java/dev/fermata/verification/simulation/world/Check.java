@@ -10,9 +10,7 @@ public enum Check {
   ONE_LOG,
   /** A term has one leader. */
   ONE_LEADER,
-  /**
- * Once the cluster is idle, the replicas of a group store the same.
- */
+  /** Once the cluster is idle, the replicas of a group store the same. */
   ONE_STATE,
   /** A client is never told what contradicts an earlier answer, nor refused without cause. */
   HONEST_ANSWERS,

@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Sends clients' requests to random nodes, including those that are frozen, cut off or just starting.
+ * Sends clients' requests to random nodes, including those that are frozen, cut off or just
+ * starting.
  */
 public final class Clients {
   /** Something to ask of a lane. */
@@ -40,7 +41,7 @@ public final class Clients {
     var computer = random.pick(fleet.allAndTwins());
     travel(
         () ->
-            computer.visit(
+            computer.runOnLane(
                 lane -> request.send(lane, outcome -> travel(() -> then.accept(outcome)))));
   }
 
@@ -49,8 +50,8 @@ public final class Clients {
    *
    * @param what names the request in a failure
    */
-  public <T> void demand(String what, Request<T> request, Consumer<T> then) {
-    insist(
+  public <T> void expectSuccess(String what, Request<T> request, Consumer<T> then) {
+    retryUntilKnown(
         what,
         request,
         outcome -> {
@@ -63,8 +64,8 @@ public final class Clients {
   }
 
   /** Asks node after node, and takes the first answer that is neither unknown nor overload. */
-  public <T> void insist(String what, Request<T> request, Consumer<Outcome<T>> then) {
-    new Insisting<>(what, request, then).tryOnce();
+  public <T> void retryUntilKnown(String what, Request<T> request, Consumer<Outcome<T>> then) {
+    new RetryingRequest<>(what, request, then).tryOnce();
   }
 
   /** Keeps the run from ending until a task that is set for later has run. */
@@ -84,7 +85,7 @@ public final class Clients {
     return Collections.unmodifiableCollection(unanswered.values());
   }
 
-  public boolean areContent() {
+  public boolean allAnswered() {
     return unanswered.isEmpty();
   }
 
@@ -92,11 +93,11 @@ public final class Clients {
     world.scheduler.afterMicros(random.between(20, MAX_LATENCY_MICROS), arrive);
   }
 
-  private final class Insisting<T> {
+  private final class RetryingRequest<T> {
     private final Request<T> request;
     private final Consumer<Outcome<T>> then;
 
-    Insisting(String what, Request<T> request, Consumer<Outcome<T>> then) {
+    RetryingRequest(String what, Request<T> request, Consumer<Outcome<T>> then) {
       this.request = request;
       this.then = then;
       unanswered.put(this, what);

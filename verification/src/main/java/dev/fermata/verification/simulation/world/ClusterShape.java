@@ -34,13 +34,9 @@ public record ClusterShape(
     PLAIN,
     /** Outcomes are purged as soon as their clients are done with them, and ids are used again. */
     PURGING,
-    /**
- * A backup is taken during the faults, and restored into another cluster at the end.
- */
+    /** A backup is taken during the faults, and restored into another cluster at the end. */
     BACKUP,
-    /**
- * The number of shards is raised during the faults.
- */
+    /** The number of shards is raised during the faults. */
     RESHARDING
   }
 
@@ -92,9 +88,7 @@ public record ClusterShape(
     return replicas / 2;
   }
 
-  /**
- * The threshold for speculative reads. In most runs it is far lower than in production.
- */
+  /** The threshold for speculative reads. In most runs it is far lower than in production. */
   int hunchAfter() {
     return List.of(0, 1, Settings.HUNCH_AFTER).get((shards + stores) % 3);
   }
@@ -113,9 +107,7 @@ public record ClusterShape(
     };
   }
 
-  /**
- * In most runs an absent voter is dropped soon enough for that to happen during the faults.
- */
+  /** In most runs an absent voter is dropped soon enough for that to happen during the faults. */
   long dropAbsentAfterMillis() {
     return rebuildAfterMillis == Settings.REBUILD_AFTER_MILLIS && tinyLogs
         ? Settings.DROP_ABSENT_AFTER_MILLIS

@@ -227,10 +227,8 @@ public final class Computer {
     slowDisk(usualSyncMillis);
   }
 
-  /**
- * Runs a task on one of the node's lanes. Nothing happens if the node is down.
- */
-  public void visit(Consumer<Lane> task) {
+  /** Runs a task on one of the node's lanes. Nothing happens if the node is down. */
+  public void runOnLane(Consumer<Lane> task) {
     if (process != null) {
       int index = random.between(0, process.loops().size() - 1);
       var lane = process.lane(index);
@@ -262,7 +260,7 @@ public final class Computer {
   }
 
   /** Its replica of a group, which may be one that has since been retired. */
-  public Optional<WatchedMachine<?, ?>> resident(int group) {
+  public Optional<WatchedMachine<?, ?>> replicaOf(int group) {
     return Optional.ofNullable(watchedMachines.get(group));
   }
 

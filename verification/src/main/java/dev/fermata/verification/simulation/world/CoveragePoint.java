@@ -1,7 +1,8 @@
 package dev.fermata.verification.simulation.world;
 
 /**
- * A point in the protocols that a run may reach. Runs count these, to show that the rare ones were reached, and some faults are injected exactly at them.
+ * A point in the protocols that a run may reach. Runs count these, to show that the rare ones were
+ * reached, and some faults are injected exactly at them.
  */
 public enum CoveragePoint {
   ELECTION,

@@ -8,14 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Decides when each packet arrives: quickly and in order, unless a fault says otherwise.
- */
+/** Decides when each packet arrives: quickly and in order, unless a fault says otherwise. */
 public final class Links implements MemoryNetwork.Conditions {
-  /**
- * A fault that delays, drops or duplicates some packets.
- */
-  public interface Hazard {
+  /** A fault that delays, drops or duplicates some packets. */
+  public interface LinkFault {
     /** When the copies of a packet arrive, given when they would have without this hazard. */
     long[] alter(String from, String to, Packet packet, long[] delaysMicros);
   }
@@ -27,7 +23,7 @@ public final class Links implements MemoryNetwork.Conditions {
   private final SeededRandom random;
   private final int latencyMicros;
   private final Map<Link, long[]> lastArrivals = new HashMap<>();
-  private final List<Hazard> hazards = new ArrayList<>();
+  private final List<LinkFault> faults = new ArrayList<>();
 
   Links(World world, PurgeLimit purges) {
     this.purges = purges;
@@ -36,12 +32,10 @@ public final class Links implements MemoryNetwork.Conditions {
     this.latencyMicros = (int) random.scale(50, 3_000);
   }
 
-  /**
- * Applies a network fault, and returns the action that ends it.
- */
-  public Runnable impose(Hazard hazard) {
-    hazards.add(hazard);
-    return () -> hazards.remove(hazard);
+  /** Applies a network fault, and returns the action that ends it. */
+  public Runnable impose(LinkFault fault) {
+    faults.add(fault);
+    return () -> faults.remove(fault);
   }
 
   @Override
@@ -51,8 +45,8 @@ public final class Links implements MemoryNetwork.Conditions {
     var last = lastArrivals.computeIfAbsent(new Link(from, to), _ -> new long[1]);
     last[0] = Math.max(last[0], world.micros() + random.between(latencyMicros, 2 * latencyMicros));
     long[] delays = {last[0] - world.micros()};
-    for (var hazard : hazards) {
-      delays = hazard.alter(from, to, packet, delays);
+    for (var fault : faults) {
+      delays = fault.alter(from, to, packet, delays);
     }
     if (packet.getRequest().getHome().hasStart()) {
       purges.onStartSent(
@@ -60,7 +54,7 @@ public final class Links implements MemoryNetwork.Conditions {
     }
     if (world.isTraced() && !packet.hasReplication() && !packet.hasPing() && !packet.hasPong()) {
       var fate = Arrays.toString(delays);
-      world.tell(() -> "%s -> %s %s %s".formatted(from, to, fate, TraceFormat.of(packet)));
+      world.trace(() -> "%s -> %s %s %s".formatted(from, to, fate, TraceFormat.of(packet)));
     }
     return delays;
   }

@@ -53,7 +53,7 @@ public final class LogWatch extends TurboFilter {
       WORLD.get().fail(Check.NO_ERRORS, line(format, arguments, thrown, LogWatch::traceOf));
     } else if (format != null) {
       // A stack trace would show who started the simulation, and so differ between runs of a seed.
-      WORLD.get().tell(() -> "log: " + line(format, arguments, thrown, Throwable::toString));
+      WORLD.get().trace(() -> "log: " + line(format, arguments, thrown, Throwable::toString));
     }
     return FilterReply.DENY;
   }

@@ -14,9 +14,7 @@ final class Outages {
     this.fleet = fleet;
   }
 
-  /**
- * The voters of a group that is moving are not certain, so no outage is recorded for it.
- */
+  /** The voters of a group that is moving are not certain, so no outage is recorded for it. */
   void begin() {
     var view = fleet.view();
     for (int group = 0; group < view.getGroupsCount(); group++) {

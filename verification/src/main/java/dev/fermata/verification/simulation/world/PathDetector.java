@@ -12,9 +12,7 @@ import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import java.util.function.Consumer;
 
-/**
- * Works out from an applied command which {@link CoveragePoint}s it has reached.
- */
+/** Works out from an applied command which {@link CoveragePoint}s it has reached. */
 final class PathDetector {
   private final Consumer<CoveragePoint> reached;
 

@@ -5,9 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/**
- * Random draws from the run's seed.
- */
+/** Random draws from the run's seed. */
 public record SeededRandom(RandomGenerator random) {
   public static SeededRandom of(World world) {
     return new SeededRandom(world.scheduler.newRandom());

@@ -52,25 +52,25 @@ public final class SimulatedCluster {
     network.setWeather(links);
     links.impose(this::checkSize);
     for (int n = 0; n < shape.stores() + shape.workers(); n++) {
-      buy(n < shape.stores());
+      addMachine(n < shape.stores());
     }
     all().forEach(Computer::start);
   }
 
   /** Given an origin, the cluster waits to be loaded from that backup. */
-  public void found(Clients clients, @Nullable Origin origin) {
-    found(clients, shape.shards(), origin);
+  public void bootstrap(Clients clients, @Nullable Origin origin) {
+    bootstrap(clients, shape.shards(), origin);
   }
 
-  public void found(Clients clients, int shards, @Nullable Origin origin) {
-    clients.<String>demand(
+  public void bootstrap(Clients clients, int shards, @Nullable Origin origin) {
+    clients.<String>expectSuccess(
         "the founding",
         (lane, then) -> lane.admin().found(addresses(), shards, shape.replicas(), origin, then),
         _ -> {});
   }
 
   /** A new machine, which has not been started. */
-  public Computer buy(boolean storage) {
+  public Computer addMachine(boolean storage) {
     var computer = new Computer("n" + (computers.size() + 1), storage, this);
     computers.put(computer.id, computer);
     return computer;
@@ -137,18 +137,18 @@ public final class SimulatedCluster {
   /** Those that believe that they lead the group. */
   public List<Computer> leadersOf(int group) {
     return all().stream()
-        .filter(computer -> computer.resident(group).filter(WatchedMachine::isLeading).isPresent())
+        .filter(computer -> computer.replicaOf(group).filter(WatchedMachine::isLeading).isPresent())
         .toList();
   }
 
   void onStarted(Computer computer) {
-    world.tell(() -> computer + " starts");
+    world.trace(() -> computer + " starts");
     outages.end();
     outages.begin();
   }
 
   void onStopped(Computer computer) {
-    world.tell(() -> computer + " stops");
+    world.trace(() -> computer + " stops");
     outages.begin();
   }
 

@@ -16,7 +16,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A watchdog that preempts and stops correct programs at random, and sandboxes that are slow and get revoked. None of that may change what a workflow does.
+ * A watchdog that preempts and stops correct programs at random, and sandboxes that are slow and
+ * get revoked. None of that may change what a workflow does.
  */
 final class SimulatedIsolation implements Guard, Sandbox {
   private static final long MAX_BYTES = 1 << 20;

@@ -12,7 +12,8 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 
 /**
- * Wraps a replica's state machine, and reports each command that it applies to the {@link AppliedLog}.
+ * Wraps a replica's state machine, and reports each command that it applies to the {@link
+ * AppliedLog}.
  */
 public final class WatchedMachine<C, R> implements StateMachine<C, R> {
   /**
@@ -114,8 +115,9 @@ public final class WatchedMachine<C, R> implements StateMachine<C, R> {
    * Where followers only take what their leader saves, nothing checks the leader. So this is a
    * second machine, which has applied all of the group's commands and has never saved.
    */
-  @SuppressWarnings("unchecked") // The applied log has these commands from this group's own machines.
-  public Optional<WatchedMachine<C, R>> witness() {
+  @SuppressWarnings(
+      "unchecked") // The applied log has these commands from this group's own machines.
+  public Optional<WatchedMachine<C, R>> replayedCopy() {
     if (!savesAlike()) {
       return Optional.empty();
     }

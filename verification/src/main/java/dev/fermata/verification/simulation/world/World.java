@@ -15,7 +15,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one run that is not part of the cluster: its clock, history, coverage counts and failures.
+ * The state of one run that is not part of the cluster: its clock, history, coverage counts and
+ * failures.
  */
 public final class World {
   public final Scheduler scheduler;
@@ -28,8 +29,9 @@ public final class World {
   private long digest;
 
   /**
- * @param trace receives a line for every fault, request, command and event, if given. It changes nothing
- */
+   * @param trace receives a line for every fault, request, command and event, if given. It changes
+   *     nothing
+   */
   public World(long seed, @Nullable Consumer<String> trace) {
     this.scheduler = new Scheduler(seed);
     this.trace = trace;
@@ -52,12 +54,13 @@ public final class World {
   public void record(Event event) {
     history.add(event);
     absorb(event.toString().hashCode());
-    tell(() -> event);
+    trace(() -> event);
   }
 
   /**
- * Counts a coverage point that a node has reached, and injects the fault that waits for it, if any.
- */
+   * Counts a coverage point that a node has reached, and injects the fault that waits for it, if
+   * any.
+   */
   public void reach(CoveragePoint path, String node) {
     reach(path);
     var ambush = ambushes.remove(path);
@@ -70,16 +73,14 @@ public final class World {
     counts.merge(path, 1L, Long::sum);
   }
 
-  /**
- * Calls back from inside the next task that reaches this point, with the node that runs it.
- */
-  public void ambush(CoveragePoint path, Consumer<String> ambush) {
+  /** Calls back from inside the next task that reaches this point, with the node that runs it. */
+  public void onNext(CoveragePoint path, Consumer<String> ambush) {
     ambushes.put(path, ambush);
   }
 
   public void fail(Check check, String evidence) {
     failures.add("%s: at %d ms, %s".formatted(check, scheduler.millis(), evidence));
-    tell(failures::getLast);
+    trace(failures::getLast);
   }
 
   /** Lets time pass until the condition holds, the time is over or a check has failed. */
@@ -108,7 +109,7 @@ public final class World {
     return trace != null;
   }
 
-  public void tell(Supplier<Object> news) {
+  public void trace(Supplier<Object> news) {
     if (trace != null) {
       trace.accept(String.format(Locale.ROOT, "%10.3f %s", micros() / 1e3, news.get()));
     }

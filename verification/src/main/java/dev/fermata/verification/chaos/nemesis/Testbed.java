@@ -24,9 +24,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * The cluster as the faults see it. Each fault begins on a healthy cluster, and undoes what it has done.
+ * The cluster as the faults see it. Each fault begins on a healthy cluster, and undoes what it has
+ * done.
  */
-final class ClusterUnderTest {
+final class Testbed {
   private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
   private static final Duration STEADY_FOR = Duration.ofMillis(700);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
@@ -40,7 +41,7 @@ final class ClusterUnderTest {
   private final HttpClient http;
   private Layout calm;
 
-  ClusterUnderTest(Context context, SplittableRandom random) {
+  Testbed(Context context, SplittableRandom random) {
     this.context = context;
     this.cluster = context.rig().processes().cluster();
     this.firewall = new Firewall(cluster);
@@ -52,9 +53,7 @@ final class ClusterUnderTest {
     this.replicas = calm.shards().getFirst().replicas().size();
   }
 
-  /**
- * The layout from before the current fault.
- */
+  /** The layout from before the current fault. */
   Layout layout() {
     return calm;
   }
@@ -81,23 +80,22 @@ final class ClusterUnderTest {
     return copy;
   }
 
-  /**
- * Waits long enough for the cluster to notice a fault and act on it.
- */
-  void linger() {
+  /** Waits long enough for the cluster to notice a fault and act on it. */
+  void waitForReaction() {
     Await.sleep(Duration.ofMillis(random.nextLong(2000, 4000)));
   }
 
   /**
- * Waits like {@link #waitForReaction}, and tells the checker which groups had no majority meanwhile because these nodes were gone.
- */
-  void lingerWithout(List<String> gone) {
-    lingerWithout(gone, calm.groups());
+   * Waits like {@link #waitForReaction}, and tells the checker which groups had no majority
+   * meanwhile because these nodes were gone.
+   */
+  void waitWithout(List<String> gone) {
+    waitWithout(gone, calm.groups());
   }
 
-  void lingerWithout(List<String> gone, List<Group> groups) {
+  void waitWithout(List<String> gone, List<Group> groups) {
     long from = context.rig().now();
-    linger();
+    waitForReaction();
     long to = context.rig().now();
     var later = nodesBut(gone).stream().findFirst().flatMap(this::layoutSeenBy).orElse(calm);
     // A group that was changing its members may have had another majority than we think.
