@@ -16,12 +16,12 @@ final class AccessTokens {
   private static final int UNAUTHORIZED = 401;
   private static final int MAX_WAITING = 100_000;
 
-  /** For a server that does not say. */
+  /** The lifetime to assume when the token response has no {@code expires_in}. */
   private static final long USUAL_LIFE_SECONDS = 300;
 
   private static final long MAX_LIFE_SECONDS = 86_400;
 
-  /** So that many calls do not become many requests to a server that is failing. */
+  /** The backoff after a failed fetch, which keeps many calls from flooding a failing server. */
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 1_000;
 
   private record Waiter(Consumer<String> granted, Consumer<String> failed) {}
@@ -42,7 +42,7 @@ final class AccessTokens {
     this.server = server;
   }
 
-  /** Calls back with a token, or with why there is none. No such text holds a secret. */
+  /** Calls back with a token, or with the reason why there is none. No reason holds a secret. */
   void authorize(Consumer<String> granted, Consumer<String> failed) {
     if (!fetching && loop.millis() >= nextFetchAt) {
       fetching = true;
@@ -58,7 +58,10 @@ final class AccessTokens {
     }
   }
 
-  /** Passes a call's result on. A 401 drops the token, but only the call's home may resend it. */
+  /**
+   * Passes a call's result on, and drops the token if the result is a 401. The call is not resent
+   * here, because only its home may decide that.
+   */
   void observe(String used, CallTransport.Result result, Consumer<CallTransport.Result> then) {
     if (!(result instanceof CallTransport.Responded response)
         || response.status() != UNAUTHORIZED) {

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
- * One lane's connections to one address. The line that was used last is used next, so that the
- * others fall idle and go.
+ * One lane's connections to one address. The most recently used connection is used next, so that
+ * the others become idle and are closed.
  */
 final class ConnectionPool implements Connector.Listener, ServiceConnection.Owner {
   private static final int MAX_WAITING = 100_000;
@@ -28,13 +28,13 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private final StreamLimit streamLimit = new StreamLimit();
   private final Deque<PendingCall> waiting = new ArrayDeque<>();
 
-  /** These go first, since behind a long queue they would turn stale every time. */
+  /** Repeated calls. They are sent first, since behind a long queue they would always go stale. */
   private final Deque<PendingCall> repeats = new ArrayDeque<>();
 
   private final Set<ServiceConnection> connections = new HashSet<>();
   private final SequencedSet<ServiceConnection> withRoom = new LinkedHashSet<>();
 
-  /** Connected, but not yet told by the server that it may send. They count as connecting. */
+  /** Connections that still wait for the server's HTTP/2 settings. They count as connecting. */
   private final Set<ServiceConnection> greeting = new HashSet<>();
 
   private int dialling;
@@ -77,7 +77,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     }
     int connecting = dialling + greeting.size();
     int wanted = Math.min(backlog(), target.multiplexed() ? 1 : MAX_CONNECTING) - connecting;
-    // Taking no more than it leaves, a service that hangs cannot starve the others of sockets.
+    // A pool takes no more sockets than remain free, so a service that hangs cannot starve others.
     for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
       dialling++;
       connector.dial(target, this);
@@ -85,8 +85,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   }
 
   /**
-   * A stale repeat is dropped only now that a line has room. Until then it keeps the dialling going
-   * and costs no log entries, and if it is decided again it finds a line open.
+   * Sends the next call, or fails it if it is a stale repeat. A stale repeat is dropped only here,
+   * when a connection has room. Until then it keeps the pool connecting and costs no log entries,
+   * and if the home repeats the call again, a connection is already open.
    */
   private void sendNext(ServiceConnection connection) {
     var pendingCall = (repeats.isEmpty() ? waiting : repeats).remove();
@@ -98,7 +99,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     }
   }
 
-  /** Not at once: the rest of what a line is reading may show that it is closed. */
+  /** Dispatches in a later task, since the rest of the current read may close the connection. */
   private void dispatchSoon() {
     if (backlog() > 0 && !dispatchIsDue) {
       dispatchIsDue = true;
@@ -128,11 +129,11 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     failOne(why);
   }
 
-  /** Each failure costs one call, so a service that is down empties the queue at its own pace. */
+  /** Fails one call for each failed connection attempt, so an outage drains the queue gradually. */
   private void failOne(String why) {
     var pendingCall = (waiting.isEmpty() ? repeats : waiting).poll();
     if (pendingCall != null) {
-      // Netty begins with the name and the number of the system call, which help nobody.
+      // Netty's message begins with the system call and its error number, which are left out.
       pendingCall.fail(
           "could not connect: " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
     }
@@ -171,7 +172,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     closed(connection, "the server did not greet in HTTP/2");
   }
 
-  /** Gives up on what is overdue and closes what is idle. Says whether nothing is left. */
+  /** Fails overdue calls and closes idle connections. Returns true if the pool is now empty. */
   boolean sweep() {
     long now = loop.millis();
     waiting.removeIf(pendingCall -> pendingCall.expire(now));

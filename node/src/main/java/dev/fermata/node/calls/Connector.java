@@ -25,17 +25,18 @@ import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections to services, trusting the certificates that the JDK does. */
+/** Opens connections to services. TLS uses the JDK's default trust store. */
 final class Connector {
   static final int CONNECT_MILLIS = 10_000;
 
   /**
-   * TCP sends again ever more rarely, so after a long cut a connection stays dead for up to two
-   * minutes more, and takes calls all the while. One that acknowledges nothing this long is closed.
+   * A connection is closed when sent data stays unacknowledged this long. TCP backs off
+   * exponentially, so after a long partition a connection could otherwise accept calls and deliver
+   * none for two more minutes.
    */
   private static final int UNACKNOWLEDGED_MILLIS = 10_000;
 
-  /** Is told how one attempt ended, on the lane's thread. */
+  /** Receives the result of one connection attempt, on the lane's thread. */
   interface Listener {
     /** A secure server that was offered HTTP/2 may have chosen HTTP/1.1. */
     void connected(Channel channel, boolean multiplexed);
@@ -45,7 +46,7 @@ final class Connector {
 
   private record Trust(SslContext serial, SslContext multiplexed) {}
 
-  /** Holds a line's place in the pipeline. A failure meanwhile fails the handshake as well. */
+  /** The handler until the connection is established. It closes the channel on any failure. */
   @ChannelHandler.Sharable
   private static final class Quiet extends ChannelInboundHandlerAdapter {
     @Override
@@ -97,7 +98,7 @@ final class Connector {
         attempt.addListener(
             done -> {
               if (!done.isSuccess()) {
-                // A socket that could not even be made fails on another thread.
+                // A failure to create the socket is reported on another thread.
                 loop.execute(() -> listener.refused(String.valueOf(done.cause().getMessage())));
               } else if (tls == null) {
                 loop.run(() -> handOver(attempt.channel(), target.multiplexed(), listener));
@@ -131,7 +132,7 @@ final class Connector {
     }
   }
 
-  /** Reading the JDK's certificates takes too long for a lane, and most nodes never need them. */
+  /** Loads the JDK's certificates on first use, off the lane, because that is slow. */
   private CompletableFuture<Trust> trust() {
     if (trust == null || trust.isCompletedExceptionally()) {
       trust =

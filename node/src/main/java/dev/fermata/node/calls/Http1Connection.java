@@ -18,7 +18,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A line that speaks HTTP/1.1, and so carries one call at a time. */
+/** An HTTP/1.1 connection, which carries one call at a time. */
 final class Http1Connection extends ServiceConnection {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,6})");
@@ -104,7 +104,7 @@ final class Http1Connection extends ServiceConnection {
     }
   }
 
-  /** Takes note of how long the server means to keep the connection. */
+  /** Reads from the response how long the server will keep the connection open. */
   private void heed(HttpResponse response) {
     spent |=
         response.protocolVersion().equals(HttpVersion.HTTP_1_0) || !HttpUtil.isKeepAlive(response);

@@ -10,16 +10,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 
-/** A line that speaks HTTP/2, and so carries many calls at once. */
+/** An HTTP/2 connection, which carries many calls at once. */
 final class Http2Connection extends ServiceConnection {
   private static final int MAX_STREAMS = 10_000;
 
-  /** Silence is counted in sweeps, so that a pause of this node is not held against the server. */
+  /** Silence is counted in sweeps, so that a pause of this node is not blamed on the server. */
   private static final int SWEEPS_UNTIL_PING = 2;
 
   private static final int SWEEPS_UNTIL_DOUBT = 6;
 
-  /** Hanging up loses once calls, so a server that has only paused is given long. */
+  /** Closing loses the at-most-once calls in flight, so a paused server gets a long timeout. */
   private static final int SWEEPS_UNTIL_DEAF = 40;
 
   private final ClientSession session;
@@ -27,15 +27,13 @@ final class Http2Connection extends ServiceConnection {
   private long answers;
   private int silentSweeps;
 
-  /**
-   * It answered nothing for as long as some call could wait, so the other end may have vanished.
-   */
+  /** True if a call timed out with no response to any call meanwhile. The server may be gone. */
   private boolean silent;
 
   Http2Connection(Channel channel, LaneLoop loop, Owner keeper, StreamLimit streamLimit) {
     super(channel, loop, keeper);
     this.streamLimit = streamLimit;
-    // No call leaves before the server has said how many it takes, since one too many is lost.
+    // No call is sent before the server's stream limit is known: a call beyond it would be lost.
     this.session =
         new ClientSession(writeBuffer, RequestHeaders::isUnindexed, this::heardFromServer);
   }
@@ -46,8 +44,9 @@ final class Http2Connection extends ServiceConnection {
   }
 
   /**
-   * After a cut, the server's TCP may wait a minute before it sends again, while ours gets through
-   * at once. Calls then arrive and nothing comes back, which only an unanswered ping shows.
+   * Pings a silent server, and closes the connection if it stays silent. After a partition the
+   * server's TCP may back off for a minute while ours gets through. Calls then arrive but no
+   * responses return, and only an unanswered ping reveals that.
    */
   private void listen() {
     silentSweeps = isIdle() && silentSweeps < SWEEPS_UNTIL_PING ? 0 : silentSweeps + 1;
@@ -71,7 +70,7 @@ final class Http2Connection extends ServiceConnection {
     return silentSweeps >= SWEEPS_UNTIL_DOUBT;
   }
 
-  /** An HTTP/2 server says goodbye before it closes. */
+  /** Allows the longest idle time, since an HTTP/2 server sends GOAWAY before it closes. */
   private void heardFromServer() {
     trustFor(MAX_IDLE_MILLIS);
   }

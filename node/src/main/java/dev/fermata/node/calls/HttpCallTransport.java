@@ -9,15 +9,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one lane's outside calls, on that lane's thread. Each service has a pool of its own, but
- * those that speak HTTP/2 at one address share one, and so a turn's calls to them share a write.
+ * Sends one lane's outside calls, on that lane's thread. Each service has its own connection pool.
+ * HTTP/2 services at one address share a pool, so their calls in one turn share a write.
  */
 public final class HttpCallTransport implements CallTransport {
   private static final long SWEEP_MILLIS = 250;
 
   private record Service(String name, String baseUrl) {}
 
-  /** Whose pool it is: a target without its path, and the service unless it is shared. */
+  /** A pool's key: the origin, and the service's name, which is empty for a shared pool. */
   private record Owner(Target origin, String service) {}
 
   private record Route(

@@ -20,22 +20,20 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One post, from when it waits for a connection until its one result. */
+/** One attempt at a call, from when it is queued for a connection until its single result. */
 final class PendingCall {
-  /** The same as for an answer that is posted to a reply token. */
+  /** The same limit applies to an answer that is posted to a reply token. */
   static final int MAX_ANSWER_BYTES = 1 << 20;
 
   private static final int MAX_OFFERS = 8;
 
-  /** How long the decision to repeat a call holds. Its answer may be recorded meanwhile. */
+  /** A repeat that waits longer than this is stale, since its answer may be recorded meanwhile. */
   private static final long FRESH_MILLIS = 1_000;
 
-  /** Of the headers that are kept. If they have more, the largest are left out. */
+  /** The limit on recorded response headers. Beyond it, the largest headers are left out. */
   private static final int MAX_HEADER_BYTES = 8 << 10;
 
-  /**
-   * Cookies are credentials, and the rest is about the connection. Neither belongs in a journal.
-   */
+  /** Headers kept out of the journal: cookies are credentials, and the others are hop-by-hop. */
   private static final Set<String> UNRECORDED =
       Set.of("set-cookie", "connection", "keep-alive", "transfer-encoding");
 
@@ -43,7 +41,7 @@ final class PendingCall {
   final boolean repeat;
   final RequestHeaders requestHeaders;
 
-  /** Set before it is sent, if its service uses OAuth. */
+  /** Set before the call is sent, if its service uses OAuth. */
   @Nullable String accessToken;
 
   private final LaneLoop loop;
@@ -57,7 +55,7 @@ final class PendingCall {
   private int refusals;
   private boolean over;
 
-  /** Its waits count from {@code decidedAtMillis}, when the core asked for it to be sent. */
+  /** Timeouts count from {@code decidedAtMillis}, when the core asked for the call to be sent. */
   PendingCall(
       Post post,
       boolean repeat,
@@ -83,7 +81,7 @@ final class PendingCall {
     return loop.millis() > staleAtMillis;
   }
 
-  /** Takes more of the answer, unless that makes it too large, and says whether it did. */
+  /** Appends a chunk to the body. Returns false, and ends the call, if the body gets too large. */
   boolean take(ByteBuf chunk) {
     if (answer.size() + chunk.readableBytes() > MAX_ANSWER_BYTES) {
       finish(new Responded(status, answer, headers, true, false));
@@ -93,7 +91,7 @@ final class PendingCall {
     return true;
   }
 
-  /** Takes the head of the response. Its headers are kept only if something may read them. */
+  /** Records the status, and the headers if the call failed or the program reads them. */
   void begin(
       int status,
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
@@ -123,17 +121,17 @@ final class PendingCall {
     finish(new Responded(status, answer, headers));
   }
 
-  /** From here on the request may have arrived. */
+  /** Marks the call as sent. After this, a failure cannot claim that the request never arrived. */
   void leave() {
     sent = true;
   }
 
-  /** The service has declined it unread. Says whether it may be offered again. */
+  /** Counts a refusal of the call's HTTP/2 stream, and returns whether it may be sent again. */
   boolean takeBack() {
     return requestHeaders.target.believed() && ++refusals < MAX_OFFERS;
   }
 
-  /** Gives up if its patience has run out, and says whether it has. */
+  /** Fails the call if it has timed out. Returns whether the call is over. */
   boolean expire(long nowMillis) {
     if (nowMillis >= giveUpAtMillis) {
       fail("no response within " + post.timeoutMillis() + " ms");

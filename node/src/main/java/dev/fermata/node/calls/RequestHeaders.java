@@ -16,9 +16,9 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
-/** What comes before the body in the requests to one service, in both versions of HTTP. */
+/** Builds the request line and headers for one service, for HTTP/1.1 and for HTTP/2. */
 final class RequestHeaders {
-  /** A header's name, as HTTP/1.1 servers are used to it and as HTTP/2 requires it. */
+  /** A header's name, in the usual HTTP/1.1 spelling and in the lower case that HTTP/2 requires. */
   private record Name(String spelled, AsciiString lowerCase) {
     Name(String spelled) {
       this(spelled, AsciiString.of(spelled.toLowerCase(Locale.ROOT)));
@@ -39,7 +39,7 @@ final class RequestHeaders {
   private final AsciiString authority;
   private final List<ServiceHeaders.Header> credentials;
 
-  /** Most services have one operation. */
+  /** Caches the last path, since most services have only one operation. */
   private String lastTarget = "";
 
   private AsciiString lastPath;
@@ -52,13 +52,16 @@ final class RequestHeaders {
     this.lastPath = AsciiString.of(target.pathOf(lastTarget));
   }
 
-  /** Credentials stay out of HPACK's table for secrecy, and the rest since they would churn it. */
+  /**
+   * Whether a header stays out of HPACK's dynamic table. Credentials stay out for secrecy, and
+   * per-call values because they would evict useful entries.
+   */
   static boolean isUnindexed(CharSequence name, CharSequence value) {
     return !PseudoHeaderName.hasPseudoHeaderFormat(name)
         && !AsciiString.contentEquals(CONTENT_TYPE, name);
   }
 
-  /** For HTTP/1.1. */
+  /** Encodes the request line and headers for HTTP/1.1. */
   byte[] text(PendingCall pendingCall) {
     var text = new StringBuilder(320).append(pendingCall.post.method()).append(' ');
     text.append(pathOf(pendingCall.post).toString())
@@ -70,7 +73,7 @@ final class RequestHeaders {
     return text.append("\r\n\r\n").toString().getBytes(US_ASCII);
   }
 
-  /** For HTTP/2. */
+  /** Builds the headers for HTTP/2. */
   Http2Headers fields(PendingCall pendingCall) {
     var fields = new ArrayList<AsciiString>(16);
     forEachHeader(
@@ -88,7 +91,7 @@ final class RequestHeaders {
         fields.toArray(AsciiString[]::new));
   }
 
-  /** A header that the node adds as a credential replaces the call's own of that name. */
+  /** Visits the headers. A configured credential replaces the call's own header of that name. */
   private void forEachHeader(PendingCall pendingCall, BiConsumer<Name, String> add) {
     var post = pendingCall.post;
     boolean typed = false;
@@ -105,7 +108,7 @@ final class RequestHeaders {
     if (!post.trace().isEmpty()) {
       add.accept(TRACE, Target.printable(post.trace()));
     }
-    // A request for an access token is no call, and has none of these.
+    // A request for an access token has no idempotency key, and gets none of these headers.
     if (!post.idempotencyKey().isEmpty()) {
       add.accept(KEY, post.idempotencyKey());
       add.accept(WORKFLOW, Target.printable(post.workflow()));

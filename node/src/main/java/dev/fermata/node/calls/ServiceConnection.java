@@ -7,19 +7,20 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
 /**
- * One connection to a service, and how long it can be trusted when idle. A request that crosses the
- * server's closing of an idle connection is lost, and a once call with it, so we hang up first.
+ * One connection to a service, with its idle timeout. A request sent just as the server closes an
+ * idle connection is lost, and an at-most-once call cannot be resent. So the node closes idle
+ * connections before the server would.
  */
 abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
     permits Http1Connection, Http2Connection {
-  /** For a server that does not say. The most impatient of the common ones, gunicorn, waits 2 s. */
+  /** The idle timeout if the server names none. Gunicorn's 2 s is the shortest common default. */
   static final long TRUSTED_IDLE_MILLIS = 1_500;
 
   static final long MAX_IDLE_MILLIS = 30_000;
 
-  /** Whoever hands calls to lines. */
+  /** The pool that assigns calls to connections. */
   interface Owner {
-    /** The line may have room, or be done. */
+    /** Signals that the connection may have room for a call, or may be ready to close. */
     void changed(ServiceConnection connection);
 
     void closed(ServiceConnection connection, String why);
@@ -41,14 +42,14 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
   abstract boolean hasRoom();
 
-  /** It will take no more calls. */
+  /** Whether the connection accepts no more calls. */
   abstract boolean isSpent();
 
   abstract boolean isIdle();
 
   abstract void send(PendingCall pendingCall);
 
-  /** Gives up on the calls that are overdue. */
+  /** Fails the calls that have timed out. */
   abstract void expire(long nowMillis);
 
   abstract void hangUp();
@@ -57,7 +58,7 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
     return isIdle() && (isSpent() || nowMillis > trustedUntilMillis);
   }
 
-  /** The server has just spoken, and will keep the connection this much longer. */
+  /** Restarts the idle timeout, after something was received from the server. */
   final void trustFor(long millis) {
     trustedUntilMillis = loop.millis() + millis;
     changed();

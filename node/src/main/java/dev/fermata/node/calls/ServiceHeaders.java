@@ -11,9 +11,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The credentials that outside services ask for. They come from a file on each node and are added
- * as a call leaves, so the core never has them to journal, replicate or show. They belong to a URL
- * and not to a service's name: deploying that name with another address sends none along.
+ * The credentials for outside services. They are read from a file on each node and added as a call
+ * is sent, so the core never journals, replicates or shows them. They are keyed by URL, not by
+ * service name, so redeploying a name with another address does not leak them.
  */
 public final class ServiceHeaders {
   public static final ServiceHeaders NONE = new ServiceHeaders(List.of(), List.of());
@@ -43,7 +43,7 @@ public final class ServiceHeaders {
 
   /**
    * Reads lines of the forms {@code BASE_URL NAME: VALUE} and {@code BASE_URL oauth TOKEN_URL
-   * NAME=VALUE…}. No error repeats what a line says.
+   * NAME=VALUE…}. Error messages never quote a line, since it holds secrets.
    */
   public static ServiceHeaders read(Path file) throws IOException {
     if (!Files.isReadable(file)) {
@@ -97,7 +97,7 @@ public final class ServiceHeaders {
     return headers.stream().filter(header -> service.liesUnder(header.under())).toList();
   }
 
-  /** Of several clients, the one for the longest base URL. */
+  /** Returns the OAuth client with the longest matching base URL, or null if none matches. */
   @Nullable OAuthClient clientOf(Target service) {
     return clients.stream()
         .filter(client -> service.liesUnder(client.under()))

@@ -1,12 +1,12 @@
 package dev.fermata.node.calls;
 
 /**
- * How many calls one HTTP/2 connection to an address may carry in all. Some servers say goodbye
- * after so many, and drop those that are on their way. A once call is then lost with nothing at
- * fault, so from then on we leave well before they would.
+ * Learns how many calls an HTTP/2 connection to one address may carry in total. Some servers send
+ * GOAWAY after a fixed number and drop the calls in flight, which loses at-most-once calls. Once
+ * that has been seen, connections are retired at half that number.
  */
 final class StreamLimit {
-  /** A server that took even fewer was probably stopping. */
+  /** A GOAWAY after fewer calls than this is ignored: the server was probably shutting down. */
   private static final int LEAST = 100;
 
   private int calls = Integer.MAX_VALUE;

@@ -8,11 +8,11 @@ import java.util.HexFormat;
 import java.util.Locale;
 
 /**
- * Where a service is.
+ * A service's parsed base URL.
  *
- * @param multiplexed it speaks HTTP/2, so one connection carries many calls
- * @param path empty, or the start of every request's path without its last slash
- * @param believed when it declines a request over HTTP/2, it really has not acted on it
+ * @param multiplexed whether the service speaks HTTP/2
+ * @param path the prefix of every request's path, without a trailing slash; may be empty
+ * @param believed whether a request that the service refuses over HTTP/2 is known to be unprocessed
  */
 public record Target(
     String host, int port, boolean secure, boolean multiplexed, String path, boolean believed) {
@@ -43,7 +43,7 @@ public record Target(
           path,
           BELIEVED.equals(url.getFragment()));
     } catch (URISyntaxException _) {
-      // What is cut out is where people put passwords and keys.
+      // The user info and the query are masked, since they may hold passwords and keys.
       throw new IllegalArgumentException(
           ("'%s' is not a base URL such as http://host:8080/path (or https, h2c, h2)."
                   + " Credentials go in each node's --service-headers.")
@@ -52,7 +52,7 @@ public record Target(
     }
   }
 
-  /** Whether this is the other, or a path below it, over any version of HTTP. */
+  /** Whether this URL equals {@code other} or is below it, whatever the version of HTTP. */
   boolean liesUnder(Target other) {
     return host.equalsIgnoreCase(other.host)
         && port == other.port

@@ -1,6 +1,6 @@
 /**
- * The real {@link dev.fermata.core.port.CallTransport}: programs' calls as HTTP requests. Start at
- * {@link dev.fermata.node.calls.HttpCallTransport}. Nothing here ever sends a request twice or
- * follows a redirect.
+ * Implements {@link dev.fermata.core.port.CallTransport}: sends programs' calls as HTTP requests.
+ * Start at {@link dev.fermata.node.calls.HttpCallTransport}. This package never follows a redirect.
+ * It resends a request only if a service marked {@code #believe-refusals} refused it unread.
  */
 package dev.fermata.node.calls;

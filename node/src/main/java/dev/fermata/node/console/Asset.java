@@ -8,8 +8,8 @@ import java.util.Optional;
 /** One of the console's files. */
 public record Asset(String type, byte[] content) {
   /**
-   * The second line of defence against what tuples hold. The first is that the console makes only
-   * text nodes of it, and Trusted Types have the browser refuse any other way.
+   * The Content Security Policy, a second defence against scripts in tuples. The first is that the
+   * console shows data only as text nodes; Trusted Types make the browser enforce that.
    */
   public static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
@@ -24,7 +24,7 @@ public record Asset(String type, byte[] content) {
           "svg", "image/svg+xml",
           "yaml", "application/yaml");
 
-  /** Reads from the class path, which may take a moment. Any name is safe to ask for. */
+  /** Reads an asset from the class path, which may block. The name may be untrusted. */
   public static Optional<Asset> named(String name) {
     var type = TYPES.get(name.substring(name.indexOf('.') + 1));
     if (type == null || !name.matches("[a-z]+\\.[a-z]+")) {

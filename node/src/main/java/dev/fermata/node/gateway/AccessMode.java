@@ -2,18 +2,18 @@ package dev.fermata.node.gateway;
 
 import dev.fermata.node.security.Security;
 
-/** Who gets in at the HTTP port. */
+/** Who may use the HTTP port. */
 public sealed interface AccessMode {
-  /** Whoever can connect. */
+  /** Anyone who can connect is allowed. */
   record Open() implements AccessMode {}
 
   /**
-   * Whatever runs on this machine, but for the pages of other sites.
+   * Programs on this machine are allowed, except web pages of other sites.
    *
-   * @param host the name that this node goes by
+   * @param host this node's host name
    */
   record Loopback(String host) implements AccessMode {}
 
-  /** Whoever speaks TLS, and has a token for what they ask. */
+  /** A client needs TLS and a token with the route's role. */
   record Locked(Security security) implements AccessMode {}
 }

@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** What operators and their probes ask. */
+/** The routes for operators and health probes. */
 final class AdminRoutes {
   private static final int MAX_JAR_BYTES = 32 << 20;
   private static final int MAX_PIECE_BYTES = 16 << 20;

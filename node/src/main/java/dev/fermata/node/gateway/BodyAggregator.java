@@ -9,16 +9,16 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Gathers the bodies of one lane's requests, within a bound for each and a bound for all. Room is
- * made by refusing those that have stalled longest, so that they cannot starve the rest.
+ * Buffers the request bodies of one lane, with a limit for each body and one for the total. At the
+ * total limit it drops the bodies that have stalled longest, so they cannot starve others.
  */
 final class BodyAggregator {
   private static final long MAX_GATHERED_BYTES = 128 << 20;
 
-  /** Most clients read no response until they have sent all, so a refused body is heard out. */
+  /** A refused body is read and discarded up to this size: most clients send all before reading. */
   private static final long MAX_DISCARDED_BYTES = 256 << 20;
 
-  /** The one that grew last comes last. */
+  /** The incomplete bodies, ordered by when they last grew, oldest first. */
   private final SequencedSet<Body> unfinished = new LinkedHashSet<>();
 
   private long gatheredBytes;

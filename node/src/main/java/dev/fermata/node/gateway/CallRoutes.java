@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Lists, resends and discards the calls that are still owed after their workflow has moved on. */
+/** The routes that list, resend and discard undelivered after-commit calls. */
 final class CallRoutes {
   private final ClientService clientService;
   private final Inspector inspector;

@@ -23,7 +23,7 @@ import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** What clients and services ask: workflows, transactions, reads and replies. */
+/** The routes for clients and services: workflows, transactions, reads and replies. */
 final class ClientRoutes {
   private static final int USUAL_ROWS = 1_000;
   private static final int MAX_ROWS = 10_000;
@@ -49,7 +49,9 @@ final class ClientRoutes {
         new Route(READ, GET, "/v1/placement", this::placement));
   }
 
-  /** The handler may run later, when the request's headers are gone. */
+  /**
+   * Queues the handler in the lane's scheduler. It may run after the headers have been released.
+   */
   private Consumer<Exchange> inTurn(Consumer<Exchange> handler) {
     return exchange -> {
       var body = exchange.body();
@@ -96,7 +98,7 @@ final class ClientRoutes {
     }
     boolean empty = status == 204 && exchange.body().isEmpty();
     if (Retries.isSuccess(status) && format == null && !empty) {
-      // The first answer stands, so a garbled one must be turned away while it can be put right.
+      // Only the first answer is recorded, so malformed JSON is refused before it can become that.
       var _ = Json.parse(exchange.body());
     }
     clientService.reply(exchange.subject(), status, exchange.body(), withReceipt(exchange));

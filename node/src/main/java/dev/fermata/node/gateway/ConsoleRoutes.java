@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.node.console.Asset;
 import java.util.List;
 
-/** The static files. They say nothing about the cluster. */
+/** The routes for static files. They need no token, since they reveal nothing about the cluster. */
 final class ConsoleRoutes {
   private final InspectionExecutor inspectionExecutor;
 

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON that clients are sent. */
+/** Writes the JSON bodies of responses. */
 final class Documents {
   private static final JsonFactory JSON = new JsonFactory();
 
@@ -137,7 +137,7 @@ final class Documents {
         });
   }
 
-  /** Tuples that differ only in the scale of a number are stored apart, but are equal as JSON. */
+  /** Merges rows whose tuples differ only in a number's scale: stored apart, but equal as JSON. */
   private static Collection<Row> mergeEqual(List<Row> rows) {
     var merged = new LinkedHashMap<Map.Entry<String, ByteString>, Row>();
     for (var row : rows) {

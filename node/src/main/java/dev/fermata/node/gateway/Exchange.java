@@ -67,12 +67,14 @@ final class Exchange {
     return Parameters.inQuery(request.target(), name);
   }
 
-  /** Only until its route's handler returns. */
+  /** Returns a request header. Valid only until the route's handler returns. */
   @Nullable String header(AsciiString name) {
     return request.header(name);
   }
 
-  /** A callback that answers every outcome but success itself. Nothing escapes from it. */
+  /**
+   * Returns a callback that passes success to {@code then}, and answers any other outcome itself.
+   */
   <T> Consumer<Outcome<T>> whenDone(Consumer<T> then) {
     return outcome -> {
       try {

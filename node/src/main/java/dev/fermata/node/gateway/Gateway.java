@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * One lane's share of the HTTP port. A connection stays on the lane that it was dealt to, so a
- * request is read, routed and answered on one thread.
+ * The HTTP API on one lane. A connection stays on the lane that it was assigned to, so a request is
+ * read, routed and answered on one thread.
  */
 public final class Gateway implements Request.Handler {
   private static final int MAX_OPEN_REQUESTS = 250_000;
@@ -61,7 +61,7 @@ public final class Gateway implements Request.Handler {
     routes.add(meters.route(loop));
   }
 
-  /** What a port needs to deal connections to this lane, up to this many. */
+  /** Creates this lane's server, which holds at most {@code maxSockets} connections. */
   public Server server(int maxSockets) {
     var tls = accessMode instanceof AccessMode.Locked(var security) ? security.serving() : null;
     return new Server(loop, this, tls, Server.Limits.of(maxSockets));

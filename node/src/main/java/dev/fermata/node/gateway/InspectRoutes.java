@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the console and the commands ask in order to look inside. */
+/** The routes by which the console and the command line inspect workflows and activity. */
 final class InspectRoutes {
   private static final int USUAL_WORKFLOWS = 50;
   private static final int MAX_WORKFLOWS = 250;
@@ -88,7 +88,7 @@ final class InspectRoutes {
                 exchange, () -> report.apply(found), json -> exchange.answer(200, json)));
   }
 
-  /** Whether a parameter has the first of its two values. */
+  /** Reads a two-valued parameter: true for {@code yes}, and {@code otherwise} if it is absent. */
   private static boolean isOneOf(
       Exchange exchange, String name, String yes, String no, boolean otherwise) {
     var text = requireNonNullElse(exchange.parameter(name), "");

@@ -11,9 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One thread for a whole node, on which answers for people are put together. However many look, and
- * whatever a program does when it is run again, they take neither a lane nor a helper from the
- * work.
+ * One thread for the whole node, which builds inspection responses. Inspections replay programs,
+ * and must not take time from the lanes or helper threads however many there are.
  */
 final class InspectionExecutor {
   private static final int MAX_WAITING = 32;
@@ -32,7 +31,7 @@ final class InspectionExecutor {
     this.lane = lane;
   }
 
-  /** Does the work there, and answers on the lane. */
+  /** Runs {@code work} on the inspection thread, and then {@code answer} on the lane. */
   <T> void prepare(Exchange exchange, Supplier<T> work, Consumer<T> answer) {
     try {
       var _ =

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A JSON object with known fields. One that is misspelt is refused rather than ignored, and null
- * means left out. Bad input is an {@link IllegalArgumentException}.
+ * A JSON object with known fields. An unknown field is refused rather than ignored, and null counts
+ * as absent. Bad input throws an {@link IllegalArgumentException}.
  */
 final class JsonBody {
   private final Map<String, Json> fields;

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
-/** What a node shows at {@code /metrics}. All lanes share it. */
+/** The registry behind {@code /metrics}, and the HTTP metrics. All lanes share it. */
 public final class Meters {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final Duration[] BUCKETS =

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what a request says outside its body. Bad input is an {@link IllegalArgumentException}. */
+/**
+ * Parses a request's path, query and headers. Bad input throws {@link IllegalArgumentException}.
+ */
 final class Parameters {
   private static final long MAX_WAIT_MILLIS = 60_000;
   private static final Pattern WAIT = Pattern.compile("([0-9]{1,12}(?:\\.[0-9]{1,9})?)(ms|s|m|h|)");
@@ -22,7 +24,7 @@ final class Parameters {
 
   private Parameters() {}
 
-  /** The path of a request's target, which on its way through a proxy may be a whole URL. */
+  /** Returns the path of a request target. A proxy may send a whole URL as the target. */
   static String path(String target) {
     int query = target.indexOf('?');
     var path = query < 0 ? target : target.substring(0, query);
@@ -67,7 +69,9 @@ final class Parameters {
     return true;
   }
 
-  /** A longer wait than the API allows is cut short: the client asks again either way. */
+  /**
+   * Parses a long poll's timeout. One above the maximum is shortened, and the client polls again.
+   */
   static long waitMillis(@Nullable String text) {
     if (text == null) {
       return 0;
@@ -117,7 +121,7 @@ final class Parameters {
     return Integer.parseInt(text);
   }
 
-  /** W3C Trace Context has a malformed header ignored. */
+  /** Returns the header if it is well formed, or else "", as W3C Trace Context requires. */
   static String trace(@Nullable String traceparent) {
     return traceparent != null && TRACE.matcher(traceparent).matches() ? traceparent : "";
   }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Outcome;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
-/** An error as a client is told it: an RFC 9457 problem document. A 4xx has changed nothing. */
+/** An error response, as an RFC 9457 problem document. A 4xx means that nothing was changed. */
 record Problem(int status, String detail) {
   static Problem of(Outcome.Why why, String detail) {
     int status =

@@ -21,7 +21,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** What an operator does for a workflow in trouble: pause, resume, migrate, answer its call. */
+/** The routes by which an operator pauses, resumes or migrates a workflow, or answers its call. */
 record RepairRoutes(
     ClientService clientService,
     Inspector inspector,
@@ -69,7 +69,7 @@ record RepairRoutes(
         });
   }
 
-  /** The call must be named, or a repeat of this request could answer the workflow's next one. */
+  /** Answers a call by hand. The key is required, or a retry could answer the next call too. */
   private void answer(Exchange exchange) {
     var key = exchange.parameter("key");
     if (key == null) {
@@ -90,7 +90,7 @@ record RepairRoutes(
                     Runnable::run)));
   }
 
-  /** Runs the program, and returns what the lane is to do. */
+  /** Checks the answer by replaying the program, and returns the task for the lane to run. */
   private Runnable plan(
       Exchange exchange, WorkflowExport workflowExport, String key, int status, ByteString body) {
     var call = workflowExport.findCall(key);
@@ -100,7 +100,7 @@ record RepairRoutes(
     var problem =
         status / 100 == 2 ? problemWith(workflowExport, call, body) : Optional.<String>empty();
     if (problem.isPresent()) {
-      // The first answer stands, so a slip must be turned away while it can be put right.
+      // Only the first answer is recorded, so one that the program cannot read is refused here.
       var why = "The program could not read this answer, so it is not recorded. " + problem.get();
       return () -> exchange.refuse(new Problem(400, why));
     }

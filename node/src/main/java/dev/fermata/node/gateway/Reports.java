@@ -22,7 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON of looking inside. Records are written by reflection, so this is not for a lane. */
+/** Writes the JSON of inspections. It uses reflection, which is too slow to run on a lane. */
 final class Reports {
   private static final ObjectMapper RECORDS = new ObjectMapper();
 
@@ -56,7 +56,7 @@ final class Reports {
     }
   }
 
-  /** Fields are picked one by one, since a start also holds the workflow's secret. */
+  /** Writes an inspection. Fields are picked one by one, since the start event holds a secret. */
   static ByteString inspection(WorkflowExport workflowExport, Guard guard) {
     var start =
         Objects.requireNonNullElse(workflowExport.history(), History.getDefaultInstance())
@@ -101,7 +101,7 @@ final class Reports {
     }
   }
 
-  /** One whose event was later undone belongs just before the rewind that undid it. */
+  /** Moves each incident whose event was later undone to just before the rewind that undid it. */
   private static List<Incident> inJournalOrder(List<Incident> incidents) {
     var moved = new ArrayList<Incident>();
     long latest = Long.MAX_VALUE;

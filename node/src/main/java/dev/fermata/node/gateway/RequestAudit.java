@@ -27,7 +27,9 @@ final class RequestAudit {
     this.accessMode = accessMode;
   }
 
-  /** It names the route and not the path, which a stranger chooses and may hold a reply token. */
+  /**
+   * Records a refusal. It logs the route, since the path is untrusted and may hold a reply token.
+   */
   void refused(Request request, Route route, Problem problem) {
     ObjectNode record = AuditLog.newRecord("refused").setAll(describe(request, route.template()));
     logs.refusals().add(record.put("status", problem.status()).put("why", problem.detail()));
@@ -46,7 +48,7 @@ final class RequestAudit {
         response -> {
           ObjectNode record = AuditLog.newRecord("answered").setAll(facts);
           record.put("status", response.status());
-          // A query that is refused may hold a password. What a GET returns is data, not an action.
+          // Details are left out for a refusal, whose query may hold a password, and for a GET.
           if (response.status() < 300 && !route.method().name().equals("GET")) {
             addDetails(record, target, response);
           }

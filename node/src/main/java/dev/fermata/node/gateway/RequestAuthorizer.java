@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a request away at the door, before any of its body is kept. */
+/** Checks a request's origin and token, before any of its body is buffered. */
 final class RequestAuthorizer {
   private static final String BEARER = "Bearer ";
 
@@ -21,7 +21,7 @@ final class RequestAuthorizer {
 
   private RequestAuthorizer() {}
 
-  /** Null if the request may go on to a route that needs this role. */
+  /** Returns why the request is refused, or null if it may use a route that needs this role. */
   static @Nullable Problem objection(AccessMode accessMode, Request request, Role needed) {
     if (isCrossSite(request)) {
       return new Problem(403, "Pages of other sites may not use this cluster.");
@@ -37,13 +37,13 @@ final class RequestAuthorizer {
     };
   }
 
-  /** A browser names the page's origin in every request that could change something. */
+  /** Detects cross-site requests. A browser sends Origin with any request that can change state. */
   private static boolean isCrossSite(Request request) {
     var origin = request.header(HttpHeaderNames.ORIGIN);
     return origin != null && !origin.endsWith("://" + request.authority());
   }
 
-  /** A site that points its own name at loopback shares an origin with the node. */
+  /** Detects DNS rebinding: a site that points its name at loopback shares the node's origin. */
   private static boolean isRebound(Request request, String ownHost) {
     var named = request.authority();
     if (named == null) {
@@ -51,7 +51,7 @@ final class RequestAuthorizer {
     }
     var authority = AUTHORITY.matcher(named);
     if (!authority.matches()) {
-      // Browsers take names, such as those with a comma, that do not parse here.
+      // Browsers accept some names that do not parse here, such as those with a comma.
       return true;
     }
     var host = authority.group(1);
@@ -65,7 +65,7 @@ final class RequestAuthorizer {
         && !NetUtil.isValidIpV6Address(host);
   }
 
-  /** Whose token the request carries. Null if it has none of this cluster's. */
+  /** Returns the holder of the request's token, or null if it has no token of this cluster. */
   static @Nullable String holder(AccessMode accessMode, Request request) {
     var token = tokenOf(request);
     return token != null && accessMode instanceof AccessMode.Locked(var security)

@@ -5,9 +5,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.function.Consumer;
 
 /**
- * One row of the API.
+ * One route of the API.
  *
- * @param role what it takes on a secured node
+ * @param role the role that is required on a secured node
  * @param template a path, whose last segment may be a {@code {parameter}}
  * @param handler refuses bad input by throwing an {@link IllegalArgumentException}
  */

@@ -1,5 +1,5 @@
 /**
- * The HTTP API. Start at {@link dev.fermata.node.gateway.Gateway}. It turns requests into calls on
- * a lane's desk, on that lane's thread, and decides nothing itself.
+ * The HTTP API. Start at {@link dev.fermata.node.gateway.Gateway}. It turns requests into calls to
+ * a lane's {@code ClientService} and other services, on that lane's thread.
  */
 package dev.fermata.node.gateway;

@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code cluster.json} holds.
+ * The contents of {@code cluster.json}.
  *
- * @param id null until the cluster has been founded, which then never happens again
+ * @param id null until the cluster has been bootstrapped, which happens only once
  */
 record ClusterFile(@Nullable String id, int shards, int replicas, List<Member> nodes) {
   private static final ObjectMapper JSON =
@@ -46,7 +46,7 @@ record ClusterFile(@Nullable String id, int shards, int replicas, List<Member> n
     }
   }
 
-  /** Readers see the old file or the new one, never a part. */
+  /** Replaces the file atomically. */
   void write(Path dir) {
     try {
       var draft = dir.resolve("cluster.json." + ProcessHandle.current().pid());
@@ -68,7 +68,7 @@ record ClusterFile(@Nullable String id, int shards, int replicas, List<Member> n
     return new ClusterFile(id, shards, replicas, all);
   }
 
-  /** From now on, its nodes refuse the data folders of any other cluster. */
+  /** Records the cluster's id, and makes its nodes refuse the data folders of any other cluster. */
   ClusterFile foundedAs(String cluster) {
     var pinned = nodes.stream().map(node -> node.withOption("--cluster-id", cluster)).toList();
     return new ClusterFile(cluster, shards, replicas, pinned);

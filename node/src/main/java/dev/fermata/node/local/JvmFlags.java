@@ -7,14 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The flags of a node's JVM, for {@code fermata up} and {@code fermata node} alike. Left alone, a
- * JVM sizes itself as if it had the machine to itself. See journal/threads-and-lanes.md.
+ * The flags of a node's JVM, for both {@code fermata up} and {@code fermata node}. By default a JVM
+ * sizes itself as if it had the machine to itself. See journal/threads-and-lanes.md.
  */
 public final class JvmFlags {
-  /** Far more than a node needs, and few enough mappings for Linux's default limit. */
+  /** This is far more than a node needs, and stays within Linux's default limit on mappings. */
   private static final long MAX_HEAP_BYTES = 24L << 30;
 
-  /** Any node's pause is in the tail of every commit, but this needs spare cores and memory. */
+  /** ZGC keeps collection pauses out of commit latency, but needs spare cores and memory. */
   private static final List<String> WITHOUT_PAUSES =
       List.of("-XX:+UseZGC", "-XX:ZUncommitDelay=30");
 
@@ -27,14 +27,15 @@ public final class JvmFlags {
 
   private JvmFlags() {}
 
-  /** For the launcher: prints those of a node that has this machine alone, and then the given. */
+  /** Prints the flags for a node that has the machine to itself, followed by the arguments. */
   public static void main(String[] own) {
     forOneOf(1, Runtime.getRuntime().availableProcessors(), List.of(own))
         .forEach(System.out::println);
   }
 
   /**
-   * Ours for one of so many nodes that share the cores, followed by the operator's own, which win.
+   * Returns the flags for one of {@code nodes} nodes that share the cores. The operator's own flags
+   * come last, so they take precedence.
    */
   static List<String> forOneOf(int nodes, int cores, List<String> own) {
     long percentOfMemory =
@@ -44,12 +45,12 @@ public final class JvmFlags {
             List.of(
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:MaxRAMPercentage=" + percentOfMemory,
-                // Memory is dearest when first touched, so the heap should not shrink and grow.
+                // The first touch of a page is expensive, so the heap should not shrink and grow.
                 "-Xms" + Math.clamp(192L * cores / nodes, 64, 768) + "m",
                 "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 "-XX:+UseCompactObjectHeaders",
-                // No path is hot and many are warm, so smaller code compiles and runs sooner.
+                // The profile is flat, so less inlining gives code that compiles and runs sooner.
                 "-XX:FreqInlineSize=100",
                 "-XX:InlineSmallCode=1000",
                 // Otherwise an exception's message changes once the code that throws it is
@@ -57,7 +58,7 @@ public final class JvmFlags {
                 "-XX:-OmitStackTraceInFastThrow",
                 // Otherwise a pause can last as long as a write to a busy disk.
                 "-XX:+PerfDisableSharedMem"));
-    // No ExitOnOutOfMemoryError: a program that gets that error is only moved to a sandbox.
+    // ExitOnOutOfMemoryError is not set: a program that gets that error only moves to a sandbox.
     flags.addAll(WatchdogFlags.ALL);
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
       long heapBytes = memoryBytes() / 100 * percentOfMemory;
@@ -67,7 +68,7 @@ public final class JvmFlags {
               && own.stream().noneMatch(flag -> flag.matches("-Xmx.*|-XX:Max(RAM|Heap).*"));
       flags.addAll(roomy ? WITHOUT_PAUSES : WITH_SHORT_PAUSES);
       if (roomy) {
-        // A collection slows every lane while it lasts, and with less room they follow each other.
+        // A collection slows every lane, and with a smaller heap collections run back to back.
         long megabytes = Math.clamp(Math.min(512L * cores / nodes, heapBytes >> 21), 1280, 3072);
         flags.add("-XX:SoftMaxHeapSize=" + megabytes + "m");
       }

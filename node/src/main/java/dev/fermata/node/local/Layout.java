@@ -69,7 +69,7 @@ final class Layout {
     return new Address(host(index), firstPort + 2 * index + 1).toString();
   }
 
-  /** The nodes' cores, which a prefix can make other than this process's. */
+  /** Counts the cores that the nodes get, which a prefix such as {@code taskset} can restrict. */
   private int cores() {
     if (plan.prefix().isEmpty()) {
       return Runtime.getRuntime().availableProcessors();
@@ -87,7 +87,7 @@ final class Layout {
     return IntStream.range(0, count).mapToObj(this::peer).collect(joining(","));
   }
 
-  /** A folder of libraries goes in whole, so the command outlives a change of their versions. */
+  /** Builds the class path. It names {@code lib/*}, so the command survives library upgrades. */
   private static String classPath() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
         .filter(entry -> !entry.isEmpty())

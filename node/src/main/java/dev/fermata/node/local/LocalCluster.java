@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The nodes that one folder's {@code cluster.json} lists, each a detached process. What goes wrong
- * is an {@link IllegalStateException} whose message is meant for the user.
+ * The nodes that one folder's {@code cluster.json} lists, each a detached process. Failures are
+ * thrown as an {@link IllegalStateException} whose message is meant for the user.
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration TO_START = Duration.ofMinutes(2);
@@ -33,7 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final Probe probe;
 
-  /** Those that were started here, and are expected to be running. */
+  /** The processes that this object started and expects to be running, by node id. */
   private final Map<String, Process> started = new ConcurrentHashMap<>();
 
   private volatile ClusterFile clusterFile;
@@ -53,14 +53,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Founds the planned cluster if its folder has none, and otherwise starts the nodes that are
+   * Bootstraps the planned cluster if its folder has none, and otherwise starts the nodes that are
    * down. Returns once every shard has a leader.
    */
   public static LocalCluster up(Plan plan) {
     return up(plan, cluster -> cluster.probe.found(cluster.clusterFile));
   }
 
-  /** Like {@link #up(Plan)}, with a founder that is given the blank nodes and returns their id. */
+  /**
+   * Like {@link #up(Plan)}, but the given function bootstraps the empty nodes and returns the id.
+   */
   public static LocalCluster up(Plan plan, Function<LocalCluster, String> founder) {
     var cluster = existsIn(plan.dir()) ? open(plan.dir()) : lay(plan);
     boolean founding = cluster.clusterFile.id() == null;
@@ -110,7 +112,7 @@ public final class LocalCluster implements AutoCloseable {
     down.forEach(this::launch);
   }
 
-  /** Notes the pid of a node that is running, perhaps restarted by hand, and says if it is. */
+  /** Returns whether the node is running, and records its pid, which a manual restart changes. */
   private boolean adopt(Member member) {
     var process = processesOf(member).stream().findFirst();
     process.ifPresent(running -> note(member.withPid(running.pid())));
@@ -149,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
     return members().stream().map(Member::http).toList();
   }
 
-  /** What makes this cluster's tokens, if it is secured. */
+  /** Returns the authority that issues this cluster's tokens, if the cluster is secured. */
   public Optional<Authority> authority() {
     return Optional.of(Layout.authorityIn(dir)).filter(_ -> members().getFirst().isSecured());
   }
@@ -217,22 +219,22 @@ public final class LocalCluster implements AutoCloseable {
     return member(id);
   }
 
-  /** SIGKILL. Returns once the process has ended. */
+  /** Sends SIGKILL, and returns once the process has ended. */
   public void kill(String id) {
     destroy(dismiss(Stream.of(member(id))));
   }
 
-  /** SIGTERM, on which the node hands over its leads. Returns once the process has ended. */
+  /** Sends SIGTERM, on which the node transfers leadership. Returns once the process has ended. */
   public void stop(String id) {
     terminate(dismiss(Stream.of(member(id))), TO_TAKE_LEAVE);
   }
 
-  /** SIGSTOP. */
+  /** Sends SIGSTOP. */
   public void pause(String id) {
     processesOf(member(id)).forEach(process -> Processes.signal(process, "STOP"));
   }
 
-  /** SIGCONT. */
+  /** Sends SIGCONT. */
   public void resume(String id) {
     processesOf(member(id)).forEach(process -> Processes.signal(process, "CONT"));
   }
@@ -255,7 +257,7 @@ public final class LocalCluster implements AutoCloseable {
     return own != null && own.isAlive() ? List.of(own.toHandle()) : Processes.of(member);
   }
 
-  /** The processes of members that are no longer expected to run. */
+  /** Stops expecting these members to run, and returns their processes. */
   private List<ProcessHandle> dismiss(Stream<Member> members) {
     return members
         .flatMap(
@@ -269,7 +271,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void terminate(List<ProcessHandle> processes, Duration patience) {
     processes.forEach(ProcessHandle::destroy);
-    // One that is paused would not act on the signal.
+    // A paused process would not act on SIGTERM.
     processes.forEach(process -> Processes.signal(process, "CONT"));
     if (awaitEnd(processes, patience).isPresent()) {
       destroy(processes);
@@ -289,7 +291,7 @@ public final class LocalCluster implements AutoCloseable {
     return await(patience, () -> processes.stream().filter(p -> !Processes.hasEnded(p)).findAny());
   }
 
-  /** Waits for an obstacle to go, and returns it if it has not. */
+  /** Polls until {@code obstacle} is empty or the timeout passes, and returns its last value. */
   private static <T> Optional<T> await(Duration patience, Supplier<Optional<T>> obstacle) {
     long deadline = System.nanoTime() + patience.toNanos();
     var last = obstacle.get();

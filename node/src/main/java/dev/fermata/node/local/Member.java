@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 /**
  * One node of a local cluster, as {@code cluster.json} lists it.
  *
- * @param pid of its last known start; 0 before the first
- * @param command starts it again, whatever state its data folder is in
+ * @param pid the process id at its last known start; 0 before the first
+ * @param command the command that starts the node, whatever state its data folder is in
  */
 public record Member(
     String id, String http, String peer, long pid, String data, String log, List<String> command) {

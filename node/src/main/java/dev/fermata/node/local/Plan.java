@@ -4,12 +4,12 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The cluster to found in a folder that has none. Begin with {@link #of}.
+ * The cluster to create in a folder that has none. Begin with {@link #of}.
  *
- * @param port the first of two for each node, or 0 for any that are free
- * @param hosts dealt out to the nodes in turn, as are the zones
+ * @param port the first port, with two for each node; 0 picks free ones
+ * @param hosts assigned to the nodes round-robin, as are the zones
  * @param prefix goes before each node's command, such as {@code taskset -c 0-3}
- * @param tls whether it is secured, by an authority of its own in the folder
+ * @param tls whether the cluster is secured, by a certificate authority in the folder
  */
 public record Plan(
     Path dir,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out which ports can be listened on. */
 final class Ports {
-  /** Below those that systems hand to outgoing connections, which could take a dead node's port. */
+  /** The range is below the ephemeral ports, since those could take a stopped node's port. */
   private static final int FROM = 10_000;
 
   private static final int UNTIL = 20_000;
@@ -18,7 +18,7 @@ final class Ports {
 
   private Ports() {}
 
-  /** The first of so many free ports in a row. */
+  /** Returns the first of {@code count} consecutive free ports. */
   static int findFree(int count) {
     return ThreadLocalRandom.current()
         .ints(TRIES, FROM, UNTIL)

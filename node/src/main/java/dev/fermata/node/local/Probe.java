@@ -15,7 +15,7 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The few things that a local cluster asks of its nodes while they come up. */
+/** The HTTP requests that a local cluster sends to its nodes while they start. */
 final class Probe {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int GET_MILLIS = 3_000;
@@ -25,7 +25,7 @@ final class Probe {
 
   private final Optional<Authority> authority;
 
-  /** Connections are kept alive only for the factory that made them. */
+  /** One factory is reused, since the JDK keeps connections alive per factory. */
   private final Optional<SSLSocketFactory> tls;
 
   Probe(Optional<Authority> authority) {
@@ -38,7 +38,7 @@ final class Probe {
     return response.status() == 200 ? Optional.empty() : Optional.of(detail(member, response));
   }
 
-  /** Why this member does not see a leader for every shard, unless it does. */
+  /** Returns why this member does not see a leader for every shard, or empty if it does. */
   Optional<String> whyNotLed(Member member) {
     var response = ask(member, "/v1/cluster", null);
     var cluster = response.body();
@@ -64,7 +64,7 @@ final class Probe {
         : Optional.of(name + " has no leader; its replicas wait for " + group.path("waiting"));
   }
 
-  /** Founds the cluster unless an interrupted try has, and returns its id. */
+  /** Bootstraps the cluster, unless an interrupted attempt already has, and returns its id. */
   String found(ClusterFile clusterFile) {
     var first = clusterFile.nodes().getFirst();
     var known = ask(first, "/v1/cluster", null).body();
@@ -85,7 +85,7 @@ final class Probe {
     return member.id() + ": " + response.body().path("detail").asText();
   }
 
-  /** The JDK's newer client would add a third of a second to every {@code fermata up}. */
+  /** Sends a request. The JDK's {@code HttpClient} would add 0.3 s to every {@code fermata up}. */
   private Response ask(Member member, String path, @Nullable Object posted) {
     try {
       var url = URI.create(member.http() + path).toURL();

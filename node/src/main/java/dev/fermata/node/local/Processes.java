@@ -42,7 +42,7 @@ final class Processes {
     }
   }
 
-  /** The processes that were told this member's id and data folder. */
+  /** Finds the processes whose arguments have this member's id and data folder. */
   static List<ProcessHandle> of(Member member) {
     return ProcessHandle.allProcesses().filter(process -> is(process, member)).toList();
   }
@@ -57,14 +57,14 @@ final class Processes {
         || arguments.contains(option + "=" + value);
   }
 
-  /** On Linux, the JDK cuts a long command line short. */
+  /** Reads a process's arguments, from /proc if possible, since the JDK truncates them on Linux. */
   private static List<String> arguments(ProcessHandle process) {
     return Files.isDirectory(PROC)
         ? List.of(procFile(process, "cmdline").split("\0"))
         : process.info().arguments().map(List::of).orElse(List.of());
   }
 
-  /** Whether it has let go of its ports and files, even if its parent has yet to notice. */
+  /** Whether the process has released its ports and files. A zombie counts as ended. */
   static boolean hasEnded(ProcessHandle process) {
     var status = procFile(process, "status");
     return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));

@@ -9,38 +9,40 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * How long a busy node lets work gather before it wakes for it. A thread that wakes for every
- * packet spends a fifth of its time on waking and on small writes, and keeps others from their
- * cores. A node with time to spare does not wait at all.
+ * Adaptive batch window: how long a busy node lets work accumulate before it wakes. A thread that
+ * wakes for every packet spends a fifth of its time on wake-ups and small writes. The window grows
+ * with the lanes' CPU use, and is zero on a lightly loaded node.
  */
 public final class BatchWindow {
   static final long MILLIS_BETWEEN_LOOKS = 100;
 
   /**
-   * The lanes' mean use of a core at which resting begins, and that at which it is longest. They
-   * were chosen for the shortest p99 at each load, not for the least CPU.
+   * The lanes' mean CPU use at which the window opens, and the use at which it is longest. Both
+   * were chosen for the lowest p99 at each load, not for the least CPU.
    */
   private static final double EASY = 0.35;
 
   private static final double BUSY = 0.52;
 
-  /** A commit waits for about twenty turns in a row, but for only two syncs. */
+  /**
+   * The longest window for a turn. A sync's is longer: a commit needs 20 turns but only 2 syncs.
+   */
   private static final long MAX_TURN_NANOS = MICROSECONDS.toNanos(1000);
 
   private static final int TURNS_IN_A_SYNC = 2;
 
-  /** Among 27 busy nodes, about the time from one packet for a given peer to the next. */
+  /** The longest delay of a batchable write: about the gap between packets to one of 27 peers. */
   private static final long MAX_LEISURE_MILLIS = 12;
 
   private static final double SCARCE_CORES_FOR_A_LANE = 2;
 
-  /** By about this much the kernel lets a sleep run over. */
+  /** The kernel's timer slack: about how much a sleep overruns. */
   private static final long SLACK_NANOS = MICROSECONDS.toNanos(50);
 
-  /** How much the latest look counts against those before. */
+  /** The weight of the latest sample in the moving average of CPU use. */
   private static final double WEIGHT = 0.25;
 
-  /** A burst is over sooner than this, and resting would only slow those who are caught in it. */
+  /** The window opens only after this many busy samples, since it would only slow a short burst. */
   private static final int LOOKS_OF_A_BURST = 15;
 
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
@@ -57,7 +59,9 @@ public final class BatchWindow {
     this(1);
   }
 
-  /** Where lanes are few among the cores, they keep nobody from one, and so rest less. */
+  /**
+   * Creates a window that is shorter where each lane has many cores, since waking is cheap there.
+   */
   public BatchWindow(double coresForALane) {
     longestTurnNanos = MAX_TURN_NANOS * Math.min(1, SCARCE_CORES_FOR_A_LANE / coresForALane);
   }
@@ -66,7 +70,7 @@ public final class BatchWindow {
     lanes.add(lane);
   }
 
-  /** Always from the same thread. */
+  /** Samples the lanes' CPU use. Must always be called from the same thread. */
   void look() {
     long now = System.nanoTime();
     long used = lanes.stream().mapToLong(lane -> clocks.getThreadCpuTime(lane.threadId())).sum();
@@ -100,7 +104,9 @@ public final class BatchWindow {
     restUntil(beganAtNanos + TURNS_IN_A_SYNC * turnNanos);
   }
 
-  /** Nothing wakes it, so whoever sends to this thread meanwhile is spared that too. */
+  /**
+   * Sleeps until the given time. New work does not wake the thread, which saves senders a syscall.
+   */
   private static void restUntil(long nanos) {
     long left = nanos - System.nanoTime() - SLACK_NANOS;
     if (left > 0) {

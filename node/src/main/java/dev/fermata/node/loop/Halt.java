@@ -2,7 +2,9 @@ package dev.fermata.node.loop;
 
 import org.slf4j.LoggerFactory;
 
-/** Ends the process at once. State that a failure has passed through must not be saved or sent. */
+/**
+ * Ends the process at once after an unexpected failure, so that corrupt state is not saved or sent.
+ */
 public final class Halt {
   /** The exit code of a node that stopped itself: EX_SOFTWARE. */
   public static final int EXIT_CODE = 70;

@@ -16,12 +16,12 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * One lane's thread. It reads every socket that is ready, then takes a <i>turn</i>: the tasks that
- * this gave rise to, and last the writes that those gave rise to. The busier it is, the more each
- * write carries, and the {@link BatchWindow} adds to that. Only {@link #execute} may be called from
- * other threads.
+ * One lane's event loop. It reads every socket that is ready and then runs a <i>turn</i>: first the
+ * resulting tasks, and then the writes that those tasks queued. So writes are batched more as load
+ * rises, and the {@link BatchWindow} adds to that. Only {@link #execute} may be called from other
+ * threads.
  */
-// A task cannot fail, since a failure halts the process, so Netty's futures have nothing to tell.
+// Netty's futures are ignored, since a task that fails halts the process.
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   /** How long a turn may keep the sockets waiting. */
@@ -120,7 +120,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
         break;
       }
     }
-    // In a turn that was cut short. Otherwise a lane that is never idle would never replicate.
+    // Late tasks also run in a turn that was cut short, or a busy lane would never replicate.
     for (int left = lateTasks.size(); left > 0; left--) {
       perform(lateTasks.remove());
     }
@@ -129,8 +129,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
     }
     turnIsDue = hasTasks();
     if (turnIsDue) {
-      // Netty runs an executed task before it looks at the sockets again, and a scheduled one
-      // after.
+      // Scheduling lets Netty poll the sockets first. An executed task would run before that.
       thread.schedule(() -> run(this::turn), 0, NANOSECONDS);
     } else if (!restIsDue && batchWindow.turnNanos() > 0) {
       restIsDue = true;
@@ -142,14 +141,16 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
     return !tasks.isEmpty() || !lateTasks.isEmpty();
   }
 
-  /** Comes after Netty's own tasks, so that nothing that is ready to be written waits for it. */
+  /**
+   * Sleeps for the batch window. It runs after Netty's own tasks, so no pending write is delayed.
+   */
   private void rest() {
     restIsDue = false;
     batchWindow.restAfterTurn(wokeAtNanos);
     wokeAtNanos = System.nanoTime();
   }
 
-  /** How long a write that nobody waits for may wait for another to share. */
+  /** How long a write that nobody waits for may be delayed, to be batched with another. */
   public long leisureMillis() {
     return batchWindow.leisureMillis();
   }
@@ -180,8 +181,8 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   }
 
   /**
-   * A probe waits for its timer and then for its turn, as all work does. One late probe is a pause,
-   * which is over by the time it shows. Two in a row are overload.
+   * Measures event-loop lag with a task that waits for a timer and then for a turn. The lag is the
+   * smaller of the last two delays: one late probe shows only a past pause, two show overload.
    */
   private void probeLag() {
     long due = millis() + LAG_PROBE_MILLIS;

@@ -30,7 +30,7 @@ public final class Threads implements AutoCloseable {
     this(lanes, new BatchWindow(), onFailure);
   }
 
-  /** Starts threads that set this pace, for others to keep to. */
+  /** Starts threads that drive the given batch window, which other threads may share. */
   public Threads(int lanes, BatchWindow batchWindow, Consumer<Throwable> onFailure) {
     laneThreads = Netty.eventLoops("lane", lanes);
     var named = Thread.ofPlatform().daemon().name("helper-", 0).factory();
@@ -43,7 +43,7 @@ public final class Threads implements AutoCloseable {
     first.execute(() -> first.every(BatchWindow.MILLIS_BETWEEN_LOOKS, batchWindow::look));
   }
 
-  /** The thread that accepts HTTP connections, and deals them to the lanes. */
+  /** The thread that accepts HTTP connections and assigns them to the lanes. */
   public EventLoop acceptor() {
     return acceptor.next();
   }

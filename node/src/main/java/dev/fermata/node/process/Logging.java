@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs that are quiet when all is well. They are set up in code, which starts sooner than XML does;
- * {@code -Dlogback.configurationFile} still overrides all of it.
+ * Configures Logback in code, which starts faster than XML does. {@code
+ * -Dlogback.configurationFile} overrides all of it.
  */
 public final class Logging extends ContextAwareBase implements Configurator {
   private static final String LINE = "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5p %logger{0}: %m%n";
@@ -31,9 +31,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
     }
     writeTo(appender(null), text(), context);
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
-    // MicroRaft warns of every election. What an operator needs of that, replication says itself.
+    // MicroRaft warns of every election. The replication module logs what an operator needs.
     context.getLogger("io.microraft").setLevel(Level.ERROR);
-    // It warns on a machine that has only loopback.
+    // This class warns on a machine that has only a loopback interface.
     context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
@@ -63,7 +63,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return encoder;
   }
 
-  /** A line has the message's template and its arguments apart, as well as put together. */
+  /** Returns an encoder that writes the formatted message, and also its template and arguments. */
   private static Encoder<ILoggingEvent> json() {
     var encoder = new JsonEncoder();
     encoder.setWithFormattedMessage(true);

@@ -36,8 +36,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The core's figures, for Prometheus. A workflow is counted only by its home's leader, so sums over
- * all nodes are the cluster's.
+ * Exports the core's metrics to Prometheus. A workflow is counted only by its home's leader, so a
+ * sum over all nodes is the cluster's total.
  */
 final class Metrics implements Monitor {
   private static final long READINESS_MILLIS = 2_000;
@@ -357,7 +357,7 @@ final class Metrics implements Monitor {
   }
 
   private void counter(String name, String description, LongSupplier total) {
-    counted.add(total); // The registry holds it only weakly.
+    counted.add(total); // The registry holds only a weak reference to it.
     FunctionCounter.builder(name, total, LongSupplier::getAsLong)
         .description(description)
         .register(registry);

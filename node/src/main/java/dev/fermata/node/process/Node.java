@@ -49,26 +49,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running node: the core's lanes, each given its thread, network, logs and outside. It is never
- * closed: a stop and a crash leave the storage alike, so there is one way to recover it.
+ * A running node: the core's lanes, each wired to its thread, network, logs and call transport. It
+ * is never closed. A stop leaves the storage as a crash would, so there is only one recovery path.
  */
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long MAX_HAND_OVER_MILLIS = 4_000;
 
-  /** Most of it is for a cluster that is slow to record what the calls have brought. */
+  /** The wait for calls in flight at shutdown. Most of it allows for slow recording of answers. */
   private static final long MAX_CALL_MILLIS = 20_000;
 
-  /** For the answers that are on their way when the last lead has gone. */
+  /** The wait at shutdown for responses that are still being sent after the leadership transfer. */
   private static final long PARTING_MILLIS = 200;
 
-  /** A small folder is soon read, and need not be read all the time. */
+  /** The pause between scrubs, so that a small folder is not read continuously. */
   private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(20);
 
-  /** With every peer up it takes one round trip. */
+  /** The wait for replicas to stop cleanly. With every peer up, that takes one round trip. */
   private static final long MAX_REPLICA_STOP_MILLIS = 3_000;
 
-  /** A node whose warm-up takes longer is short of CPU, and had better share the load. */
+  /**
+   * After this long the node is ready even if the warm-up is not over, since CPU must be scarce.
+   */
   private static final Duration MAX_WARM_UP = Duration.ofSeconds(25);
 
   private final Options options;
@@ -93,7 +95,7 @@ final class Node {
     accessMode = options.securityOptions.accessMode(own, options.host);
     serviceHeaders = options.securityOptions.serviceHeaders();
     var batchWindow = new BatchWindow((double) options.cores() / options.lanes().count());
-    // These three take a few hundred milliseconds each, and need nothing of one another.
+    // These three steps are independent and take some 100 ms each, so they run in parallel.
     var opening =
         supplyAsync(
             () -> Storage.open(options.data, batchWindow::restAfterSync),
@@ -198,7 +200,7 @@ final class Node {
     }
   }
 
-  /** Clients get two fifths of the descriptors, outside calls two more, and disk and peers one. */
+  /** Returns a lane's socket limit. Clients and outside calls each get 2/5 of the descriptors. */
   private int shareOfSockets() {
     long descriptors =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
@@ -250,7 +252,7 @@ final class Node {
     };
   }
 
-  /** Plays the warm-up in the background. The node is ready only once that is over. */
+  /** Runs the JIT warm-up in the background. The node is ready when that ends or times out. */
   void warmUp() {
     var over = new CompletableFuture<Boolean>();
     var _ =
@@ -266,12 +268,15 @@ final class Node {
         });
   }
 
-  /** Returns only if the node finds that it must not run, with the reason. */
+  /** Blocks until the node finds that it must not run, and returns the reason. */
   String awaitRefusal() {
     return refusal.join();
   }
 
-  /** Spares the cluster its elections, and then its workflows a lost call, if that is soon done. */
+  /**
+   * Shuts down gracefully: transfers leadership to avoid elections, lets outside calls finish, and
+   * stops the replicas. Each step has a timeout.
+   */
   void takeLeave() {
     if (refusal.isDone()) {
       return;

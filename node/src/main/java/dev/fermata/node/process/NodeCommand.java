@@ -41,7 +41,7 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() {
     Logging.configure(options.log, options.logJson, options.verbose);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
-    // Netty's watch for leaked buffers takes stack traces on the hot path.
+    // Netty's leak detection takes stack traces on the hot path.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     String refusal;
     try {

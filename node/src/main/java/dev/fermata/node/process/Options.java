@@ -25,11 +25,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-/** What a node is told on its command line. */
+/** A node's command-line options. */
 final class Options {
   private static final int MAX_DEFAULT_LANES = 4;
 
-  /** With fewer, it and its compiling would take the cores that the first requests need. */
+  /** With fewer cores, the warm-up and the JIT compiler would slow the first requests. */
   private static final int MIN_CORES_FOR_WARMUP = 3;
 
   @Option(
@@ -230,13 +230,13 @@ final class Options {
     }
   }
 
-  /** This node's share of the machine's. */
+  /** Returns this node's share of the machine's cores. */
   int cores() {
     return Runtime.getRuntime().availableProcessors() / (Math.max(0, neighbours) + 1);
   }
 
   Lanes lanes() {
-    // Fewer lanes would cost less CPU, but a commit waits for some twenty turns of them.
+    // Fewer lanes would use less CPU, but their turns are longer and a commit waits for about 20.
     int cores = cores();
     int count = lanes == null ? (cores <= 2 ? 1 : Math.min(cores, MAX_DEFAULT_LANES)) : lanes;
     if (count < 1 || count > Lanes.MAX) {
@@ -252,7 +252,9 @@ final class Options {
     return (long) scrubMib << 20;
   }
 
-  /** At least two processes, so that one runaway keeps no honest workflow waiting. */
+  /**
+   * Allows at least two sandboxes, so that one runaway program does not block all other workflows.
+   */
   SandboxPool.Limits sandboxes() {
     int usual = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 4, 256, 1024);
     int heap = sandboxHeap == null ? usual : sandboxHeap;
@@ -262,7 +264,7 @@ final class Options {
     return new SandboxPool.Limits(Math.clamp(cores() / 4, 2, 4), heap, sandboxCpu);
   }
 
-  /** 0 for never. */
+  /** Returns 0 if a disk is never trusted without proof. */
   long trustDiskAfterMillis() {
     return trustDiskAfter == null ? 0 : Math.max(1, trustDiskAfter.toMillis());
   }
@@ -302,7 +304,7 @@ final class Options {
         .withShard(new Shard.Settings(homes).withChanges(changes.build()));
   }
 
-  /** Bytes, or with K, M, G or T, powers of 1,024 of them. */
+  /** Parses a size in bytes, with an optional suffix K, M, G or T for powers of 1,024. */
   static final class Sizes implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** What a node is told about security on its command line. */
+/** A node's command-line options for security. */
 final class SecurityOptions {
   @Option(
       names = "--security",
@@ -45,7 +45,7 @@ final class SecurityOptions {
     return folder == null ? "http" : "https";
   }
 
-  /** The door of a node that listens on this address. It is never left open by oversight. */
+  /** Chooses the access mode. An open port beyond loopback needs an explicit {@code --insecure}. */
   AccessMode accessMode(InetAddress own, String host) {
     if (folder != null) {
       if (insecure) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Outside calls by service, as the shards that this node leads count them. */
 final class ServiceMetrics {
-  /** A program may compute the names of services, so any further ones share one label. */
+  /** Services beyond this many share one label, since a program may compute service names. */
   private static final int MAX_SERVICES = 200;
 
   private static final String OTHERS = "(others)";

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** What a node is told about tracing on its command line. */
+/** A node's command-line options for tracing. */
 final class TracingOptions {
   @Option(
       names = "--otlp-endpoint",

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
-/** Where the warm-up is played: on a thread that nobody waits for, and whose logs nobody reads. */
+/** Runs the JIT warm-up on a background thread, and filters out that thread's log messages. */
 final class WarmupThread extends TurboFilter {
   private static final Logger LOG = LoggerFactory.getLogger(WarmupThread.class);
 
@@ -20,7 +20,7 @@ final class WarmupThread extends TurboFilter {
 
   private WarmupThread() {}
 
-  /** Returns at once. Unlike any other thread's, this one's failure does not halt the node. */
+  /** Starts the thread. Unlike a failure on any other thread, one here does not halt the node. */
   static Thread play(Runnable warmup) {
     return Thread.ofPlatform()
         .name("jit-warmup")

@@ -14,7 +14,9 @@ import java.util.concurrent.Executor;
 
 /** One node's watchdog, sandboxes and crash record, with their metrics. */
 public final class Containment implements Watchdog.Listener {
-  /** Some fifty times what the interpreter allocates between two checkpoints. */
+  /**
+   * The allocation limit: about 50 times what the interpreter allocates between two checkpoints.
+   */
   private static final long MAX_LANE_BYTES = 128 << 20;
 
   /** On a small heap the limit is this fraction of it instead. */
@@ -72,7 +74,7 @@ public final class Containment implements Watchdog.Listener {
   @Override
   public void stuck(String workflow, String location) {
     if (workflow.isEmpty()) {
-      return; // A replay for the console, which holds up no lane.
+      return; // This is a replay for the console, which blocks no lane.
     }
     Halt.because(
         new IllegalStateException(

@@ -13,9 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * A file that names the workflows which are holding up a lane right now, one a line, so that the
- * next start knows what its predecessor may have died of. It is mapped and never synced: it has to
- * outlive the process, not the machine, and a wrong name only sends a workflow to a sandbox.
+ * A file that lists the workflows that are blocking a lane, one a line, so that after a crash the
+ * next process knows the suspects. It is memory-mapped and never synced: it need only survive the
+ * process, and a wrong name only sends a workflow to a sandbox.
  */
 public final class CrashRecord {
   private static final int BYTES = 16 << 10;
@@ -29,7 +29,7 @@ public final class CrashRecord {
       channel.read(old, 0);
       var text = new String(old.array(), UTF_8);
       inherited = text.substring(0, Math.max(0, text.indexOf(0))).lines().toList();
-      // Written once in the ordinary way, since a full disk is fatal to a write through a mapping.
+      // Allocate the blocks first: on a full disk, a write through a mapping kills the process.
       channel.write(ByteBuffer.allocate(BYTES), 0);
       file = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     }

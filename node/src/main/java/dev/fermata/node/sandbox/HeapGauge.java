@@ -9,7 +9,7 @@ import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
 
-/** Tells whether the heap is low, from what each garbage collection leaves. One serves a JVM. */
+/** Reports whether free heap is low, from the usage after each garbage collection. One per JVM. */
 final class HeapGauge {
   private static final double LOW_SHARE = 0.7;
 

@@ -89,7 +89,7 @@ final class Jvmti {
     }
   }
 
-  /** Says whether the thread is now suspended. One that has ended is not. */
+  /** Suspends the thread, and returns whether that worked. It fails for a thread that has ended. */
   boolean suspend(long thread) {
     return call(suspend, thread) == 0;
   }
@@ -152,7 +152,8 @@ final class Jvmti {
   }
 
   /**
-   * Exact invocations only: they need no adapter, whose making could wait for a suspended thread.
+   * Calls a function with {@code invokeExact}. Other invocations create an adapter, which could
+   * block on a lock that the suspended thread holds.
    */
   private static long call(MethodHandle function, long... words) {
     try {

@@ -11,14 +11,14 @@ import java.io.IOException;
 
 /** A sandbox process. It answers requests on its standard input, and ends with its node. */
 public final class SandboxMain {
-  /** Every node keeps a program's constants for as long as it keeps the program. */
+  /** The limit on a program's static data, which every node keeps while the program is loaded. */
   private static final long MAX_PROGRAM_BYTES = 64 << 20;
 
   private SandboxMain() {}
 
   /** The argument is a workflow's limit, in milliseconds of CPU time. */
   public static void main(String[] arguments) throws IOException {
-    // Standard input tells too, but is not read while a program runs.
+    // Exit with the parent. End of input would show that too, but is not read while a program runs.
     var _ = ProcessHandle.current().parent().map(node -> node.onExit().thenRun(SandboxMain::halt));
     var watchdog = new Watchdog((_, _) -> halt());
     var server = new SandboxServer(watchdog.guard(), LoadResult::of, Long.parseLong(arguments[0]));

@@ -46,7 +46,7 @@ public final class SandboxPool implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final List<SandboxProcess> processes = new ArrayList<>();
 
-  /** Where workflows have lately used up their CPU time, and when. */
+  /** The source lines at which workflows recently ran out of CPU time, and when they did. */
   private final Map<String, Long> runawayLines = new ConcurrentHashMap<>();
 
   /**
@@ -62,7 +62,7 @@ public final class SandboxPool implements AutoCloseable {
     start("sandbox-killer", this::killOverdue);
   }
 
-  /** Its answers are given on that lane. */
+  /** Returns a sandbox that delivers its responses on the given lane. */
   public Sandbox forLane(Executor lane) {
     return urgent -> new Session(lane, urgent);
   }
@@ -117,7 +117,9 @@ public final class SandboxPool implements AutoCloseable {
     }
   }
 
-  /** A crowd of runaways with one bug would otherwise hold the queue for a full limit each. */
+  /**
+   * Adds the known runaway lines if others wait, so that workflows with one bug are stopped early.
+   */
   private SandboxRequest withRunawayLines(SandboxRequest request) {
     runawayLines.values().removeIf(at -> System.nanoTime() - at > RUNAWAY_LINE_NANOS);
     return waiting.isEmpty()

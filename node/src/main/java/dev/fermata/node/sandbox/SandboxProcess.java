@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One child JVM, started when it is first needed and again after it has ended. */
 final class SandboxProcess {
-  /** The child stops a program by itself. Beyond this much more CPU time it has failed to. */
+  /** The child enforces the CPU limit itself. It is killed if it exceeds the limit by this much. */
   private static final Duration GRACE = Duration.ofSeconds(15);
 
   private final SandboxPool.Limits limits;

@@ -2,17 +2,17 @@ package dev.fermata.node.sandbox;
 
 import dev.fermata.continuations.runtime.Location;
 
-/** What a guarded thread is doing, judged by its stack. The order is that of caution. */
+/** What a guarded thread is doing, judged by its stack, from safest to least safe to stop. */
 enum StackSample {
-  /** It touches only what belongs to the call, which is discarded if the call is stopped. */
+  /** The thread touches only state of the call, which is discarded if the call is stopped. */
   STOPPABLE,
 
-  /** It may be changing something that outlives the call, such as a cache. That is soon over. */
+  /** The thread may be changing shared state, such as a cache. This lasts only briefly. */
   SHARED_STATE,
 
   /**
-   * The JVM is loading, linking or initializing. An error there would break that class for good,
-   * and the time is a cost of starting, not the program's.
+   * The JVM is loading, linking or initializing a class. An error there would break the class
+   * permanently. This time is not charged to the program.
    */
   LOADING;
 
@@ -42,7 +42,10 @@ enum StackSample {
     "ch.qos.logback.",
   };
 
-  /** Plain loops, since this runs while a thread is suspended and must not need linking. */
+  /**
+   * Classifies a stack. It uses plain loops, since nothing may be linked while a thread is
+   * suspended.
+   */
   static StackSample of(StackTraceElement[] stack) {
     var verdict = STOPPABLE;
     for (var frame : stack) {

@@ -36,7 +36,7 @@ final class ThreadGuard implements Guard {
     volatile @Nullable Overrun overrun;
     volatile boolean stopped;
 
-    // For the watchdog alone.
+    // Only the watchdog's thread uses these fields.
     long firstSeenAtNanos;
     long firstCpuNanos;
     long lastCpuNanos;

@@ -18,33 +18,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A thread that preempts a user's code, in two steps like Go's scheduler. A call that it sees at
- * two ticks in a row is asked to yield. One that goes on past its limits is stopped, wherever it
- * is, the JDK's own loops included. Limits are in CPU time, so a busy or frozen machine stops
- * nothing.
+ * A thread that preempts a user's code in two steps, like Go's scheduler. A call that is seen at
+ * two ticks in a row is asked to yield. A call that exceeds its limits is stopped wherever it is,
+ * even inside the JDK. Limits are in CPU time, so a busy or frozen machine triggers nothing.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
   private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
-  /** For a second after an overrun, since more are likely, and their limits are then low. */
+  /** The faster tick for a second after an overrun, when more are likely and limits are low. */
   private static final long ALERT_TICK_NANOS = MILLISECONDS.toNanos(2);
 
   private static final long ALERT_NANOS = SECONDS.toNanos(1);
 
-  /** A call that has lasted this long is reported, in case that the process dies of it. */
+  /** A call that has lasted this long is reported, in case it crashes the process. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(50);
 
   /** CPU time beyond its limit, after which a call is taken to be unstoppable. */
   private static final long STUCK_MILLIS = 10_000;
 
-  /** What the process around a watchdog hears from it. */
+  /** Receives the watchdog's events. */
   public interface Listener {
-    /** The workflows whose calls are slow right now. Told on every change. */
+    /** Reports the workflows whose calls are slow now. Called on every change. */
     default void slow(List<String> workflows) {}
 
-    /** A call has ended at a limit. Told on the thread that made the call. */
+    /** Reports that a call ended at a limit. Called on the thread that made the call. */
     default void overran(Overrun overrun) {}
 
     /** A call is far beyond its limit and cannot be stopped. Only ending the process helps. */
@@ -70,7 +69,7 @@ public final class Watchdog implements AutoCloseable {
     var _ = Shared.JVMTI;
   }
 
-  /** What all watchdogs of a JVM share. Only one user may have the right to suspend threads. */
+  /** State shared by all watchdogs of a JVM. Only one JVM TI client may suspend threads. */
   private static final class Shared {
     static final HeapGauge HEAP = new HeapGauge();
     static final @Nullable Jvmti JVMTI = connect();
@@ -88,8 +87,8 @@ public final class Watchdog implements AutoCloseable {
   }
 
   /**
-   * Shows that stopping works, and links all the code that runs while a thread is suspended. That
-   * thread may hold a lock which linking needs.
+   * Stops a test thread. This checks that stopping works, and links all code that later runs while
+   * a thread is suspended, since that thread may hold a lock which linking needs.
    */
   private static void stopOneThread(Jvmti jvmti) {
     var handle = new CompletableFuture<Long>();
@@ -150,7 +149,7 @@ public final class Watchdog implements AutoCloseable {
       try {
         tick();
       } catch (OutOfMemoryError _) {
-        // A program has filled the heap. It is about to get the same error, which frees it.
+        // A program has filled the heap. It will get the same error, which frees the memory.
       }
     }
   }
@@ -167,7 +166,7 @@ public final class Watchdog implements AutoCloseable {
         slowNow.add(call.workflow);
       }
     }
-    // Before a stack is sampled, which waits for as long as its thread is inside the JVM.
+    // Report first, since sampling a stack blocks while its thread is inside the JVM.
     if (!slowNow.equals(slow)) {
       slow = slowNow;
       listener.slow(slowNow);
@@ -211,7 +210,7 @@ public final class Watchdog implements AutoCloseable {
     }
   }
 
-  /** Does nothing if this is a bad moment. The next tick tries again. */
+  /** Stops the call, unless that is unsafe right now. The next tick then tries again. */
   private void stop(ThreadGuard guard, Call call, Overrun why) {
     alertUntilNanos = System.nanoTime() + ALERT_NANOS;
     if (jvmti == null || call.stopped || !jvmti.suspend(guard.handle)) {

@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One file of audit records, a JSON object a line. A thread of its own writes and syncs them, so
- * that no lane waits for the disk. Records that find no room are counted, and the file says how
- * many. It is safe for many threads.
+ * One file of audit records, one JSON object a line. Its own thread writes and syncs them, so no
+ * lane waits for the disk. When the queue is full, records are dropped and their number is logged
+ * in the file. Thread-safe.
  */
 public final class AuditLog {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
@@ -50,7 +50,7 @@ public final class AuditLog {
     }
   }
 
-  /** Starts a record of this moment, for the caller to fill in. */
+  /** Creates a record with the current time, for the caller to fill in. */
   public static ObjectNode newRecord(String event) {
     var record = JsonNodeFactory.instance.objectNode();
     return record.put("time", Instant.now().toString()).put("event", event);
@@ -83,7 +83,7 @@ public final class AuditLog {
         Thread.sleep(BATCH_MILLIS);
       }
     } catch (InterruptedException _) {
-      // Nothing interrupts it but the end of the process.
+      // This thread is interrupted only when the process ends.
     }
   }
 

@@ -26,7 +26,7 @@ public record AuditLogs(AuditLog actions, AuditLog refusals) {
             .start());
   }
 
-  /** For a node that stops. */
+  /** Writes the queued records. Called when the node stops. */
   public void flush() {
     actions.flush();
     refusals.flush();

@@ -33,7 +33,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** One cluster's certificate authority and its key of tokens, in a folder that no node needs. */
+/** One cluster's certificate authority and token-signing key, in a folder that no node needs. */
 public final class Authority {
   public static final Duration NODE_LIFETIME = Duration.ofDays(825);
 
@@ -51,12 +51,14 @@ public final class Authority {
     return folder.has(Folder.AUTHORITY);
   }
 
-  /** What clients must trust. It is no secret. */
+  /**
+   * Returns the path of the authority's certificate, which clients must trust. It is not secret.
+   */
   public Path certificate() {
     return folder.path().resolve(Folder.AUTHORITY);
   }
 
-  /** A client's TLS, which trusts this authority alone. */
+  /** Returns a client's TLS context, which trusts only this authority. */
   public SSLContext trust() {
     return Security.clientOf(folder);
   }
@@ -94,7 +96,7 @@ public final class Authority {
     }
   }
 
-  /** Adds the line to the authority's list and to each host's, keeping what they hold. */
+  /** Appends the line to the authority's revocation list and to each host's copy. */
   private void revoke(String line) {
     if (!folder.has(Folder.AUTHORITY_KEY)) {
       throw new IllegalArgumentException(
@@ -111,7 +113,7 @@ public final class Authority {
     }
   }
 
-  /** Where {@link #certify} puts all that the nodes on a host need. */
+  /** Returns the folder in which {@link #certify} puts a host's files. */
   public Path folderOf(String host) {
     if (!isAddress(host) && !host.matches("[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {
       throw new IllegalArgumentException("'" + host + "' is neither a host name nor an address.");
@@ -156,7 +158,7 @@ public final class Authority {
                 ids.createSubjectKeyIdentifier(keys.getPublic()));
     folder.write(Folder.TOKENS_KEY, randomHex(Tokens.KEY_BYTES) + "\n");
     folder.write(Folder.AUTHORITY_KEY, Pem.of("PRIVATE KEY", keys.getPrivate().getEncoded()));
-    // Last, so that an authority which was cut short is made again.
+    // This file is written last, so that an interrupted creation is done again.
     folder.write(Folder.AUTHORITY, sign(own, keys.getPrivate()));
   }
 

@@ -33,7 +33,9 @@ record Folder(Path path) {
     }
   }
 
-  /** Only its owner can read the file, from its first moment on, as with any temporary file. */
+  /**
+   * Writes a file atomically. It starts as a temporary file, so only its owner can ever read it.
+   */
   void write(String name, String text) {
     try {
       var draft = Files.createTempFile(PrivateFolders.create(path), name, null);
@@ -58,7 +60,7 @@ record Folder(Path path) {
     return HexFormat.of().parseHex(key);
   }
 
-  /** None only if the file is known not to exist. One that cannot be looked at is an error. */
+  /** Reads the revocations. A missing file means none, but an unreadable file is an error. */
   Revocations revocations() {
     return Revocations.parse(Files.notExists(path.resolve(REVOKED)) ? "" : read(REVOKED));
   }

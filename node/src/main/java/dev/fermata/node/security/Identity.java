@@ -31,7 +31,7 @@ record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Certificat
     return chain.getFirst().getNotAfter().toInstant();
   }
 
-  /** Refuses a host whose peers and clients would all refuse this certificate. */
+  /** Throws if the certificate does not name this host, since peers and clients would refuse it. */
   void requireFor(String host) throws GeneralSecurityException {
     var hosts =
         chain.getFirst().getSubjectAlternativeNames().stream()
@@ -44,7 +44,7 @@ record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Certificat
     }
   }
 
-  /** Refuses a certificate that peers with the same authorities would refuse. */
+  /** Throws if the certificate is not valid under the authorities, since peers would refuse it. */
   void requireTrusted() throws GeneralSecurityException, IOException {
     try {
       TlsContexts.trusting(authorities, Set.of())

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 
 /**
- * TLS on a link between nodes, which it closes once the peer's certificate is no longer trusted. A
- * link may last for months, so a check at the handshake alone would never end a thief's.
+ * The TLS handler of a link between nodes. It closes the link once the peer's certificate is no
+ * longer trusted. A link may last for months, so a check at the handshake is not enough.
  */
 final class PeerTlsHandler extends SslHandler {
   private final Supplier<TlsContexts> current;
@@ -33,7 +33,7 @@ final class PeerTlsHandler extends SslHandler {
             var _ = channel.close();
           }
         };
-    // A link may move to another lane, so the timer is that of no lane.
+    // A link may move to another lane, so the timer runs on the global executor.
     Future<?> checks = GlobalEventExecutor.INSTANCE.scheduleWithFixedDelay(check, 1, 1, SECONDS);
     var _ = channel.closeFuture().addListener(_ -> checks.cancel(false));
   }

@@ -25,7 +25,9 @@ public final class PrivateFolders {
     return Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(ownerOnly));
   }
 
-  /** Makes the folder, or closes one that exists. Where that cannot be done, it warns. */
+  /**
+   * Creates the folder, or removes others' access to an existing one. Logs a warning if it cannot.
+   */
   public static Path createOrRestrict(Path folder) throws IOException {
     create(folder);
     int mode = hasModes(folder) ? (int) Files.getAttribute(folder, "unix:mode") : 0;

@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum Role {
   /** Needs no token. */
   ANYONE,
-  /** Looks at tuples, workflows and the cluster. */
+  /** Reads tuples, workflows and the cluster's state. */
   READ,
   /** Starts and cancels workflows, and runs transactions. */
   SUBMIT,

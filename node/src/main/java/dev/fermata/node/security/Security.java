@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 
-/** What one node proves itself with, and what it checks others against. All lanes share it. */
+/** One node's TLS identity, trusted authorities, token key and revocations. All lanes share it. */
 public final class Security {
   private static final String[] PROTOCOLS = {TlsContexts.PROTOCOL};
   private static final List<String> HTTP_VERSIONS = List.of("h2", "http/1.1");
@@ -48,10 +48,10 @@ public final class Security {
   }
 
   /**
-   * Reads the folder again. A file that cannot be used leaves its last good contents in force, and
-   * holds up no other: above all, a bad certificate does not delay a revocation.
+   * Reads the folder again. Each file is reloaded separately, and an unusable one leaves its last
+   * good contents in force. So a bad certificate does not delay a revocation.
    *
-   * @return what is wrong with the files, for an operator
+   * @return the problems with the files, for an operator
    */
   public synchronized List<String> reload(String host) {
     var problems = new ArrayList<String>();
@@ -71,7 +71,7 @@ public final class Security {
     return problems;
   }
 
-  /** What is wrong with the list of revocations, though it is in force. */
+  /** Returns problems with the revocation list that do not keep it from being used. */
   public synchronized List<String> warnings() {
     var warnings = new ArrayList<String>();
     if (!revocations.unclear().isEmpty()) {
@@ -111,7 +111,7 @@ public final class Security {
     return folder;
   }
 
-  /** Its certificate, as the file of revocations would name it. */
+  /** Returns the line that would revoke this node's certificate. */
   String certificate() {
     return Revocations.lineFor(tls.identity().chain().getFirst());
   }
@@ -124,12 +124,12 @@ public final class Security {
     return tokens;
   }
 
-  /** When its certificate runs out. */
+  /** Returns when this node's certificate expires. */
   public Instant expiry() {
     return tls.identity().expiry();
   }
 
-  /** Refuses a host whose peers and clients would all refuse this certificate. */
+  /** Throws if the certificate does not name this host, since peers and clients would refuse it. */
   public void requireFor(String host) {
     try {
       tls.identity().requireFor(host);
@@ -138,7 +138,7 @@ public final class Security {
     }
   }
 
-  /** TLS for a peer that has called, and that must show a node's certificate. */
+  /** Returns TLS for an incoming peer connection, which must present a node's certificate. */
   public SslHandler answering() {
     var contexts = tls;
     var engine = contexts.peers().createSSLEngine();
@@ -148,7 +148,7 @@ public final class Security {
     return new PeerTlsHandler(engine, contexts, () -> tls);
   }
 
-  /** TLS for a call to a peer, whose certificate must name the host that was dialled. */
+  /** Returns TLS for an outgoing peer connection. The peer's certificate must name the host. */
   public SslHandler calling(String host, int port) {
     var contexts = tls;
     var engine = contexts.peers().createSSLEngine(host, port);

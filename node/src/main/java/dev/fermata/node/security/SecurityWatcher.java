@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reloads a node's certificates and revocations when their files change. It compares contents,
- * which works also where a mounted secret is replaced through a link. It waits until two readings
- * agree, so that a file which is half copied revokes no less than the last one.
+ * which also works when a mounted secret is replaced through a symbolic link. It waits for two
+ * equal readings, so that a half-copied file cannot undo a revocation.
  */
 public final class SecurityWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(SecurityWatcher.class);
@@ -43,7 +43,7 @@ public final class SecurityWatcher {
         Thread.sleep(INTERVAL);
       }
     } catch (InterruptedException _) {
-      // Nothing interrupts it but the end of the process.
+      // This thread is interrupted only when the process ends.
     }
   }
 
@@ -65,7 +65,7 @@ public final class SecurityWatcher {
     }
   }
 
-  /** The first time, it only catches a change since the node's start. */
+  /** Reloads the files, and writes an audit record. The first reload is not logged as a change. */
   private void reload(boolean first) {
     var folder = security.folder().path();
     var problems = security.reload(host);

@@ -27,10 +27,10 @@ import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * TLS for one identity and one set of revoked certificates. A change of either makes new contexts,
- * so no session of the old ones can be resumed.
+ * The TLS contexts for one identity and one set of revoked certificates. A change of either creates
+ * new contexts, so no old session can be resumed.
  *
- * @param clients apart from that for peers, so that no client's session can be resumed at the peer
+ * @param clients separate from {@code peers}, so no client's session can be resumed at the peer
  *     port
  */
 record TlsContexts(
@@ -45,7 +45,7 @@ record TlsContexts(
 
   static TlsContexts of(Identity identity, Set<String> revoked)
       throws GeneralSecurityException, IOException {
-    // It never leaves memory, and PKCS #12 would spend a while encrypting the key for nothing.
+    // JKS is used because the store stays in memory, and PKCS #12 is slow to encrypt the key.
     var store = KeyStore.getInstance("JKS");
     store.load(null, null);
     var chain = identity.chain().toArray(X509Certificate[]::new);
@@ -68,7 +68,7 @@ record TlsContexts(
       throws GeneralSecurityException {
     var anchors = authorities.stream().map(it -> new TrustAnchor(it, null)).collect(toSet());
     var parameters = new PKIXBuilderParameters(anchors, new X509CertSelector());
-    parameters.setRevocationEnabled(false); // That would look for lists on the network.
+    parameters.setRevocationEnabled(false); // That would fetch revocation lists over the network.
     parameters.addCertPathChecker(new NotRevoked(revoked));
     var factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(new CertPathTrustManagerParameters(parameters));

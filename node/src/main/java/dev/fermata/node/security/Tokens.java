@@ -12,11 +12,11 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes and checks tokens of the form {@code ROLE.HOLDER.EXPIRY.SEAL}. The seal is an HMAC of the
- * rest, so a new token needs no change on any node. It is safe for many threads.
+ * Issues and checks tokens of the form {@code ROLE.HOLDER.EXPIRY.MAC}. The last part is an HMAC of
+ * the others, so a new token needs no change on any node. Thread-safe.
  */
 public final class Tokens {
-  /** What a token turns out to be. */
+  /** The result of checking a token. */
   public sealed interface Verdict {
     record Valid(Role role) implements Verdict {}
 
@@ -33,7 +33,7 @@ public final class Tokens {
   private final ThreadLocal<Mac> macs;
   private final Set<String> revoked;
 
-  /** Tokens under this key, but for those of the revoked holders. */
+  /** Creates tokens with this key, and refuses those of the revoked holders. */
   public Tokens(byte[] key, Set<String> revoked) {
     if (key.length != KEY_BYTES) {
       throw new IllegalArgumentException("The key of tokens must have " + KEY_BYTES + " bytes.");
@@ -48,7 +48,7 @@ public final class Tokens {
     this.revoked = revoked;
   }
 
-  /** Under the same key, but with these holders revoked. */
+  /** Returns a copy with the same key and this set of revoked holders. */
   Tokens revoking(Set<String> holders) {
     return new Tokens(macs, holders);
   }
@@ -76,13 +76,15 @@ public final class Tokens {
     return new Verdict.Valid(Role.parse(parts[0]));
   }
 
-  /** Whose it is, even if it has expired or is revoked. Null if it is not of this cluster. */
+  /** Returns the holder, even of an expired or revoked token. Null if it is not of this cluster. */
   public @Nullable String holderOf(String token) {
     var parts = claimsOf(token);
     return parts == null ? null : parts[1];
   }
 
-  /** Null unless the seal is ours. Nothing is parsed before that is known. */
+  /**
+   * Returns the token's fields, or null if its HMAC is wrong. The HMAC is checked before parsing.
+   */
   private String @Nullable [] claimsOf(String token) {
     int dot = token.lastIndexOf('.');
     var claims = token.substring(0, Math.max(0, dot));

@@ -13,8 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes folders in the background, at a limited rate: a file system that tells its disk of freed
- * blocks holds up every sync meanwhile. The queue has one entry for each folder that is on disk.
+ * Deletes folders in the background at a limited rate, because a file system that discards (trims)
+ * freed blocks delays every sync meanwhile. The queue has one entry for each folder on disk.
  */
 final class BackgroundDeleter implements AutoCloseable {
   private static final long BYTES_PER_SECOND = 256 << 20;

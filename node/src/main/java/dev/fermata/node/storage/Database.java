@@ -23,8 +23,8 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * One RocksDB, for any thread. A call that meets damage, or comes after closing, throws {@link
- * Disk.UnreadableException}. Any other failure ends the process.
+ * One RocksDB database. Thread-safe. A call that finds damage, or comes after closing, throws
+ * {@link Disk.UnreadableException}. Any other failure ends the process.
  */
 final class Database implements Disk.Reader, AutoCloseable {
   private interface Call<T> {
@@ -46,7 +46,7 @@ final class Database implements Disk.Reader, AutoCloseable {
   private final AtomicReference<Disk.@Nullable Damage> damage = new AtomicReference<>();
   private boolean closed;
 
-  /** A write is durable only after a flush. */
+  /** Opens the database without a write-ahead log, so a write is durable only after a flush. */
   Database(Path folder, Options options, DamageReports damageReports) throws IOException {
     this.folder = folder;
     this.damageReports = damageReports;
@@ -56,7 +56,7 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    // Most keys that are looked up are new, and the filters alone can say so.
+    // Most keys that are looked up do not exist, which the Bloom filters can tell cheaply.
     return call(() -> Optional.ofNullable(db.keyMayExist(key, null) ? db.get(key) : null))
         .orElse(null);
   }
@@ -120,7 +120,7 @@ final class Database implements Disk.Reader, AutoCloseable {
     };
   }
 
-  /** Says whether the changes were made. They are not, once a compaction has met damage. */
+  /** Returns whether the changes were made. Writes fail once a compaction has found damage. */
   boolean write(List<Change> changes) {
     return change(
         () -> {
@@ -138,7 +138,7 @@ final class Database implements Disk.Reader, AutoCloseable {
         });
   }
 
-  /** Roughly. A batch that has to grow copies itself again and again. */
+  /** Estimates the batch's size, to avoid repeated copying as it grows. */
   private static int sizeOf(List<Change> changes) {
     long bytes = 0;
     for (Change change : changes) {
@@ -157,7 +157,7 @@ final class Database implements Disk.Reader, AutoCloseable {
         });
   }
 
-  /** The files that make it up just now, but for its write-ahead log and its settings. */
+  /** Lists the database's current files, except for its write-ahead log and its options. */
   List<LiveFile> liveFiles() {
     return call(() -> LiveFile.of(db, folder));
   }
@@ -178,7 +178,7 @@ final class Database implements Disk.Reader, AutoCloseable {
     return damage.get();
   }
 
-  /** Reports the first damage that is found in it, and remembers that. */
+  /** Records and reports damage, unless some was found earlier. */
   void onDamage(String description) {
     if (damage.compareAndSet(null, new Disk.Damage(description, false))) {
       damageReports.report(folder, description);

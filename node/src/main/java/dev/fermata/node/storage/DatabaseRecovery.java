@@ -10,9 +10,9 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /**
- * Opens a database whatever has happened to its files. One that cannot be opened is set aside, and
- * its replicas find it empty and are refilled. RocksDB's own repair is never used, since it keeps
- * some writes and drops others.
+ * Opens a database even if its files are damaged. A database that cannot be opened is moved aside
+ * and replaced by an empty one, which replication then refills. RocksDB's own repair is never used,
+ * since it keeps some writes and drops others.
  */
 final class DatabaseRecovery {
   static final String SET_ASIDE = ".damaged";
@@ -40,7 +40,7 @@ final class DatabaseRecovery {
     }
   }
 
-  /** As opposed to a full disk, a lack of rights, or a newer format: those leave the data good. */
+  /** Whether the error means damage. A full disk, a permission error or a newer format does not. */
   static boolean isDamage(RocksDBException e) {
     Status status = e.getStatus();
     String message = String.valueOf(e.getMessage());
@@ -60,7 +60,7 @@ final class DatabaseRecovery {
     }
   }
 
-  /** Only the latest of the log, and of each group, is kept, or damage would fill the disk. */
+  /** Moves a damaged folder aside. Only the latest for each group is kept, to bound disk use. */
   static Path setAside(Path folder) throws IOException {
     String owner = folder.getFileName().toString().replaceFirst("-.*", "");
     Path aside = folder.resolveSibling(owner + SET_ASIDE);

@@ -12,8 +12,8 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the files of one folder past the page cache, where its file system allows that. Their
- * positions, sizes and buffers must be aligned to {@link #BLOCK_BYTES}.
+ * Opens the files of one folder with direct I/O, where its file system allows that. Positions,
+ * sizes and buffers must be aligned to {@link #BLOCK_BYTES}.
  */
 record DirectIo(@Nullable OpenOption direct) {
   static final int BLOCK_BYTES = 4096;

@@ -3,13 +3,13 @@ package dev.fermata.node.storage;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
-/** Ends the process when its disk fails. After a failed fsync, no later one can be believed. */
+/** Ends the process when its disk fails. After a failed fsync, no later fsync can be trusted. */
 public final class DiskFailure {
   public static final int EXIT_CODE = 74;
 
   private DiskFailure() {}
 
-  /** Never returns. The result is there to be thrown, so that the compiler knows. */
+  /** Never returns. Callers throw the result, so that the compiler sees the end of the path. */
   static Error halt(Path where, Throwable cause) {
     String message =
         "The disk failed at %s: %s. This node stops, and has acknowledged nothing that is not on disk. Free some space or replace the disk, then start it again: it will catch up from the other replicas."

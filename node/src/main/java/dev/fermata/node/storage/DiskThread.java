@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * A thread that serves all the requests that are waiting with one operation on the disk. Its queue
- * is bounded by its callers: a replica stops taking entries while too many bytes are on their way.
+ * Group commit: a thread that serves all waiting requests with one disk operation. Its callers
+ * bound its queue, since a replica stops taking entries while too many bytes are unwritten.
  */
 final class DiskThread<T> implements AutoCloseable {
   private record Request<T>(List<T> items, Executor loop, Runnable done) {}
@@ -73,7 +73,7 @@ final class DiskThread<T> implements AutoCloseable {
     try {
       request.loop.execute(request.done);
     } catch (RejectedExecutionException _) {
-      // The loop has been shut down, and nobody is left to tell.
+      // The loop has been shut down, so the callback is dropped.
     }
   }
 
@@ -82,7 +82,7 @@ final class DiskThread<T> implements AutoCloseable {
   public void close() {
     closing = true;
     queue.add(new Request<>(List.of(), Runnable::run, () -> {}));
-    LockSupport.unpark(thread); // It may be resting.
+    LockSupport.unpark(thread); // It may be sleeping for the batch window.
     try {
       thread.join();
     } catch (InterruptedException e) {

@@ -23,7 +23,7 @@ import org.rocksdb.RocksDBException;
 sealed interface LiveFile {
   Path path();
 
-  /** Reads the file to the end, and says whether it is sound. */
+  /** Reads the file to the end, and returns whether it is intact. */
   boolean verify(InputStream in) throws IOException;
 
   static List<LiveFile> of(RocksDB db, Path folder) throws RocksDBException {
@@ -59,13 +59,13 @@ sealed interface LiveFile {
     }
   }
 
-  /** A header, then records with a checksum for their lengths and one for their bytes, a footer. */
+  /** A blob file: a header, records that each have two checksums (lengths, data), and a footer. */
   @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
   record Blobs(Path path) implements LiveFile {
     private static final int MAGIC = 2395959;
     private static final int RECORD_HEADER_BYTES = 32;
 
-    /** Version 1, the default column family, no expiry, the compression. It has no checksum. */
+    /** The expected header, which has no checksum: version 1, default column family, no expiry. */
     private static final byte[] HEADER =
         ByteBuffer.allocate(30)
             .order(LITTLE_ENDIAN)
@@ -97,7 +97,9 @@ sealed interface LiveFile {
     }
   }
 
-  /** Blocks of records that each have a checksum. It grows, so only {@code length} is read. */
+  /**
+   * The manifest: blocks of checksummed records. It grows, so only {@code length} bytes are read.
+   */
   @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
   record Manifest(Path path, long length) implements LiveFile {
     private static final int BLOCK_BYTES = 32 << 10;
@@ -125,7 +127,7 @@ sealed interface LiveFile {
     }
   }
 
-  /** The name of the manifest. */
+  /** The file CURRENT, which holds the manifest's name. */
   record Current(Path path, String content) implements LiveFile {
     @Override
     public boolean verify(InputStream in) throws IOException {

@@ -13,19 +13,21 @@ import java.util.concurrent.locks.LockSupport;
  * segment has live records, such as the head of an idle replica, they are first appended again.
  */
 final class LogCleaner implements AutoCloseable {
-  /** A segment with less than one byte in so many live is cheap enough to move at any time. */
+  /** A segment with less than 1/SPARSE of its bytes live is cheap enough to move at any time. */
   private static final int SPARSE = 16;
 
-  /** Otherwise it is moved once the files are this many times the size of all that is live. */
+  /**
+   * A fuller segment is moved once the older files are this many times the size of all live data.
+   */
   private static final int MAX_SPACE_AMPLIFICATION = 2;
 
   /** The newest segments are left alone, since most of their records are about to be deleted. */
   private static final int YOUNG_SEGMENTS = 4;
 
-  /** Enough for the log that a busy node trims at once. */
+  /** The number of spare files to keep: enough for what a busy node trims from its log at once. */
   private static final int MAX_SPARES = 16;
 
-  /** A file system that tells its disk of freed blocks holds up every sync meanwhile. */
+  /** Deletions are spaced out, since discarding (trimming) freed blocks delays every sync. */
   private static final long MILLIS_BETWEEN_DELETIONS = 200;
 
   private final LogFiles log;

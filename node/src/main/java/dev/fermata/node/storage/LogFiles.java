@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class LogFiles implements Disk.Reader, AutoCloseable {
   static final int SEGMENT_BYTES = 16 << 20;
 
-  /** How much is appended again in one batch, for which the replicas' next sync must wait. */
+  /** How much the cleaner moves in one batch. The replicas' next sync waits for that batch. */
   private static final int MOVE_BYTES = 128 << 10;
 
   /** See {@link Disk#logHasGap}. */
@@ -75,7 +75,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     cleaner.start();
   }
 
-  /** Applies the changes whole, and returns once they would survive a power cut. */
+  /** Applies the changes atomically, and returns once they are durable. */
   synchronized void write(List<Change> changes) {
     if (changes.isEmpty()) {
       return;
@@ -128,7 +128,9 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     }
   }
 
-  /** Reads every frame that holds a value from the disk, unless it is told to stop. */
+  /**
+   * Verifies every frame that holds a value by reading it from disk, until {@code stop} is true.
+   */
   void scrub(IntConsumer afterRead, BooleanSupplier stop) {
     try (var reader = new Reader(afterRead)) {
       for (var segment : index.segments()) {
@@ -144,7 +146,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     }
   }
 
-  /** Says, once, whether a record of this group was found damaged. */
+  /** Returns whether a record of this group was found damaged, and clears that flag. */
   boolean takeLoss(int group) {
     return !groupsWithLosses.isEmpty() && groupsWithLosses.remove(group);
   }
@@ -165,7 +167,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     next = segment;
   }
 
-  /** Appends an old segment's live records again, which leaves it with none. */
+  /** Copies an old segment's live records to the end of the log, so that it can be dropped. */
   void appendAgain(LogSegment segment, BooleanSupplier stop) {
     var values = new LinkedHashMap<Location, byte[]>();
     long bytes = 0;
@@ -201,7 +203,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     values.clear();
   }
 
-  /** As opposed to a lack of rights or of descriptors, which leaves the data good. */
+  /** Whether the error means damage. A permission error or a lack of descriptors does not. */
   static boolean isDamage(IOException e) {
     return e instanceof NoSuchFileException
         || String.valueOf(e.getMessage()).contains("Input/output error");
@@ -229,7 +231,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     }
   }
 
-  /** Reads values for one thread, and keeps the segment and the frame of the last at hand. */
+  /** Reads values for one thread, and caches the last segment and frame. */
   private final class Reader implements AutoCloseable {
     private final IntConsumer afterRead;
     private @Nullable SegmentReader open;
@@ -241,7 +243,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
       this.afterRead = afterRead;
     }
 
-    /** Null if it cannot be read. The index then no longer has that location. */
+    /** Returns the value, or null if it is unreadable. The location then leaves the index. */
     byte @Nullable [] valueAt(Location location) {
       var frame = frameOf(location);
       if (frame == null) {

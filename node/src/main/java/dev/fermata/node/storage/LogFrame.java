@@ -10,15 +10,15 @@ import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some changes of the log, compressed and checksummed together. One sync writes one batch, as one
- * or more frames. A frame begins with its segment's random tag, so that nothing left in a reused
- * file passes for one, and so that a reader finds the next frame after a damaged one.
+ * A group of log changes, compressed and checksummed together. One sync writes one batch, as one or
+ * more frames. A frame begins with its segment's random tag, so that old data in a reused file is
+ * not mistaken for a frame, and so that a reader can find the next frame after damage.
  *
- * @param batch counts the batches of the whole log
- * @param part counts the frames of the batch
+ * @param batch the batch's number, counted over the whole log
+ * @param part the frame's number within the batch
  */
 record LogFrame(long batch, int part, boolean last, List<Change> changes) {
-  /** A frame is read and lost whole, so it ends with the change that takes it past this. */
+  /** A frame ends with the change that takes it past this size, since it is read and lost whole. */
   static final int TARGET_BYTES = 64 << 10;
 
   /** Tag, checksum, stored and plain size, batch, part, flags. The checksum covers what follows. */
@@ -42,12 +42,12 @@ record LogFrame(long batch, int part, boolean last, List<Change> changes) {
         };
   }
 
-  /** The size of the frame with this header, if it is one. It is not verified yet. */
+  /** Returns the frame size that this header claims. The header is not verified yet. */
   static long sizeIn(ByteBuffer header) {
     return HEADER_BYTES + Integer.toUnsignedLong(header.getInt(SIZE_AT));
   }
 
-  /** The frame with this tag that the bytes are, or null if they are damaged. */
+  /** Decodes a frame. Returns null if the tag is wrong or the bytes are damaged. */
   static @Nullable LogFrame decode(long tag, byte[] bytes) {
     var in = ByteBuffer.wrap(bytes);
     if (in.getLong() != tag || in.getInt() != checksum(bytes, bytes.length)) {

@@ -41,8 +41,8 @@ final class LogIndex {
   }
 
   /**
-   * Notes a frame. It enters the tree with the next few, or before any question is answered: one
-   * insertion at a time found the tree's nodes out of the processor's cache, and delayed each sync.
+   * Adds a frame to the index. Frames are inserted in batches, and always before a lookup, because
+   * single insertions missed the processor's cache and delayed each sync.
    */
   synchronized void apply(LogSegment segment, long frameAt, List<Change> changes) {
     pending.add(new Frame(segment, frameAt, List.copyOf(changes)));
@@ -86,14 +86,14 @@ final class LogIndex {
     return current.get(key);
   }
 
-  /** That of the first key which is not before this one. */
+  /** Returns the location of the first key at or after this one, or null. */
   synchronized @Nullable Location ceiling(byte[] key) {
     enterPending();
     var entry = current.ceilingEntry(key);
     return entry == null ? null : entry.getValue();
   }
 
-  /** Null past the last. It may be dead. */
+  /** Returns the segment's nth location, which may be dead, or null past the last. */
   synchronized @Nullable Location locationIn(LogSegment segment, int number) {
     enterPending();
     return number < segment.locations.size() ? segment.locations.get(number) : null;

@@ -10,12 +10,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds the index from the segments at a start.
+ * Rebuilds the index from the segments when the node starts.
  *
- * <p>A segment's last batch is dropped unless it is whole, since a crash may have torn it. Every
- * start begins a new segment, so that batch stays the last. Any other frame that is missing is
- * damage, and is skipped. That can leave a replica with an older head, with a gap in its entries,
- * or with entries that it had replaced. Its recovery detects all three.
+ * <p>A segment's last batch is dropped unless it is complete, since a crash may have torn it. Every
+ * start begins a new segment, so that batch stays the last. Any other missing frame is damage, and
+ * is skipped. That can leave a replica with an older head, a gap in its entries, or entries that it
+ * had replaced. The replica's recovery detects all three.
  */
 final class LogReplay {
   private record Found(long at, long end, LogFrame frame) {}
@@ -42,7 +42,7 @@ final class LogReplay {
 
   /** Must be given the segments in order. */
   void read(LogSegment segment) throws IOException {
-    // What the last process wrote and never synced is about to count as durable.
+    // Sync first: what the last process wrote without syncing is about to count as durable.
     try (var file = FileChannel.open(segment.path, WRITE)) {
       file.force(false);
     }

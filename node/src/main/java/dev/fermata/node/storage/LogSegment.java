@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One file of the log, and the records that were put in it. {@link LogIndex} guards the latter. */
+/** One file of the log, and the locations of its records. {@link LogIndex}'s lock guards those. */
 final class LogSegment {
   private static final Pattern NAME = Pattern.compile("(\\d{12})-(\\p{XDigit}{16})\\.log");
 
@@ -21,7 +21,7 @@ final class LogSegment {
     final byte[] key;
     final int bytes;
 
-    /** It is the key's current value. */
+    /** Whether this is the key's current value. */
     boolean live = true;
 
     Location(LogSegment segment, long frameAt, int change, byte[] key, int bytes) {
@@ -40,16 +40,16 @@ final class LogSegment {
   /** In the order of the file. */
   final List<Location> locations = new ArrayList<>();
 
-  /** Damage in it has been reported. */
+  /** Whether damage in this segment has been reported. */
   final AtomicBoolean damaged = new AtomicBoolean();
 
-  /** Of the live records, before compression. */
+  /** The size of the live records, before compression. */
   long liveBytes;
 
   /** How much of the file has been written and synced. */
   volatile long length;
 
-  /** Its file is gone, or holds another segment. */
+  /** Whether the file has been deleted, or recycled for another segment. */
   volatile boolean dropped;
 
   private LogSegment(Path folder, long number, long tag) {

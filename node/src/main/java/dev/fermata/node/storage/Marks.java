@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The latest write of each group's log, in shared memory: it outlives the process and whatever is
- * done to the data folder, but not the machine's boot. Having no mark is always safe. It costs only
- * the time to be proven again.
+ * Records the latest write to each group's log in shared memory, to detect a data folder that was
+ * replaced by an old copy. A mark survives the process and any change to the folder, but not a
+ * reboot. A missing mark is safe: the replica must then prove to be current in a slower way.
  */
 final class Marks {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
@@ -48,7 +48,7 @@ final class Marks {
       String key = Files.readString(BOOT_ID) + dataFolder;
       Path file = folder.resolve(UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + ".marks");
       try (var channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-        // Claims the memory now: a mapped page that cannot be had later would kill the process.
+        // Allocate the memory now: failing to get a mapped page later would kill the process.
         channel.write(
             ByteBuffer.allocate((int) Math.max(0, FILE_BYTES - channel.size())), channel.size());
         var slots = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
@@ -65,8 +65,8 @@ final class Marks {
   }
 
   /**
-   * Says which node this is, and deletes marks that would mislead or will never be read again:
-   * those that the same node left under another folder, and those of folders that are long gone.
+   * Records which node owns these marks, and deletes obsolete ones: those that the same node left
+   * for another folder, and those of folders whose parent no longer exists.
    */
   void claim(String identity) throws IOException {
     if (file == null) {
@@ -86,7 +86,7 @@ final class Marks {
   private static boolean isObsolete(Path marks, String identity) {
     try {
       var owner = Files.readAllLines(ownerOf(marks));
-      // A folder alone may be missing because an old copy is about to take its place.
+      // The parent is checked, since the folder may be missing only while an old copy replaces it.
       return owner.size() == 2
           && (owner.getFirst().equals(identity)
               || Files.notExists(Path.of(owner.getLast()).resolveSibling(".")));
@@ -108,7 +108,9 @@ final class Marks {
     return Mark.newBuilder().setStart(start).setSerial(serial).build();
   }
 
-  /** A kill between the two stores leaves a new start with too high a serial, which is safe. */
+  /**
+   * Sets the mark. A kill between the stores leaves a new start with a high serial, which is safe.
+   */
   void set(int group, Mark mark) {
     if (group < MAX_GROUPS) {
       slots.putLong(group * SLOT_BYTES, mark.getStart());

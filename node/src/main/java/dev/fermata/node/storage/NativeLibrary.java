@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
-/** Loads RocksDB. Left to itself, it would leave a copy of its library behind at every crash. */
+/** Loads RocksDB's native library. The default loader leaves a temporary copy at every crash. */
 final class NativeLibrary {
   private NativeLibrary() {}
 

@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The node's own few records, a file each, so that they outlive damage to the databases. */
+/** The node's own few records, one file each, so that they survive damage to the databases. */
 final class RecordFiles {
   private final Path folder;
   private final DamageReports damageReports;
@@ -44,7 +44,7 @@ final class RecordFiles {
     return record.getValue().toByteArray();
   }
 
-  /** Writes each record again that no longer reads back. */
+  /** Rewrites each record whose file no longer holds its known value. */
   synchronized void scrub() throws IOException {
     for (var record : Map.copyOf(known).entrySet()) {
       if (!Arrays.equals(read(record.getKey()), record.getValue())) {

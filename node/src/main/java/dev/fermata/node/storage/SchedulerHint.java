@@ -12,9 +12,9 @@ import java.util.Map;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks Linux for short time slices. From 6.12 on, a thread that has them takes a core as soon as it
- * wakes, where it would have waited for the end of another thread's slice. It gets no larger share
- * of the time, so this needs no privilege and starves nobody. Older kernels ignore it.
+ * Asks Linux for short time slices. From kernel 6.12 on, such a thread preempts others as soon as
+ * it wakes. It gets no larger share of the CPU, so this needs no privilege and starves no other
+ * thread. Older kernels ignore it.
  */
 final class SchedulerHint {
   /** The numbers of {@code sched_getattr} and {@code sched_setattr}, which libc does not wrap. */
@@ -31,7 +31,7 @@ final class SchedulerHint {
 
   private SchedulerHint() {}
 
-  /** For a thread that works briefly, and that many wait for. Says whether the system agreed. */
+  /** Requests short slices for the calling thread, and returns whether the kernel accepted. */
   static boolean raiseForThisThread() {
     var calls = CALLS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
     if (calls == null) {
@@ -40,7 +40,7 @@ final class SchedulerHint {
     try (var arena = Arena.ofConfined()) {
       var syscall = syscall();
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      // The rest is set to what it was, so that an operator's niceness stands.
+      // Read the attributes first, so that the others, such as an operator's nice value, are kept.
       if ((long) syscall.invokeExact(calls.get(), 0L, attributes, ATTRIBUTES_BYTES, 0L) != 0) {
         return false;
       }

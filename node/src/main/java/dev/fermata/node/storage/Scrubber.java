@@ -63,7 +63,7 @@ final class Scrubber implements AutoCloseable {
   private void pass() {
     boolean complete = scrubRecords();
     var databases = new ArrayList<>(state.all());
-    // A node that restarts more often than a pass takes still gets to all of its files.
+    // Shuffle, so that a node that restarts more often than a pass takes still covers all files.
     Collections.shuffle(databases);
     for (Database database : databases) {
       complete &= scrub(database);
@@ -84,7 +84,7 @@ final class Scrubber implements AutoCloseable {
     }
   }
 
-  /** Says whether it got as far as it needed to. */
+  /** Verifies one database. Returns false if an I/O error kept it from finishing. */
   private boolean scrub(Database database) {
     try {
       var files = new ArrayList<>(database.liveFiles());
@@ -107,7 +107,7 @@ final class Scrubber implements AutoCloseable {
     }
   }
 
-  /** A file that a compaction has replaced is truncated and deleted while it is being read. */
+  /** Whether the file is still in use. A file that a compaction replaced can seem damaged. */
   private static boolean isStillLive(LiveFile file, Database database) {
     return database.liveFiles().stream()
         .anyMatch(

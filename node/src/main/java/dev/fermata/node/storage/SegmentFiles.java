@@ -25,7 +25,7 @@ final class SegmentFiles {
     this.folder = folder;
   }
 
-  /** The segments that an earlier process left, oldest first. */
+  /** Lists the segments that an earlier process left, oldest first. */
   List<LogSegment> list() throws IOException {
     var segments = new ArrayList<LogSegment>();
     try (var files = Files.list(folder)) {
@@ -54,7 +54,10 @@ final class SegmentFiles {
     return segment;
   }
 
-  /** Syncs at once, since an older segment must never come back after a newer one is gone. */
+  /**
+   * Turns a segment's file into a spare. It syncs at once, since after a crash an older segment
+   * must not reappear when a newer one is gone.
+   */
   void drop(LogSegment segment) throws IOException {
     if (Files.exists(segment.path)) {
       spares.add(Files.move(segment.path, folder.resolve(segment.path.getFileName() + SPARE)));

@@ -38,7 +38,7 @@ final class SegmentReader implements AutoCloseable {
     }
   }
 
-  /** Null if no sound frame begins there. */
+  /** Returns the frame at this position, or null if no intact frame begins there. */
   @Nullable LogFrame frameAt(long position) throws IOException {
     if (position != frameAt) {
       var header = read(position, LogFrame.HEADER_BYTES);
@@ -56,7 +56,7 @@ final class SegmentReader implements AutoCloseable {
     return frameEnd;
   }
 
-  /** The first place from this one on that has the segment's tag, or -1. */
+  /** Returns the first position from {@code from} on that holds the segment's tag, or -1. */
   long findTag(long from) throws IOException {
     long at = from;
     while (cover(at, Long.BYTES)) {
@@ -88,7 +88,7 @@ final class SegmentReader implements AutoCloseable {
     return bytes;
   }
 
-  /** Moves the window over these few bytes, and says whether the file has them. */
+  /** Loads these few bytes into the window, and returns whether the file has them. */
   private boolean cover(long position, int size) throws IOException {
     if (position + size > length) {
       return false;

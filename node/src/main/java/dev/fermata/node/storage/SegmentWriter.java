@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Appends batches to the newest segment. Each batch begins on a block of its own, so a write that a
- * power cut tears cannot harm one that was acknowledged. For one thread at a time.
+ * Appends batches to the newest segment. Each batch begins on a new block, so a torn write cannot
+ * harm an acknowledged batch. For one thread at a time.
  */
 final class SegmentWriter implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 20;
@@ -51,7 +51,7 @@ final class SegmentWriter implements AutoCloseable {
     index.add(next);
   }
 
-  /** Returns once the changes are durable and readable, with the bytes that were written. */
+  /** Returns the number of bytes written, once the changes are durable and readable. */
   long append(List<Change> changes) throws IOException {
     batch++;
     var frames = new ArrayList<Placed>(1);

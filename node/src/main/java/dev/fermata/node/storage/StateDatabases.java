@@ -35,12 +35,12 @@ import org.rocksdb.Options;
  * and writes from one.
  */
 final class StateDatabases implements Disk.Reader, AutoCloseable {
-  /** The group, a number that grows with each of its databases, and the generation. */
+  /** A folder's name: the group, a sequence number among its databases, and the generation. */
   private static final Pattern FOLDER = Pattern.compile("(\\d+)-(\\d+)-([0-9a-f]+)");
 
   private static final Disk.View EMPTY = new Blank(null);
 
-  /** A map with nothing in it or, given a failure, with nothing that can be read. */
+  /** An empty map. If it has a failure, every read throws that. */
   private record Blank(Disk.@Nullable UnreadableException failure) implements Disk.View {
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -156,7 +156,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     return readerOf(key).get(key);
   }
 
-  /** Stays within the generation in which it begins. */
+  /** Scans within the generation that holds {@code from}. */
   @Override
   public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
     readerOf(from).scan(from, to, visitor);
@@ -208,7 +208,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     return open(group, others.isEmpty() ? 1 : others.getFirst().age + 1, number);
   }
 
-  /** The oldest goes first, so that a crash cannot bring an old head back. */
+  /** Drops generations, oldest first, so that a crash cannot bring an old head back. */
   private void drop(Change.DeleteRange range) {
     for (Generation generation : generationsOf(Keys.group(range.from())).reversed()) {
       byte[] first = Keys.of(generation.group, generation.number);

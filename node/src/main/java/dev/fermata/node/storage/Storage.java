@@ -24,12 +24,12 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's data folder. All loops share its log, with one fsync for all that is waiting, and its
- * state, which has no log of its own. A write that fails ends the process. Damage does not: it is
- * reported, and repaired for the replicas that it concerns.
+ * A node's data folder. All lanes share its log, with one fsync for all waiting writes, and its
+ * state, which has no write-ahead log of its own. A failed write ends the process. Damage does not:
+ * it is reported, and the affected replicas are repaired.
  */
 public final class Storage implements NodeRecords, AutoCloseable {
-  /** A copy is sent uncompressed, and may be this many times as large as the state on disk. */
+  /** A snapshot is sent uncompressed, and may be this many times as large as the state on disk. */
   private static final int STATE_COMPRESSION = 4;
 
   private final Path folder;
@@ -57,7 +57,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
     log = new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, damageReports);
     state = new StateDatabases(folder.resolve("state"), tuning.state, damageReports, deleter);
     scrubber = new Scrubber(log, state, records);
-    // The folders may be new, and a power cut must not take their names away.
+    // The folders may be new, so their directory entries must be made durable.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
     logSyncs =
@@ -82,7 +82,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
   /**
    * Opens a folder whose syncs may be spaced out, so that each carries more.
    *
-   * @param rest may block after a sync has been answered; it is given the time at which that began
+   * @param rest called after each sync with the time at which the sync began; it may block
    */
   public static Storage open(Path dataFolder, LongConsumer rest) {
     try {
@@ -125,8 +125,8 @@ public final class Storage implements NodeRecords, AutoCloseable {
   }
 
   /**
-   * Says whose folder this is, before any replica is opened. If the same node has run from another
-   * folder on this machine, that one no longer passes for current.
+   * Records which node owns this folder. Call it before any replica is opened. Any other folder
+   * that the same node has used on this machine then no longer counts as current.
    *
    * @param identity names the cluster and the node, on one line
    */
@@ -171,7 +171,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
         damageReports.count(), damaged, scrubber.bytesRead(), scrubber.sinceLastPass());
   }
 
-  /** The disk for one loop. The executor is called from other threads, and runs tasks on it. */
+  /** Returns the disk for one lane. Callbacks go through {@code loop}, from other threads. */
   public Disk diskFor(Executor loop) {
     return new LoopDisk(loop);
   }
@@ -258,7 +258,9 @@ public final class Storage implements NodeRecords, AutoCloseable {
       return state.damage(group, generation);
     }
 
-    /** So a log takes at most half of the room that it found. */
+    /**
+     * Limits a log to a snapshot's size and to the free space, so it takes at most half of that.
+     */
     @Override
     public long roomForLog(int group) {
       return Math.min(

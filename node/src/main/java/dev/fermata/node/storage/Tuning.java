@@ -31,14 +31,14 @@ final class Tuning implements AutoCloseable {
 
   private static final long MB = 1 << 20;
 
-  /** Beyond this many times the size of the live files, old ones are deleted at once after all. */
+  /** Deletion is no longer rate-limited once obsolete files are this many times the live ones. */
   private static final double MAX_TRASH = 3;
 
   private final SstFileManager files = gentleDeletions();
   private final LRUCache cache = new LRUCache(64 * MB, 3);
   private final BloomFilter filter = new BloomFilter(10);
 
-  /** Zstandard's default level takes half as long again, for files that are 1% smaller. */
+  /** Level 1, since Zstandard's default takes 50% longer for files that are 1% smaller. */
   private final CompressionOptions quickest = new CompressionOptions().setLevel(1).setEnabled(true);
 
   final Options state =
@@ -66,12 +66,12 @@ final class Tuning implements AutoCloseable {
           .setEnableBlobGarbageCollection(true)
           .setBlobGarbageCollectionAgeCutoff(0.25)
           .setTableFormatConfig(
-              // Most reads are of keys that are new. With the filters at hand, those cost no more.
+              // Most reads are of absent keys, and filters kept in memory answer those cheaply.
               table().setFilterPolicy(filter).setCacheIndexAndFilterBlocks(false));
 
   /**
-   * A file system that tells its disk of freed blocks holds up every sync meanwhile, so the files
-   * that a compaction leaves behind go a few megabytes at a time.
+   * Rate-limits the deletion of files that a compaction leaves behind, because a file system that
+   * discards (trims) freed blocks delays every sync meanwhile.
    */
   private static SstFileManager gentleDeletions() {
     try {

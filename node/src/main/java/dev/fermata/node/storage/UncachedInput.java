@@ -11,8 +11,8 @@ import java.nio.file.Path;
 import java.util.function.IntConsumer;
 
 /**
- * Reads a file from the disk itself, where the file system allows that. The page cache would hide
- * damage beneath it, and reading through it would push out what the node needs.
+ * Reads a file with direct I/O, where the file system allows that. The page cache would hide damage
+ * on the disk, and a scrub would evict pages that the node needs.
  */
 final class UncachedInput extends InputStream {
   private static final int ALIGNMENT = 64 << 10;

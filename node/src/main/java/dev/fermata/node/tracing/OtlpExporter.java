@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class OtlpExporter implements SpanExporter {
   private static final Logger LOG = LoggerFactory.getLogger(OtlpExporter.class);
 
-  /** It would print each failure to standard error. The field keeps its level from being lost. */
+  /** The SDK's logger, which is switched off. This reference keeps it from being collected. */
   private static final java.util.logging.Logger SDK_LOG =
       java.util.logging.Logger.getLogger("io.opentelemetry");
 

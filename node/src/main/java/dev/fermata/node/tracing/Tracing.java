@@ -32,7 +32,7 @@ public final class Tracing {
   private static final Duration EXPORT_INTERVAL = Duration.ofSeconds(1);
   private static final long MAX_FLUSH_SECONDS = 2;
 
-  /** The ids that the next span must have. The SDK has no other way to be told them. */
+  /** The ids that the next span must have. The SDK's id generator takes no arguments. */
   private static final ScopedValue<SpanContext> GIVEN_IDS = ScopedValue.newInstance();
 
   private final SdkTracerProvider provider;
@@ -122,7 +122,7 @@ public final class Tracing {
     };
   }
 
-  /** Exports what is queued, if that is soon done. */
+  /** Exports the queued spans, waiting at most two seconds. */
   public void flush() {
     provider.forceFlush().join(MAX_FLUSH_SECONDS, SECONDS);
   }

@@ -48,7 +48,7 @@ record WorkflowContext(SpanContext submitter, SpanContext own) {
     return Context.root().with(Span.wrap(submitter));
   }
 
-  /** The gateway has checked its form. */
+  /** Parses a {@code traceparent} header, whose form the gateway has checked. */
   private static SpanContext parse(String traceparent) {
     var parts = traceparent.split("-", -1);
     return parts.length != 4

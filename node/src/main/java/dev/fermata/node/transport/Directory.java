@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Who this node is, whom it talks to, and where they are. All lanes share it. */
+/** This node's identity and its peers' addresses, and the checks on a hello. All lanes share it. */
 public final class Directory {
   private static final int MAX_ADDRESSES = 100_000;
 
@@ -30,7 +30,7 @@ public final class Directory {
     this.advertised = advertised;
   }
 
-  /** Seeds are known by their address alone, and no id has a colon. */
+  /** Whether a name is an address, as a seed's is, rather than a node id. Ids have no colon. */
   static boolean isAddress(String name) {
     return name.indexOf(':') >= 0;
   }
@@ -45,16 +45,16 @@ public final class Directory {
   }
 
   /**
-   * Twins are shut out only while this holds. A view that cannot change must shut out nobody: the
-   * control group may be waiting for a node that has moved.
+   * Sets the condition under which twins (see {@link #isTwin}) are refused. A view that cannot
+   * change must not refuse any, since the control group may be waiting for a node that has moved.
    */
   public void trustViewWhile(BooleanSupplier isCurrent) {
     viewIsCurrent = isCurrent;
   }
 
   /**
-   * Whether the sender of this hello has the id of a node that is up at another address. Hearing it
-   * would be safe, but the two would keep taking each other's connections and replicas.
+   * Whether the sender of this hello has the id of a node that is up at another address. Accepting
+   * it would be safe, but the two would keep taking each other's connections and replicas.
    */
   boolean isTwin(Hello hello) {
     var incumbent = upAt.get(hello.getFrom());
@@ -68,7 +68,7 @@ public final class Directory {
     return self;
   }
 
-  /** Empty until this node has joined one. */
+  /** Returns the cluster's id, which is empty until this node has joined one. */
   String cluster() {
     return cluster;
   }
@@ -94,9 +94,9 @@ public final class Directory {
   }
 
   /**
-   * Checks a hello, and says what to call its sender. A node of another cluster goes by its
-   * address, so that it can be told of its mistake and is never taken for our node of the same id.
-   * So does a twin.
+   * Checks a hello, and returns the name under which its sender is known. That is normally its id.
+   * A twin, or a node of another cluster, is known by its address, so that it can be told of its
+   * mistake and is never confused with the member that has the same id.
    */
   String admit(Hello hello) throws ProtocolException {
     var from = hello.getFrom();
@@ -123,9 +123,9 @@ public final class Directory {
     return from;
   }
 
-  /** Whether the sender of this hello may say more than which cluster it is in. */
+  /** Whether the sender is another node of this cluster. Any other sender may only gossip. */
   boolean isFellow(Hello hello) {
-    // A node dials itself only to gossip with a seed, and checks no other packet in its own name.
+    // A node connects to itself only as a seed, and packets in its own name are not validated.
     return !cluster.isEmpty()
         && cluster.equals(hello.getCluster())
         && !self.equals(hello.getFrom());

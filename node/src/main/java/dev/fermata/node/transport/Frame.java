@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a connection carries: a version, a kind, the length of the body, the body, and a CRC32C of
+ * The unit of the peer protocol: a version, a kind, the body's length, the body, and a CRC32C of
  * all those.
  */
 record Frame(Kind kind, byte[] body) {
@@ -23,7 +23,7 @@ record Frame(Kind kind, byte[] body) {
   enum Kind {
     HELLO,
     PACKET,
-    /** "I hear you", from an end that has nothing else to say. */
+    /** A keep-alive, sent in reply to packets when there is nothing else to send. */
     NOD,
     /** The sender will send no more, and nothing was lost. */
     BYE
@@ -33,8 +33,8 @@ record Frame(Kind kind, byte[] body) {
   static final int MAX_PACKET_BYTES = 32 << 20;
 
   /**
-   * The oldest format whose nodes it can talk to, with high bits set so that no text protocol
-   * begins like this.
+   * The oldest format that this node can talk to. The high bits are set, so that no text protocol
+   * begins with this byte.
    */
   private static final byte VERSION = (byte) 0xf3;
 
@@ -42,8 +42,8 @@ record Frame(Kind kind, byte[] body) {
   private static final Kind[] KINDS = Kind.values();
 
   /**
-   * Most bytes are in replication's messages, which are read where they lie. Other packets are
-   * copied, since a small part that is kept for long would keep the whole frame.
+   * Parses the body. Replication messages, which carry most bytes, alias the frame's buffer. Other
+   * packets are copied, since a small part that is kept for long would retain the whole frame.
    */
   Packet packet() throws IOException {
     var in = UnsafeByteOperations.unsafeWrap(body).newCodedInput();
@@ -81,7 +81,7 @@ record Frame(Kind kind, byte[] body) {
     heap.writerIndex(heap.writerIndex() + length).writeInt((int) checksum.getValue());
   }
 
-  /** Takes the next frame if all of it has arrived. Nothing is allocated on a header's word. */
+  /** Reads the next frame, or returns null if it is incomplete. Nothing is allocated until then. */
   static @Nullable Frame read(ByteBuf in, int maxBytes) throws ProtocolException {
     if (in.isReadable() && in.getByte(in.readerIndex()) != VERSION) {
       throw new ProtocolException("it does not speak this version of Fermata's peer protocol");

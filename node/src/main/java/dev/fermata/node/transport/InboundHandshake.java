@@ -13,7 +13,7 @@ import java.net.ProtocolException;
 import java.util.List;
 import javax.net.ssl.SSLException;
 
-/** Meets a stranger at the peer port, who is told nothing and gets no further without a hello. */
+/** Handles a new connection at the peer port. It sends nothing until a valid hello has arrived. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do about a failed close.
 final class InboundHandshake extends ByteToMessageDecoder {
   private static final long SECONDS_TO_SAY_HELLO = 5;

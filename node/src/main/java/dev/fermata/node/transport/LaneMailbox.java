@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Carries packets from one lane to another of the same node, as they are. The other lane takes all
- * that have gathered whenever it is free, and need not wait for this one's turn to end.
+ * Passes packets between two lanes of one node, without encoding them. The receiving lane takes all
+ * that have accumulated whenever it is free, and need not wait for the sender's turn to end.
  */
 final class LaneMailbox {
-  /** Beyond this the other lane is stuck, and packets are lost as they would be on any network. */
+  /** Beyond this many the receiving lane is stuck, and packets are dropped as on any network. */
   private static final int MAX_UNDELIVERED = 1_000_000;
 
   private record Delivery(String node, Packet packet) {}

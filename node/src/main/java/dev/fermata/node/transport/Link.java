@@ -18,9 +18,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection with one node, from the first packet that waits for it until it breaks. It is
- * never repaired: the next packet gets a new link. Time is counted in the lane's own ticks, so a
- * node that was frozen does not wake up to find all of its links silent.
+ * One TCP connection to one node, from the first packet queued for it until it breaks. It never
+ * reconnects: the next packet gets a new link. Timeouts count the lane's own ticks, so a node that
+ * was frozen does not time out all of its links when it resumes.
  */
 // A failed write or close ends in channelInactive, which is where it is handled.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -28,21 +28,21 @@ final class Link extends ByteToMessageDecoder {
   static final long TICK_MILLIS = 250;
 
   /**
-   * By then TCP has sent a lost segment three more times, and would wait ever longer for the next.
-   * A fresh connection finds a healed network sooner.
+   * A silent link is closed after this many ticks. TCP has retransmitted three times by then and
+   * keeps backing off, so a new connection finds a healed network sooner.
    */
   private static final int TICKS_UNTIL_SILENT = 6;
 
   private static final int TICKS_UNTIL_IDLE = 240;
   private static final int TICKS_WHILE_YOUNG = 4;
 
-  /** What a link tells its lane. */
+  /** Receives a link's packets and events. */
   interface Owner {
     void received(String node, Packet packet);
 
     default void wrote(int bytes) {}
 
-    /** Send no more by this link. Nothing was lost. */
+    /** Signals that no more packets may be sent on this link. None were lost. */
     void retired(Link link);
 
     void closed(Link link, Throwable why);
@@ -84,7 +84,7 @@ final class Link extends ByteToMessageDecoder {
     this.loop = loop;
     this.owner = owner;
     if (bulk) {
-      // One buffer would be made anew and copied several times while a long frame arrives.
+      // A single buffer would be reallocated and copied several times while a long frame arrives.
       setCumulator(COMPOSITE_CUMULATOR);
     }
   }
@@ -97,7 +97,7 @@ final class Link extends ByteToMessageDecoder {
     attach(accepted);
   }
 
-  /** Takes over a connection. The end that dialled holds its packets until it is greeted too. */
+  /** Takes over a connection and sends a hello. The dialling end queues packets until the reply. */
   void attach(Channel connected) {
     if (closed) {
       connected.close();
@@ -127,7 +127,7 @@ final class Link extends ByteToMessageDecoder {
     Frame.write(buffer, Kind.PACKET, packet);
   }
 
-  /** Only Linux's native transport tells of retransmissions. */
+  /** Returns the writes and retransmissions since the last call. Only epoll reports the latter. */
   Network.Traffic takeTraffic() {
     long total = retransmissions;
     if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
@@ -139,14 +139,17 @@ final class Link extends ByteToMessageDecoder {
     return traffic;
   }
 
-  /** What the socket has not taken yet. The connection's high-water mark is 1, so all counts. */
+  /**
+   * Returns the bytes not yet in the socket. With a high-water mark of 1, Netty counts them all.
+   */
   long unsentBytes() {
     long inChannel = channel == null || !channel.isActive() ? 0 : channel.bytesBeforeWritable();
     return inChannel + (unsent == null ? 0 : unsent.readableBytes());
   }
 
   /**
-   * What is put here leaves at the end of this turn, or with whatever does within the given time.
+   * Returns the send buffer, and schedules its flush: at the end of this turn if {@code
+   * withinMillis} is 0, and otherwise within that time.
    */
   private ByteBuf outgoing(long withinMillis) {
     if (withinMillis == 0) {
@@ -183,7 +186,9 @@ final class Link extends ByteToMessageDecoder {
     }
   }
 
-  /** A machine of this cluster that goes by its address, since another one has its id. */
+  /**
+   * Whether the peer is known by its address because another machine of this cluster has its id.
+   */
   boolean isFromTwin() {
     return Directory.isAddress(sender) && directory.isFellow(theirs);
   }
@@ -213,7 +218,8 @@ final class Link extends ByteToMessageDecoder {
     while (!closed) {
       var frame = Frame.read(in, greeted ? Frame.MAX_PACKET_BYTES : Frame.MAX_HELLO_BYTES);
       if (frame == null) {
-        // A long frame over a slow network must not pass for silence.
+        // Send keep-alives while a long frame arrives, or the sender would time out on a slow
+        // network.
         owesNod |= greeted && in.isReadable();
         return;
       }

@@ -23,10 +23,12 @@ final class Links implements Link.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long MILLIS_BETWEEN_DIALS = 100;
 
-  /** Senders that can wait do so above this, which leaves the rest to those that cannot. */
+  /** Backpressure: senders that can wait do so above this. The remaining room is for the others. */
   private static final long CONGESTED_BYTES = 4 << 20;
 
-  /** Further packets are dropped. Those before them still go, so every burst makes progress. */
+  /**
+   * Beyond this, new packets are dropped. Earlier ones are still sent, so a burst makes progress.
+   */
   private static final long MAX_UNSENT_BYTES = 64 << 20;
 
   private static final long MILLIS_BETWEEN_WARNINGS = 10_000;
@@ -42,7 +44,7 @@ final class Links implements Link.Owner {
   private final Map<String, Link> bulky = new HashMap<>();
   private final Map<String, Long> nextDialAt = new HashMap<>();
 
-  /** Also those that no longer send, and are only listened to until they fall idle. */
+  /** All open links, including those that only receive until their idle timeout. */
   private final Set<Link> open = new HashSet<>();
 
   private long nextWarningAt;
@@ -151,17 +153,18 @@ final class Links implements Link.Owner {
   }
 
   /**
-   * Who calls a seed will not use that link for anything else, so it becomes the way back only if
-   * there is no other. Two links that each carry one direction cost a packet for every
-   * acknowledgement.
+   * Whether the node's known address differs from that in its hello. A node that dials a seed uses
+   * that link for nothing else, so replies use it only if the known address is wrong. Two one-way
+   * links would cost an extra packet for every acknowledgement.
    */
   private boolean hasMoved(String node, Hello hello) {
     return !String.valueOf(directory.find(node)).equals(hello.getAddress());
   }
 
   /**
-   * If both ends dialled at once, both keep the call that the lower id made. Otherwise the other
-   * end has dialled because it has given up on what we have.
+   * Whether an incoming link replaces the current one. If both ends dialled at once, both keep the
+   * link that the lower id dialled. Otherwise the peer has dialled because it gave up on the old
+   * link.
    */
   private boolean givesWayTo(Link theirs) {
     var ours = current(theirs.bulk).get(theirs.node);
@@ -190,7 +193,7 @@ final class Links implements Link.Owner {
     if (why instanceof ProtocolException || why instanceof SSLHandshakeException) {
       sockets.complainOf(link.node, why);
     }
-    // A copy of state notices its own losses, and says nothing about whether its node is alive.
+    // Only an ordinary link's loss suggests a dead node. Bulk transfers detect their own losses.
     if (current(link.bulk).remove(link.node, link)
         && !link.bulk
         && !Directory.isAddress(link.node)) {

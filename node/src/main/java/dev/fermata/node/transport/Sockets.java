@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
 
-  /** TCP would wait this long before it asked again, and twice as long the next time. */
+  /** The connect timeout. TCP would resend its SYN after this long, and back off from there. */
   private static final int CONNECT_MILLIS = 1_000;
 
   private static final long NANOS_BETWEEN_COMPLAINTS = 10_000_000_000L;
@@ -83,13 +83,13 @@ final class Sockets {
               if (done.isSuccess()) {
                 loop.run(() -> connected.accept(connecting.channel()));
               } else {
-                // A socket that could not even be made fails on another thread.
+                // A failure to create the socket is reported on another thread.
                 loop.execute(() -> failed.accept(done.cause()));
               }
             });
   }
 
-  /** Tells the operator of a peer that breaks the rules, without letting it flood the log. */
+  /** Logs a peer's protocol violation, at most once every ten seconds. */
   void complainOf(Object peer, Throwable why) {
     long now = System.nanoTime();
     long next = nextComplaintNanos.get();

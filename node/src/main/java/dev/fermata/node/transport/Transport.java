@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A node's network: an {@link Endpoint} for each lane, and the port at which peers call. */
+/** A node's network: an {@link Endpoint} for each lane, and the port to which peers connect. */
 public final class Transport {
   private static final Network.Receiver NOBODY =
       new Network.Receiver() {

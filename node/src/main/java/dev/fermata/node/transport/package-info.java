@@ -1,9 +1,9 @@
 /**
- * The real {@link dev.fermata.core.port.Network}: checksummed frames over TCP. Start at {@link
- * dev.fermata.node.transport.Transport}. Knows nothing of what packets mean.
+ * Implements {@link dev.fermata.core.port.Network} as checksummed frames over TCP. Start at {@link
+ * dev.fermata.node.transport.Transport}.
  *
- * <p>A lane that has something to say to a node has one {@code Link} to it, which both ends write
- * to, and one more while it sends bulk. No link is shared between threads, so a packet is encoded,
- * written, read and decoded without a hand-off when both nodes divide their work alike.
+ * <p>A lane that sends to a node has one {@code Link} to it, which both ends write to, and a second
+ * one for bulk transfers. No link is shared between threads. So if two nodes have the same number
+ * of lanes, a packet is encoded, written, read and decoded without changing threads.
  */
 package dev.fermata.node.transport;
