@@ -1,28 +1,28 @@
 package dev.fermata.replication;
 
-/** How far one start of an unproven follower has come. {@link Admissions} moves it along. */
+/** The progress of admitting one run of an unproven follower. {@link Admissions} advances it. */
 final class Admission {
   enum Step {
-    /** It is being filled. Nothing has changed yet for a twin that may still be at work. */
+    /** The follower is receiving the log. Another machine with its node id is not fenced yet. */
     CATCHING_UP,
-    /** It has been given an incarnation, and must store that before anybody stores the fence. */
+    /** The follower has a new incarnation, and must store it before any member stores the fence. */
     NUMBERED,
     /** The leader has raised the fence, and the other members must store it. */
     FENCED,
-    /** It is told with every message that it is proven. */
+    /** Every message to the follower now tells it that it is proven. */
     ADMITTED
   }
 
-  /** All voters elected this leader, so it needs no proven majority to admit them. */
+  /** Whether all voters elected this leader. If so, admitting them needs no proven majority. */
   final boolean unanimous;
 
   Step step = Step.CATCHING_UP;
   long incarnation;
 
-  /** It must hold the log up to here. */
+  /** The follower must hold the log up to this index before the next step. */
   long index;
 
-  /** The other members must answer something later than this. */
+  /** The other members must answer a message of a later round than this before the next step. */
   long round;
 
   Admission(long index, long round, boolean unanimous) {

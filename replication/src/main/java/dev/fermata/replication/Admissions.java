@@ -31,7 +31,7 @@ final class Admissions {
   private final Engine engine;
   private Fences fences;
 
-  /** A follower that has answered a later round than this has the present fences. */
+  /** A follower that has answered a later round than this has the current fences. */
   private long fencesRound;
 
   Admissions(Guard guard, Leadership leadership) {
@@ -43,7 +43,7 @@ final class Admissions {
     fences = log.fences();
   }
 
-  /** Adds the fences and the follower's admission to a message, as far as it needs them. */
+  /** Adds the fences and the admission step to a message, if the follower needs them. */
   Envelope.Builder attach(FollowerProgress follower, Envelope.Builder envelope) {
     if (!fences.equals(log.fences())) {
       fences = log.fences();
@@ -89,8 +89,8 @@ final class Admissions {
   private void number(FollowerProgress follower, Admission admission, long current) {
     admission.step = Step.NUMBERED;
     admission.incarnation = guard.incarnations.next(follower.name, current, leadership.term);
-    // The copy may have taken long. A fence stops a working twin, so the others must still be
-    // there.
+    // Catching up may have taken long, so the other members must answer again. The fence stops any
+    // other machine with this node id, which the group may still need for a quorum.
     admission.round = guard.post.round();
     leadership.ping(follower);
   }

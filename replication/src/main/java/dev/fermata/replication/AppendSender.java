@@ -11,25 +11,25 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import java.util.List;
 
 /**
- * Builds a leader's appends. MicroRaft says when a follower should get one; the entries come from
- * the heap or the disk, and if neither has them the follower is told to copy the state.
+ * Builds a leader's AppendEntries messages. MicroRaft decides when a follower gets one. The entries
+ * come from the heap or the disk, and if neither has them the follower is told to copy the state.
  */
 final class AppendSender {
   static final int MAX_ENTRIES = 512;
 
-  /** How many entries may be on their way to a follower, if the log is pipelined. */
+  /** How many entries may be in flight to a follower when the log is pipelined. */
   static final int MAX_AHEAD = 32;
 
-  /** An empty append this soon after another would only spread the commit index, which can wait. */
+  /** An empty append is skipped this soon after another append, since the commit index can wait. */
   private static final long HEARTBEAT_GAP_MILLIS = 75;
 
-  /** An append is large if fewer than this many of it would fill a batch. */
+  /** An append counts as large if it exceeds the batch size divided by this number. */
   private static final int LARGE_SHARE = 64;
 
-  /** The slowest link allowed for, before a large append is asked after. */
+  /** The slowest link that is allowed for before the leader asks whether a large append arrived. */
   private static final long BYTES_PER_MILLI = 4 << 10;
 
-  /** A larger append goes the way of copies, so that heartbeats do not queue behind it. */
+  /** A larger append is sent as bulk traffic, so that heartbeats do not queue behind it. */
   private static final int BULK_BYTES = 2 << 20;
 
   private final Guard guard;
@@ -56,8 +56,9 @@ final class AppendSender {
   }
 
   /**
-   * MicroRaft offers a snapshot to a follower that is behind its own short memory. That gets only
-   * committed entries: the library counts a leader's own sync only for those that it sends itself.
+   * Sends entries in place of the snapshot that MicroRaft offers to a follower that is behind its
+   * short in-memory log. Only committed entries are sent, because MicroRaft counts the leader's own
+   * sync only for entries that it sends itself.
    */
   void onOffer(FollowerProgress follower, InstallSnapshotRequest offer) {
     int count = (int) Math.min(guard.engine.commit() - follower.matchIndex, MAX_ENTRIES);
@@ -66,8 +67,9 @@ final class AppendSender {
   }
 
   /**
-   * Sends a follower what follows the entries that are on their way. MicroRaft would wait for their
-   * answer. It does not learn of this append, and takes its answer like that of its own last one.
+   * Pipelines the log: sends the next entries while earlier ones are still unanswered, which
+   * MicroRaft would not do. MicroRaft is not told of this append, and treats the answer as the
+   * answer to its own last append.
    */
   void sendAhead(FollowerProgress follower) {
     long sent = follower.sentIndex;
@@ -90,12 +92,16 @@ final class AppendSender {
     return host.now() < follower.aheadUntil;
   }
 
-  /** If the follower has acknowledged nothing more by then, all is sent again. */
+  /**
+   * Restarts the pipeline's timeout. If it expires without progress, the entries are sent again.
+   */
   void trustAhead(FollowerProgress follower) {
     follower.aheadUntil = host.now() + Host.TIMEOUT_MILLIS / 2;
   }
 
-  /** Sends entries above an index, which is 0 if the follower's place is not known yet. */
+  /**
+   * Sends the entries above an index, which is 0 if the follower's match index is not known yet.
+   */
   private void feed(FollowerProgress follower, long index, int count, long flow) {
     if (follower.loading || follower.silentMillis(host.now()) >= Host.TIMEOUT_MILLIS) {
       return;
@@ -104,7 +110,8 @@ final class AppendSender {
     if (isAhead(follower) && follower.sentIndex > index) {
       sendAhead(follower);
     } else if (inFlightAppend != null) {
-      // Sending it all again would bury a follower that is merely slow, so ask whether it arrived.
+      // Sends an empty append to learn whether the large one arrived. Resending the entries would
+      // overload a follower that is merely slow.
       if (host.now() >= inFlightAppend.dueAt()) {
         send(follower, after(inFlightAppend.last(), inFlightAppend.lastTerm(), flow));
       }

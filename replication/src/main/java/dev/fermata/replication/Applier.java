@@ -17,9 +17,12 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Moves one state along the log: through a machine that saves now and then, or by whole diffs. */
+/**
+ * Advances one replica's state along the log, either by applying entries to a state machine that
+ * saves periodically, or by writing the leader's diffs.
+ */
 final class Applier<C, R> {
-  /** This much applied or written since the last save brings the next one forward. */
+  /** The next save starts early once this many bytes were applied or written since the last. */
   static final long SAVE_BYTES = 4 << 20;
 
   final StateStore store;
@@ -29,7 +32,7 @@ final class Applier<C, R> {
   private final Parser<C> commands;
   private final Function<Store, StateMachine<C, R>> machines;
 
-  /** Null from the taking of a diff until it is needed again. */
+  /** Null after a diff was written, until the state machine is needed and rebuilt. */
   private @Nullable StateMachine<C, R> machine;
 
   private LogPosition place;
@@ -50,7 +53,10 @@ final class Applier<C, R> {
     savesAlike = buildFirstMachine();
   }
 
-  /** Says whether it saves alike. After a failed read the store is unreadable, and says so. */
+  /**
+   * Builds the state machine and returns {@link StateMachine#savesAlike}. Returns false if a read
+   * fails, in which case the store reports itself as unreadable.
+   */
   private boolean buildFirstMachine() {
     try {
       return machine().savesAlike();
@@ -81,7 +87,7 @@ final class Applier<C, R> {
     }
   }
 
-  /** Applies an entry that this leader made of these proposals, and answers them. */
+  /** Applies an entry that this leader built from these proposals, and completes them. */
   void apply(Entry entry, List<Proposals.Proposal<C, R>> proposals) {
     StateMachine<C, R> running = advance(entry);
     for (var proposal : proposals) {
@@ -91,7 +97,7 @@ final class Applier<C, R> {
 
   private StateMachine<C, R> advance(Entry entry) {
     if (bytesSinceSave == 0) {
-      // Chance keeps the groups of a loop from all saving in the same turn.
+      // Jitter keeps the groups of a loop from all saving in the same turn.
       long period = host.settings.saveMillis();
       saveAt = host.now() + host.loop.random().nextLong(period * 3 / 4, period * 5 / 4);
     }
@@ -123,14 +129,14 @@ final class Applier<C, R> {
     store.save(place.point(), log, savesAlike ? saveListener : null, saved);
   }
 
-  /** Jumps from a state that is saved to the end of a diff. The machine would be out of date. */
+  /** Writes a diff on top of a fully saved state. Drops the state machine, which is now stale. */
   void take(Diffs.Unpacked diff, LogPosition end, DurableLog log, Runnable saved) {
     machine = null;
     place = end;
     store.take(diff, end.point(), log, saved);
   }
 
-  /** A diff is on its way to the disk, and until it is there no machine can be built. */
+  /** Whether a diff is being written. No state machine can be built until the write ends. */
   boolean isTaking() {
     return machine == null && store.isSaving();
   }

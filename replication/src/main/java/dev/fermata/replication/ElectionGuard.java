@@ -24,9 +24,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Guards votes and pre-votes. A candidate's are held back from MicroRaft until they may count. */
+/**
+ * Filters votes and pre-votes. The votes that a candidate receives are withheld from MicroRaft
+ * until they are enough to elect it.
+ *
+ * <p>Invariant: a candidate wins only if it is proven and has a majority of proven voters, or if
+ * every voter has voted for it. Pre-voting is from Ongaro's dissertation on Raft.
+ */
 final class ElectionGuard {
-  /** A lost message must not cost a whole round, since the rounds grow ever longer. */
+  /** Unanswered requests are resent this often, because the election timeout backs off. */
   private static final long REPEAT_MILLIS = 75;
 
   private final Guard guard;
@@ -39,10 +45,12 @@ final class ElectionGuard {
   private @Nullable RaftMessage campaign;
   private long askedAt;
 
-  /** The start that this replica last voted for. It alone may be given that vote again. */
+  /**
+   * The start id of the candidate that last got this replica's vote. No other start gets it again.
+   */
   private long askerOfVote;
 
-  /** The commit index at which an operator has vouched for this disk, if any has. */
+  /** The commit index at which an operator declared this disk trusted, or 0. */
   private long vouchedAt;
 
   private long campaignRound;
@@ -69,7 +77,7 @@ final class ElectionGuard {
     return vouchedAt == engine.commit() || (vouchedAt > 0 && !host.enforces(Rule.VOUCH_IS_SPENT));
   }
 
-  /** Sends the library's request for a vote or a pre-vote. All voters get the same object. */
+  /** Sends MicroRaft's request for a vote or a pre-vote. All voters get the same request object. */
   void ask(String voter, RaftMessage request) {
     if (request != campaign) {
       begin(request);
@@ -93,7 +101,10 @@ final class ElectionGuard {
     guard.post.sendWhenDurable(voter, envelope);
   }
 
-  /** A pre-vote binds nobody, so slow answers to the last round may as well count in the next. */
+  /**
+   * Starts a new campaign. Late answers to an earlier pre-vote for the same term still count, since
+   * a pre-vote binds nobody.
+   */
   private void begin(RaftMessage request) {
     boolean again =
         request instanceof PreVoteRequest
@@ -112,7 +123,7 @@ final class ElectionGuard {
     }
   }
 
-  /** All whose votes make an election unanimous, this replica included. */
+  /** The members whose votes make an election unanimous, including this replica. */
   Stream<String> electorate() {
     return Stream.concat(engine.voters().stream(), nonVotersToHear());
   }
@@ -121,14 +132,17 @@ final class ElectionGuard {
     return Stream.concat(learnersToHear().stream(), leavers().stream());
   }
 
-  /** A learner that was promoted unknown to this replica refuses, and stands itself. */
+  /**
+   * The learners that must agree too. A learner whose promotion this replica missed refuses, and
+   * campaigns itself.
+   */
   private List<String> learnersToHear() {
     return mayMissAQuorum() && host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEARNERS)
         ? engine.members().getLearnersList()
         : List.of();
   }
 
-  /** Voters that must still be heard, since their removal is not known to be committed. */
+  /** Removed voters that must still agree, because their removal is not known to be committed. */
   List<String> leavers() {
     if (engine.members().getIndex() <= engine.commit()
         || !mayMissAQuorum()
@@ -140,7 +154,10 @@ final class ElectionGuard {
         .toList();
   }
 
-  /** With one voter more, an even group has quorums that share only damaged disks with it. */
+  /**
+   * Whether a unanimous vote could miss a commit. If an even group has gained a voter unknown to
+   * this replica, a quorum of the larger group may overlap this one only in damaged disks.
+   */
   private boolean mayMissAQuorum() {
     return engine.voters().size() % 2 == 0 && !isVouchedFor();
   }
@@ -187,7 +204,10 @@ final class ElectionGuard {
     return Tombstones.forbid(log.farewell(), candidate) && host.enforces(Rule.RETURNER_REMEMBERS);
   }
 
-  /** Followers miss a dead leader at nearly the same time. This spares them a split vote. */
+  /**
+   * Avoids a split vote between two pre-candidates, which is likely since followers detect a dead
+   * leader at nearly the same time. The better log goes first, and then the lower node name.
+   */
   private void meetRival(String rival, Candidacy candidacy) {
     if (LogEnds.isBehind(candidacy, log.lastTerm(), log.last())) {
       if (refused) {
@@ -199,8 +219,9 @@ final class ElectionGuard {
   }
 
   /**
-   * A learner is asked when the candidate's log has its promotion. If the learner's own log is
-   * better it votes all the same, but as an unproven replica, and never against a known commit.
+   * Whether this learner votes for a candidate whose log is behind its own. A learner is asked when
+   * the candidate's log has its promotion. It then votes as an unproven replica, and never for a
+   * candidate that lacks an entry known to be committed.
    */
   private boolean yieldsTo(Candidacy candidate) {
     Point applied = guard.owner.applied();
@@ -210,7 +231,7 @@ final class ElectionGuard {
         && host.enforces(Rule.LEARNER_YIELDS);
   }
 
-  /** Sends the library's answer to a request. */
+  /** Sends MicroRaft's answer to a request for a vote or a pre-vote. */
   void answer(String candidate, Envelope request, RaftMessage answer) {
     var envelope = guard.post.answer(request, answer.getTerm()).setFences(log.fences());
     if (yielding && log.isProven()) {
@@ -234,7 +255,8 @@ final class ElectionGuard {
     } else if (vote.hasVote()) {
       deliver(voter, vote, false);
     } else if (vote.getTerm() > log.term() + 1 && host.enforces(Rule.LEARN_TERM_FROM_PRE_VOTE)) {
-      // A request for a vote from an empty log is refused, but its term is taken.
+      // Makes MicroRaft adopt the higher term, by a vote request with an empty log that it will
+      // refuse.
       engine.deliver(
           RaftMessages.voteRequest(voter, vote.getTerm(), Candidacy.getDefaultInstance()));
     } else {
@@ -276,9 +298,9 @@ final class ElectionGuard {
   }
 
   /**
-   * Then a commit may have been on lost disks alone. The exception is a founder that knows of no
-   * commit, whose fellows missed the founding and have never held anything. In a new group, any
-   * replica may have missed it.
+   * Whether a majority has lost data, so that a commit may have been on lost disks only. There are
+   * two exceptions: an initial member that knows of no commit, whose peers missed the bootstrap and
+   * never held anything; and a new group, whose bootstrap any replica may have missed.
    */
   boolean isMostlyLost() {
     boolean founder = log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
@@ -294,7 +316,7 @@ final class ElectionGuard {
     return others + (log.standing() == standing ? 1 : 0);
   }
 
-  /** Those that a unanimous vote needs, and that have not granted the latest request. */
+  /** The members that a unanimous vote needs and that have not granted the latest request. */
   List<String> missingVoters() {
     return electorate()
         .filter(voter -> !voter.equals(host.self) && !granted.containsKey(voter))

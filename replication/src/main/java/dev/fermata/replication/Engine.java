@@ -25,26 +25,28 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of MicroRaft, used only through its public interfaces. Every call finishes in line. The
- * library applies nothing: it only moves the commit index, so no machine runs inside its handlers,
- * which swallow exceptions.
+ * Wraps one MicroRaft node, through its public interfaces only. Every call is synchronous.
+ * MicroRaft only advances the commit index and applies nothing, because its handlers would swallow
+ * a state machine's exceptions.
  */
 final class Engine {
-  /** Called from inside the library, so it must not call back. */
+  /** Is called from inside MicroRaft, and so must not call back into the engine. */
   interface Listener {
     void onSend(String to, RaftMessage message);
 
-    /** The entry that opens the new term is about to be appended. */
+    /**
+     * This replica has won an election, and the first entry of its term is about to be appended.
+     */
     void onElected();
   }
 
   /**
-   * With fewer than 20 entries between snapshots the library keeps one entry behind each. Keeping
-   * more breaks its ring when it was started from a point just before a snapshot.
+   * With fewer than 20 entries between snapshots, MicroRaft keeps one entry behind each snapshot.
+   * Keeping more breaks its ring buffer if it was started just before a snapshot.
    */
   private static final int ENTRIES_PER_SNAPSHOT = 16;
 
-  /** Room for an append, and for the entries of terms that end before they commit. */
+  /** Leaves room for one append, and for the entries of terms that end before they commit. */
   private static final int MAX_UNCOMMITTED = 1024;
 
   private final Host host;
@@ -112,7 +114,8 @@ final class Engine {
   }
 
   void tick() {
-    // A lone voter elects itself from a timer, with no message for the guard to stop.
+    // A sole voter with a lost disk gets no ticks. It would elect itself from a timer, without any
+    // message that the guard could stop.
     if (!(isLoneVoter() && log.standing() == Standing.LOST)) {
       tasks.tick(leader() != null);
     }
@@ -128,7 +131,9 @@ final class Engine {
     tasks.runElectionTimer();
   }
 
-  /** Ends each turn with the library. */
+  /**
+   * Runs MicroRaft's pending flush, and rethrows any failure. Call it after each use of the engine.
+   */
   void settle() {
     tasks.runFlushIfDurable();
     if (failure != null) {
@@ -137,7 +142,10 @@ final class Engine {
     invariant(!RaftNodeStatus.isTerminal(node.getStatus()), "MicroRaft has stopped itself");
   }
 
-  /** The library's ring cannot grow, so a long run of terms without a commit needs a new engine. */
+  /**
+   * Whether the engine should be replaced because its ring buffer, which cannot grow, is filling
+   * up. That happens after many terms without a commit.
+   */
   boolean isCramped() {
     return log.last() - commit() > uncommittedAtStart + MAX_UNCOMMITTED / 2;
   }
@@ -151,7 +159,7 @@ final class Engine {
     return leader == null ? null : Peer.nameOf(leader);
   }
 
-  /** The members by the latest entry, committed or not. */
+  /** The members according to the latest entry, committed or not. */
   Members members() {
     RaftGroupMembers now = node.getEffectiveMembers();
     if (now != translated) {
@@ -181,7 +189,7 @@ final class Engine {
     return voters().contains(name) || members().getLearnersList().contains(name);
   }
 
-  /** The library would only log a failure of our code, so it is kept for {@link #settle}. */
+  /** Runs a callback and keeps its failure for {@link #finishCall}. MicroRaft would only log it. */
   private void checked(Runnable callback) {
     try {
       callback.run();

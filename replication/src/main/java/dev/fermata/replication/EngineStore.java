@@ -14,14 +14,14 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Passes MicroRaft's term, vote and entries to the log, and never blocks. Its snapshots and its
- * idea of what to trim are ignored: the saved state is the only snapshot.
+ * Passes MicroRaft's term, vote and entries to the log, and never blocks. MicroRaft's snapshots and
+ * requests to trim are ignored, because the saved state is the only snapshot.
  */
 final class EngineStore implements RaftStore {
   private final DurableLog log;
   private final Executor checked;
 
-  /** {@code checked} runs each change, so that a failure is not lost inside the library. */
+  /** {@code checked} runs each change, so that MicroRaft cannot swallow a failure. */
   EngineStore(DurableLog log, Executor checked) {
     this.log = log;
     this.checked = checked;

@@ -13,12 +13,19 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs MicroRaft's tasks: calls in line, timers on the loop's tick, flushes after the disk's. */
+/**
+ * Runs MicroRaft's tasks: calls at once, timers on the loop's tick, and its flush once the log is
+ * durable.
+ */
 final class EngineTasks implements RaftNodeExecutor {
-  /** The library counts heartbeats in whole seconds, so its time runs this much too fast. */
+  /**
+   * MicroRaft's clock runs this many times too fast, because it sets heartbeats in whole seconds.
+   */
   static final int TIME_SCALE = 10;
 
-  /** In the library's time. No other timer that it sets in milliseconds is as long. */
+  /**
+   * The election timeout on MicroRaft's clock. Its other timers in milliseconds are all shorter.
+   */
   static final long ELECTION_MILLIS = 1000;
 
   private record Timer(long due, Runnable task) {}
@@ -43,7 +50,10 @@ final class EngineTasks implements RaftNodeExecutor {
     task.run();
   }
 
-  /** The library submits only its flush, which has a leader count its whole log as durable. */
+  /**
+   * Defers the task until the log is durable. MicroRaft submits only its flush, after which a
+   * leader counts its whole log as durable.
+   */
   @Override
   public void submit(Runnable task) {
     flush = task;
@@ -70,8 +80,9 @@ final class EngineTasks implements RaftNodeExecutor {
   }
 
   /**
-   * Short at first, for a quick failover. It grows with each failed round, or a slow network or
-   * slow disks would never finish one. A vote takes two syncs in sequence, and a pre-vote none.
+   * The election timeout, with jitter and backoff. It is short at first, for a quick failover, and
+   * grows with failed rounds so that an election can finish on a slow network or slow disks. A vote
+   * takes two syncs in sequence, and a pre-vote takes none.
    */
   private long electionMillis() {
     long base = ELECTION_MILLIS / TIME_SCALE;
@@ -83,7 +94,7 @@ final class EngineTasks implements RaftNodeExecutor {
     return factor * host.loop.random().nextLong(base, 2 * base);
   }
 
-  /** Puts this engine's clock forward. Nothing but timeouts depends on it. */
+  /** Advances this engine's clock. Only timeouts depend on that clock. */
   void skip(long millis) {
     skippedMillis += millis;
   }

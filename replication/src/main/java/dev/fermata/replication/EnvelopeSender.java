@@ -6,11 +6,14 @@ import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.store.DurableLog;
 
 /**
- * Stamps what one run of a replica sends. An answer repeats the stamp of its question, which shows
- * that it was given to this run, and after a known moment.
+ * Sends a replica's messages, each stamped with a start id and a round number. An answer repeats
+ * the stamp of its request, which shows that it was sent to this run of the replica, and after a
+ * known moment.
  */
 final class EnvelopeSender {
-  /** With the disk stuck, further messages are dropped. Raft sends them again. */
+  /**
+   * At most this many messages wait for the disk. Further ones are dropped, and Raft resends them.
+   */
   private static final int MAX_HELD = 256;
 
   final long start;
@@ -46,7 +49,7 @@ final class EnvelopeSender {
     return envelope(term).setAnswersStart(question.getStart()).setAnswersRound(question.getRound());
   }
 
-  /** For what promises nothing about this replica's disk. */
+  /** Sends without waiting for a sync. Only for messages that promise nothing about this disk. */
   void sendNow(String to, Envelope.Builder envelope, boolean bulk) {
     host.send(to, group, envelope.build(), bulk);
   }

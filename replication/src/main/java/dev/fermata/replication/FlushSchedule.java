@@ -18,7 +18,7 @@ final class FlushSchedule {
 
   FlushSchedule(Host host) {
     this.host = host;
-    // Chance keeps the groups of a node from all flushing at once.
+    // Jitter keeps the groups of a node from all flushing at once.
     periodEndsAt = host.now() + host.loop.random().nextLong(host.settings.flushMillis());
   }
 

@@ -3,10 +3,10 @@ package dev.fermata.replication;
 import dev.fermata.replication.host.Host;
 import org.jspecify.annotations.Nullable;
 
-/** What a leader knows of another node in one term. Rounds are the leader's own. */
+/** What a leader knows of another member during one term. Round numbers are the leader's. */
 final class FollowerProgress {
   /**
-   * A large append on its way.
+   * A large append that is in flight.
    *
    * @param last the index of its last entry, whose term is {@code lastTerm}
    * @param dueAt when it should have arrived, even over a slow link
@@ -28,43 +28,43 @@ final class FollowerProgress {
   long answeredRound;
   long answeredAt;
 
-  /** The latest round that this start has answered with all of its fences durable. */
+  /** The latest round that the follower's current start answered with all its fences durable. */
   long storedRound;
 
-  /** When it last gave an answer that keeps the leader in office. */
+  /** When the follower last gave an answer that counts towards the leader's quorum check. */
   long countedAt;
 
-  /** The latest round that it answered while proven. */
+  /** The latest round that the follower answered while proven. */
   long confirmedRound;
 
-  /** How much of the log it says that it holds, and how much it said so of while proven. */
+  /** The highest index that the follower has acknowledged; and below, the highest while proven. */
   long heldIndex;
 
   long provenIndex;
 
-  /** How much of that MicroRaft has been told, and in which round. */
+  /** The match index that MicroRaft has been told; and below, the round in which it was told. */
   long matchIndex;
 
   long matchRound;
 
   /**
-   * The last entry of the latest append that it was sent, and that append's number in MicroRaft.
+   * The last index of the latest append sent; and below, MicroRaft's flow control number for it.
    */
   long sentIndex;
 
   long flow;
 
-  /** Until when entries that were sent ahead of MicroRaft are taken to be on their way. */
+  /** Until this time, pipelined entries are assumed to be still in flight. */
   long aheadUntil;
 
   long fedAt;
   long pingedAt;
   long sentAtRealMillis;
 
-  /** The large append that it has not answered yet, if any. */
+  /** The large append that the follower has not answered yet, if any. */
   @Nullable InFlightAppend inFlightAppend;
 
-  /** Entries are being read from disk for it. */
+  /** Whether entries are being read from disk for the follower. */
   boolean loading;
 
   FollowerProgress(String name, long firstRound, long now) {
@@ -74,14 +74,14 @@ final class FollowerProgress {
     this.countedAt = now;
   }
 
-  /** It has accepted or rejected the append of this round. */
+  /** Notes that the follower has accepted or rejected the append of this round. */
   void onVerdict(long round) {
     if (inFlightAppend != null && round >= inFlightAppend.round) {
       inFlightAppend = null;
     }
   }
 
-  /** It has answered within a timeout. */
+  /** Whether the follower has answered within the timeout. */
   boolean isUp(long now) {
     return now - answeredAt < Host.TIMEOUT_MILLIS;
   }

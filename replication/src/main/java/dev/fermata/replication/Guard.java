@@ -29,38 +29,48 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between one run of MicroRaft and the network. It answers leaders itself, and leaves votes
- * to the {@link ElectionGuard} and, while this replica leads, its followers to a {@link
- * Leadership}.
+ * Filters all messages between one MicroRaft node and the network. It answers leaders itself,
+ * passes votes to the {@link ElectionGuard}, and while this replica leads passes followers' answers
+ * to a {@link Leadership}.
+ *
+ * <p>Raft (Ongaro and Ousterhout) assumes that a disk never loses what it synced. Invariant: a
+ * replica whose disk may be old or empty helps to commit nothing until it is proven, and helps to
+ * elect a leader only in a unanimous vote.
  */
 final class Guard implements Engine.Listener {
-  /** The replica, as far as its guard needs it. */
+  /** What the guard needs of its replica. */
   interface Owner {
-    /** How far it has followed the commit index. Its state may trail that. */
+    /**
+     * The last entry that the replica has processed as committed. Its state may be further behind.
+     */
     Point applied();
 
-    /** The leader's log no longer reaches back to this replica. */
+    /**
+     * The leader has trimmed entries that this replica lacks, so the replica must copy the state.
+     */
     void needsCopyFrom(String leader);
 
     /** An entry that the log should have could not be read. */
     void onUnreadable(long index);
 
-    /** Another incarnation of this node has taken its place, so its guard must start afresh. */
+    /** A later incarnation of this node has replaced this one, so the replica needs a new guard. */
     void onSuperseded();
 
-    /** It has stopped cleanly, and must take no further part until its next start. */
+    /** The replica has left a stop token, and must take no further part until its next start. */
     void onTokenLeft();
 
-    /** So much is waiting for the disk that no more entries should be made or taken. */
+    /**
+     * Backpressure: whether so much waits for the disk that no entries should be made or accepted.
+     */
     boolean isCongested();
 
-    /** Its state is damaged, or is a fresh copy that has not caught up with its log. */
+    /** Whether the state is damaged, or is a fresh copy that has not caught up with the log. */
     boolean isRepairing();
 
     /** See {@link Log#setNewGroup}. */
     boolean isNewGroup();
 
-    /** The present leadership, if any. A guard that was replaced still has its old one. */
+    /** The current leadership, if any. Ask here, since a replaced guard still has its old one. */
     @Nullable Leadership leadership();
   }
 
@@ -74,10 +84,10 @@ final class Guard implements Engine.Listener {
   final Incarnations incarnations;
   final StopTokens stopTokens;
 
-  /** The index above which some member still needs the log, as its latest leader saw it. */
+  /** The index above which some member still needs the log, according to the latest leader. */
   long wantedAbove = Long.MAX_VALUE;
 
-  /** Its latest leader does not count it as a voter. */
+  /** Whether the latest leader said that this replica is not a voter. */
   boolean toldNonVoter;
 
   /** The last term whose leader told this replica to take over. */
@@ -98,7 +108,7 @@ final class Guard implements Engine.Listener {
     stopTokens = new StopTokens(this);
   }
 
-  /** Null unless MicroRaft leads. */
+  /** Null unless MicroRaft is the leader. */
   @Nullable Leadership leadership() {
     if (leadership != null
         && (leadership.term != log.term() || !host.self.equals(engine.leader()))) {
@@ -114,7 +124,8 @@ final class Guard implements Engine.Listener {
     var voters = engine.voters().stream().sorted().toList();
     var known = new ArrayList<Long>(voters.size());
     voters.forEach(it -> known.add(it.equals(host.self) ? log.incarnation() : log.fenceOf(it)));
-    // Rival leaders may have put different changes at one index.
+    // The voters' checksum is included, as rival leaders may have put different changes at one
+    // index.
     long membership = engine.members().getIndex() << Integer.SIZE | checksum(voters);
     return new Log.LastEntry(
         log.lastTerm(), log.last(), membership, known, voters.indexOf(host.self));
@@ -145,7 +156,7 @@ final class Guard implements Engine.Listener {
     }
     switch (envelope.getBodyCase()) {
       case APPEND -> onAppend(from, term, envelope.getAppend());
-      // To the library a ping is an append from before its commit index, which it always accepts.
+      // MicroRaft gets a ping as an empty append below its commit index, which it always accepts.
       case PING -> engine.deliver(RaftMessages.append(from, term, Append.getDefaultInstance()));
       case ACCEPTED, REJECTED, PONG -> {
         Leadership leading = leadership();

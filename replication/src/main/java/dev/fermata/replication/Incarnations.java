@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
  * incarnation that still counts. Fences only rise, so any two sets of them can be merged.
  *
  * <p>Invariant: before an incarnation counts, every member that could form a quorum with an older
- * one has stored its fence durably. {@link Admissions} and {@link ElectionGuard} see to that. An
- * older one that learns of the fence becomes a lost disk, and can be refilled like any other.
+ * incarnation has stored the fence durably. {@link Admissions} and {@link ElectionGuard} enforce
+ * this. An older incarnation that learns of the fence marks its disk as lost, and is then refilled
+ * like any other.
  */
 final class Incarnations {
   private static final Logger LOG = LoggerFactory.getLogger(Incarnations.class);
@@ -30,7 +31,9 @@ final class Incarnations {
   private final DurableLog log;
   private final EnvelopeSender post;
 
-  /** The latest start of each fenced node whose refusal was logged. */
+  /**
+   * For each fenced node, the last start id whose refusal was logged, so that it is logged once.
+   */
   private final Map<String, Long> refusedStarts = new HashMap<>();
 
   Incarnations(Host host, int group, DurableLog log, EnvelopeSender post) {
@@ -60,7 +63,7 @@ final class Incarnations {
     }
   }
 
-  /** Marks this replica as lost if it is below its own fence, and says whether it did. */
+  /** Marks this replica as lost if it is below its own fence, and returns whether it did. */
   boolean retireIfSuperseded() {
     if (!isSuperseded(host.self, log.incarnation(), log.standing())) {
       return false;
@@ -77,7 +80,7 @@ final class Incarnations {
     return true;
   }
 
-  /** Says whether a message must be ignored, and if so tells its sender why. */
+  /** Returns whether a message comes from a fenced incarnation, and if so tells the sender. */
   boolean refuses(String from, Envelope envelope) {
     if (!isSuperseded(from, envelope.getIncarnation(), envelope.getStanding())) {
       return false;
@@ -93,19 +96,22 @@ final class Incarnations {
           describe(log.fenceOf(from)));
     }
     var notice = post.envelope(log.term()).setSuperseded(Signal.getDefaultInstance());
-    // If its own fence got out ahead of its disk, a crash would leave this replica below it.
+    // Waits for the sync: if this replica's own fence were sent before it is durable, a crash would
+    // leave the replica below that fence.
     post.sendWhenDurable(from, notice.setFences(log.fences()));
     return true;
   }
 
-  /** A replica that says it is lost claims nothing, so it is heard whatever its incarnation. */
+  /**
+   * A lost replica is never refused, whatever its incarnation, because it claims to hold nothing.
+   */
   private boolean isSuperseded(String node, long incarnation, Standing standing) {
     return standing != Standing.LOST
         && incarnation < log.fenceOf(node)
         && host.enforces(Rule.REFUSE_OLD_INCARNATIONS);
   }
 
-  /** Follows a leader's step of this replica's admission. */
+  /** Carries out the step of this replica's admission that the leader has sent. */
   void onAdmit(Admit admit) {
     if (admit.getStart() != post.start || log.isProven()) {
       return;
@@ -117,7 +123,7 @@ final class Incarnations {
     }
   }
 
-  /** The term in which it was given, and a count within that term. */
+  /** Formats an incarnation as the term in which it was given and a count within that term. */
   static String describe(long incarnation) {
     return (incarnation >>> Integer.SIZE) + "." + (int) incarnation;
   }

@@ -18,20 +18,28 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** One term as leader: decides how much each answer counts. */
+/**
+ * A replica's state as leader for one term. It decides how much of each follower's answer MicroRaft
+ * may count.
+ */
 final class Leadership {
-  /** A follower is pinged after this much silence, as its disk may be holding its answers back. */
+  /**
+   * A follower is pinged after this much silence, since its answers may be waiting for its disk.
+   */
   private static final long QUIET_MILLIS = 150;
 
   private static final long PING_MILLIS = 100;
 
-  /** Heartbeats are counted in ticks, which a busy loop makes slow. This limit is in real time. */
+  /**
+   * A follower is sent something at least this often in real time. Heartbeats are timed in ticks,
+   * which run slow on a busy loop.
+   */
   private static final long MAX_UNHEARD_MILLIS = 200;
 
-  /** A leader whose own disk is stuck for this long makes way for another. */
+  /** A leader steps down if its own disk is stuck for this long. */
   private static final long MAX_STALL_MILLIS = 5000;
 
-  /** Answers no append, so MicroRaft keeps waiting for the one that it has in flight. */
+  /** A flow control number that matches no append, so MicroRaft keeps waiting for its own. */
   private static final long NO_FLOW = -1;
 
   final int term;
@@ -104,7 +112,10 @@ final class Leadership {
     return admissions.attach(follower, guard.post.envelope(term));
   }
 
-  /** Does not wait for the leader's entries to be durable, but a lone voter's term may not be. */
+  /**
+   * Sends without waiting for the leader's entries to be durable. Drops the message if the term is
+   * not durable yet, which can happen to a sole voter.
+   */
   void send(FollowerProgress follower, Envelope.Builder envelope, boolean bulk) {
     if (log.isTermDurable()) {
       follower.sentAtRealMillis = host.loop.millis();
@@ -171,7 +182,8 @@ final class Leadership {
   }
 
   /**
-   * In a pipeline, any progress ends MicroRaft's wait for the append that it thinks it has sent.
+   * The flow control number to give MicroRaft for an acknowledgement. While the log is pipelined,
+   * any progress counts as the answer to the append that MicroRaft is waiting for.
    */
   private long flowOf(FollowerProgress follower, Accepted accepted) {
     if (!appendSender.isAhead(follower) || accepted.getIndex() <= follower.heldIndex) {
@@ -185,7 +197,7 @@ final class Leadership {
     return follower.flow;
   }
 
-  /** Notes that a follower has answered, unless the answer is for or from an earlier start. */
+  /** Records a follower's answer. Returns false if it is to or from an earlier start. */
   private boolean hear(FollowerProgress follower, Envelope reply) {
     long round = reply.getAnswersRound();
     boolean latest = round > follower.answeredRound;
@@ -238,10 +250,12 @@ final class Leadership {
     }
   }
 
-  /** Passes on as much of an acknowledgement as may count. */
+  /**
+   * Passes an acknowledgement to MicroRaft, lowered to the index that may count towards a commit.
+   */
   private void acknowledge(FollowerProgress follower, boolean proven, long index, long flow) {
     if (index > log.last()) {
-      return; // Only after an operator has vouched for the wrong disk.
+      return; // Possible only if an operator has trusted the wrong disk.
     }
     follower.heldIndex = Math.max(follower.heldIndex, index);
     if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_COMMIT)) {
@@ -252,7 +266,9 @@ final class Leadership {
     }
   }
 
-  /** In an even group, the leader's own sync may be what a true majority was waiting for. */
+  /**
+   * Releases withheld acknowledgements. In an even group the leader's sync may complete a majority.
+   */
   void onDurable() {
     if (commitsOnHalf()) {
       for (FollowerProgress follower : List.copyOf(followers.values())) {
@@ -280,7 +296,10 @@ final class Leadership {
     return Math.max(harmlessIndex(), reachedByMajority(log.durableIndex(), f -> f.provenIndex));
   }
 
-  /** Acknowledging this much commits nothing: it is committed already, or of an earlier term. */
+  /**
+   * The highest index whose acknowledgement commits nothing: it is committed, or of an earlier
+   * term.
+   */
   private long harmlessIndex() {
     return Math.max(engine.commit(), firstIndex - 1);
   }
@@ -323,8 +342,9 @@ final class Leadership {
   }
 
   /**
-   * One that has not said how far it is may need all of the log. So may one that is below it and
-   * answers: it is copying a state, perhaps from an earlier leader.
+   * The index above which some follower needs the log. A follower that has not reported its match
+   * index may need all of it. So may a follower that is below the log's floor and answers, because
+   * it is copying a state, perhaps from an earlier leader.
    */
   private long lowestPlaceKept() {
     long lowest = Long.MAX_VALUE;
@@ -340,7 +360,7 @@ final class Leadership {
     return lowest;
   }
 
-  /** A rejection from the next term makes MicroRaft step down. */
+  /** Makes MicroRaft step down, by giving it a rejection from the next term. */
   void endTerm() {
     engine.deliver(RaftMessages.rejected(host.self, term + 1));
   }

@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log port of one group. It exists before its {@link Replica}, because the machine is built at
- * once but must not be called from inside {@code open}.
+ * Implements the log port for one group. It exists before its {@link Replica}, because the state
+ * machine is built at once but must not be called from inside {@code open}.
  */
 final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private final Host host;
@@ -70,7 +70,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
     return new Applier<>(host, group, head, commands, store -> machines.apply(this, store));
   }
 
-  /** Null until it has started, and once it has retired. */
+  /** The replica, or null before it has started and after it has retired. */
   @Nullable Replica<C, R> running() {
     return retired ? null : replica;
   }

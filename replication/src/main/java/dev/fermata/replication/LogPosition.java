@@ -4,7 +4,7 @@ import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;
 
-/** A {@link Point} that is cheap to move along the log. */
+/** A {@link Point} as a plain record, which is cheaper to advance than the protobuf message. */
 record LogPosition(long index, int term, Members members) {
   static LogPosition of(Point point) {
     return new LogPosition(point.getIndex(), point.getTerm(), point.getMembers());

@@ -18,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes who is in a group and who leads it. A newcomer is a learner until it is proven, and a
- * leader never removes itself: it hands over, and its successor removes it.
+ * Changes a group's members, one at a time as in Ongaro's dissertation on Raft, and transfers
+ * leadership. A new member is a learner until it is proven. A leader never removes itself: it hands
+ * over the lead, and its successor removes it.
  */
 final class MembershipChanger {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
@@ -30,12 +31,15 @@ final class MembershipChanger {
   /** A replica that lacks no more entries than this has caught up. */
   private static final int NEAR_ENTRIES = 64;
 
-  /** How long a hand-over may hold up new entries. */
+  /** How long a leadership transfer may block new entries. */
   private static final long HAND_OVER_MILLIS = 400;
 
   private static final long GONE_MILLIS = 2 * Host.TIMEOUT_MILLIS;
 
-  /** A group that has dropped a voter survives one loss fewer, so a mere restart must not do it. */
+  /**
+   * How long a voter must be silent to be dropped. This outlasts a restart, because a group that
+   * has dropped a voter tolerates one failure fewer.
+   */
   private static final long VOTER_GONE_MILLIS = 8_000;
 
   private record Step(String member, MembershipChangeMode mode) {}
@@ -63,7 +67,10 @@ final class MembershipChanger {
     absent = null;
   }
 
-  /** Where disks are trusted, a reboot needs no such help, and the voter may as well stay. */
+  /**
+   * Allows an absent voter to be dropped, so that the other two can prove each other after a
+   * reboot. Does nothing if disks are trusted without proof, since a reboot then needs no help.
+   */
   void dropAbsent(String voter) {
     if (host.settings.trustDiskAfterMillis() == 0) {
       absent = voter;
@@ -86,7 +93,10 @@ final class MembershipChanger {
     return heir != null;
   }
 
-  /** Called while all of the log is committed. Says whether new commands must wait. */
+  /**
+   * Takes the next step, and returns whether new commands must wait. The whole log must be
+   * committed.
+   */
   boolean act() {
     if (heir != null) {
       return continueHandOver(leadership.follower(heir));
@@ -111,7 +121,10 @@ final class MembershipChanger {
     return step.isPresent();
   }
 
-  /** The library's own transfer is not used: it polls slowly, and a change of members wedges it. */
+  /**
+   * Tells the successor to campaign once it holds the whole log. MicroRaft's own transfer is not
+   * used, because it polls slowly and hangs after a change of members.
+   */
   private boolean continueHandOver(FollowerProgress successor) {
     DurableLog log = guard.log;
     if (host.now() >= handOverUntil) {
@@ -146,7 +159,9 @@ final class MembershipChanger {
         .map(learner -> new Step(learner, REMOVE_MEMBER));
   }
 
-  /** A silent learner holds up admissions, and the unanimous vote that two voters may need. */
+  /**
+   * Whether a silent learner blocks an admission, or the unanimous vote that two voters may need.
+   */
   private boolean isInTheWay(String learner) {
     return (isGone(learner) && someVoterWaits())
         || (isLongGone(learner) && engine.voters().size() == 2);
@@ -159,14 +174,17 @@ final class MembershipChanger {
         .map(learner -> new Step(learner, ADD_OR_PROMOTE_TO_FOLLOWER));
   }
 
-  /** Five must survive two old disks, so none of them may still reckon with three. */
+  /**
+   * A fifth voter is added only once all who stay know of the fourth. Five voters must survive two
+   * old disks, which would be a majority to a member that still counts three.
+   */
   private boolean mayGrow() {
     return engine.voters().size() != 4
         || !host.enforces(Rule.FIFTH_VOTER_WAITS_FOR_ALL)
         || othersWhoStay().allMatch(voter -> voter.heldIndex >= engine.members().getIndex());
   }
 
-  /** Only a node that answers is added, since a silent member keeps all others from admission. */
+  /** Adds a learner, but only a node that answers, since a silent member blocks all admissions. */
   private Optional<Step> recruit() {
     for (String node : target) {
       if (!engine.isMember(node) && learners().size() < MAX_LEARNERS) {
@@ -181,9 +199,9 @@ final class MembershipChanger {
   }
 
   /**
-   * A voter leaves after its replacement has been promoted. One that is gone must leave before, as
-   * nobody is admitted without its answer; but not until someone is ready to be, and all who stay
-   * are there to hear it.
+   * Removes a voter after its replacement has been promoted. A voter that is down must be removed
+   * earlier, because no admission succeeds without its answer. That waits until some replica is
+   * ready for admission and all remaining voters are up.
    */
   private Optional<Step> dropVoter() {
     boolean replaced = engine.voters().containsAll(target);

@@ -3,9 +3,12 @@ package dev.fermata.replication;
 import io.microraft.RaftEndpoint;
 import java.util.List;
 
-/** A node, to MicroRaft. A record, so that the library's maps have the same order in every run. */
+/**
+ * MicroRaft's endpoint for a node. As a record it hashes alike in every run, which keeps the order
+ * of MicroRaft's maps deterministic.
+ */
 record Peer(String name) implements RaftEndpoint {
-  /** Stands in where MicroRaft must not recognise anyone. */
+  /** A placeholder that matches no member. */
   static final Peer NOBODY = new Peer("");
 
   static String nameOf(RaftEndpoint endpoint) {

@@ -7,17 +7,22 @@ import dev.fermata.replication.schema.Entry;
 import java.util.function.Consumer;
 
 /**
- * A leadership that its machine has been told of: takes its requests, and sends them in batches.
+ * Takes the proposals and read confirmations of a state machine that leads, and batches them.
  *
- * <p>Between near nodes one entry is in flight, and all that comes meanwhile shares the next. Where
- * a commit takes long, the log is pipelined, so that a command does not first wait out the round
- * trip of the entry before it.
+ * <p>Between near nodes one entry is in flight, and all commands that arrive meanwhile share the
+ * next entry. Where commits are slow the log is pipelined, so that a command does not first wait
+ * for the round trip of the entry before it.
  */
 final class ProposalBatcher<C extends MessageLite, R> {
-  /** Too little to delay an append, so an idle group needs no second connection. */
+  /**
+   * A diff up to this size is not sent as bulk traffic. It is too small to delay an append, and an
+   * idle group then needs no second connection.
+   */
   private static final int SMALL_DIFF_BYTES = 16 << 10;
 
-  /** The least time between pipelined entries. Commits that take less are not pipelined. */
+  /**
+   * The minimum time between pipelined entries. Commits must take twice as long to be pipelined.
+   */
   private static final long PIPELINE_GAP_MILLIS = 6;
 
   final Leadership leadership;
@@ -29,9 +34,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
   private boolean awaitingGap;
   private long appendedAtMillis;
 
-  /**
-   * About the shortest time that a commit has lately taken, so that a mere stall does not count.
-   */
+  /** Roughly the minimum of recent commit times, so that one stall does not start pipelining. */
   private long commitMillis;
 
   ProposalBatcher(Guard guard, Leadership leadership, Applier<C, R> applier) {
@@ -57,7 +60,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
     pumpSoon();
   }
 
-  /** Sends a diff to the followers whose logs are near enough to have a use for it. */
+  /** Sends a diff to the followers that hold the log up to the diff's start. */
   void share(long from, ByteString diff) {
     Host host = guard.host;
     boolean bulk = diff.size() > SMALL_DIFF_BYTES;
@@ -68,7 +71,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
     return proposals.bytes();
   }
 
-  /** Applies an entry of this term, from the very objects that were proposed. */
+  /** Applies an entry of this term. It uses the proposed objects, so nothing is parsed. */
   void apply(long index, Entry entry) {
     var batch = proposals.take(index);
     if (batch == null) {
@@ -79,7 +82,9 @@ final class ProposalBatcher<C extends MessageLite, R> {
     }
   }
 
-  /** Called once all that is known to be committed has been applied. */
+  /**
+   * Confirms reads and schedules the next batch. Call it once all committed entries are applied.
+   */
   void carryOn() {
     leadership.readIndexQueue.release();
     if (((proposals.hasWaiting() || leadership.membershipChanger.isHandingOver())
@@ -101,7 +106,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
     }
   }
 
-  /** Sends off what has gathered. A new entry goes first, so that no ping delays it. */
+  /** Sends the waiting commands, and then any ping for reads, so that no ping delays an entry. */
   void pump() {
     if (guard.owner.leadership() != leadership) {
       return;
@@ -143,8 +148,9 @@ final class ProposalBatcher<C extends MessageLite, R> {
   }
 
   /**
-   * MicroRaft counts the leader's own copy only at a moment when all its log is durable, so the
-   * next entry waits for that. Changes of members and of the lead need an empty pipeline.
+   * Whether another entry may be appended while earlier ones are uncommitted. The log must be
+   * durable, because MicroRaft counts the leader's own copy only when all of it is. Membership
+   * changes and leadership transfers need an empty pipeline.
    */
   private boolean mayPipeline() {
     int inFlight = proposals.entriesInFlight();

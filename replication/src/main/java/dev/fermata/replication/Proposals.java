@@ -36,7 +36,7 @@ final class Proposals<C extends MessageLite, R> {
     return inFlight.size();
   }
 
-  /** Makes the entry for an index out of the oldest commands. */
+  /** Builds the entry for an index from the oldest waiting commands. */
   Entry.Builder nextEntry(long index, int maxBytes, long nowMillis) {
     var entry = Entry.newBuilder();
     var batch = new ArrayList<Proposal<C, R>>();

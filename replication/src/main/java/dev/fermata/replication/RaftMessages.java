@@ -26,12 +26,15 @@ final class RaftMessages {
   /** A snapshot has no content, and is never sent. It only lets MicroRaft forget old entries. */
   static final Object SNAPSHOT = "snapshot";
 
-  /** MicroRaft asks each message for its group, and never looks at the answer. */
+  /** A placeholder. MicroRaft requires a group id in each message, but never reads it. */
   private static final Object GROUP = "group";
 
   private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
-  /** Carries an entry through MicroRaft to the log. The library is left holding an empty one. */
+  /**
+   * Carries an entry through MicroRaft to the log, which takes it out so that MicroRaft retains
+   * nothing.
+   */
   static final class Payload {
     private @Nullable Entry entry;
 
@@ -151,13 +154,15 @@ final class RaftMessages {
             .build();
     long next = applied.getIndex() + 1;
     return new RestoredRaftState(
-        // Derived, since a stored flag that lags behind the snapshot makes the library throw.
+        // The voting flag is derived, since MicroRaft throws if a stored flag lags behind the
+        // snapshot.
         FACTORY
             .createRaftEndpointPersistentStateBuilder()
             .setLocalEndpoint(new Peer(self))
             .setVoting(members.getVotersList().contains(self))
             .build(),
-        // The library would refuse to take a founder back as a learner, so it hears of none.
+        // The initial members are left out, since MicroRaft would refuse to take one back as a
+        // learner.
         view(0, List.of(Peer.NOBODY), List.of(Peer.NOBODY)),
         FACTORY
             .createRaftTermPersistentStateBuilder()
@@ -201,7 +206,10 @@ final class RaftMessages {
     return translated;
   }
 
-  /** Names nobody: a replica that met its own past removal in the log would shut itself down. */
+  /**
+   * Builds a membership change that names no changed member. MicroRaft would shut down a replica
+   * that met its own past removal in the log.
+   */
   private static Object change(Members members) {
     return FACTORY
         .createUpdateRaftGroupMembersOpBuilder()

@@ -4,9 +4,12 @@ import dev.fermata.replication.host.Host;
 import java.util.ArrayDeque;
 
 /**
- * Calls that wait to hear that their leader still leads. Any answer from a proven voter will do, if
- * it is to a message sent after the call. The calls of one turn share a ping, and so do all that
- * come while two pings are out: the pings then follow the round trip, and not the load.
+ * Confirms leadership for linearizable reads, as in Raft's ReadIndex (Ongaro's dissertation).
+ *
+ * <p>Invariant: a caller is released only after a majority of proven voters has answered some
+ * message that was sent after the call. The calls of one turn share a ping, and so do all calls
+ * that arrive while two pings are in flight. The ping rate therefore follows the round trip, and
+ * not the load.
  */
 final class ReadIndexQueue {
   /** Waits for answers to anything later than {@code round}. */
@@ -28,7 +31,7 @@ final class ReadIndexQueue {
     waiters.add(new Waiter(guard.post.round(), confirmed));
   }
 
-  /** Answers those that may be. Calls that they make in turn wait for the next time. */
+  /** Runs the waiters that are confirmed. Waiters that they add are left for the next call. */
   void release() {
     if (waiters.isEmpty()) {
       return;
@@ -39,22 +42,22 @@ final class ReadIndexQueue {
     }
   }
 
-  /** Whether there is a waiter that no ping speaks for, and room for one more ping. */
+  /** Whether some waiter came after the last ping, and fewer than two pings are in flight. */
   boolean isPingDue() {
     return !waiters.isEmpty()
         && waiters.getLast().round > pingedAfterRound
         && confirmedRound() > earlierPingAfterRound;
   }
 
-  /** An entry is about to be sent, and its answers will serve as well as a ping's. */
+  /** Notes that an entry is about to be sent. Its answers confirm leadership as a ping's do. */
   void onEntry() {
     pingedAfterRound = guard.post.round();
     pingedAt = guard.host.now();
   }
 
   /**
-   * Pings the voters if that is due and no entry is about to do it, or if the last ping or entry
-   * has been out for long.
+   * Pings the voters if a ping is due and no entry is about to be sent, or if the last ping or
+   * entry has been unanswered for more than a tick.
    */
   void ask(boolean entryFollows) {
     long now = guard.host.now();

@@ -28,17 +28,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica that has read its disk: joins its guard, its log and its machine. */
+/** One running replica of a group. It connects the {@link Guard}, the log and the state machine. */
 final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-  /** How long the other founders leave the first election to the first of them. */
+  /** How long the other initial members leave the first election to the first in the list. */
   private static final long HEAD_START_MILLIS = 1500;
 
   /**
-   * A replica without a usable state leaves elections to the others for this long. But it may have
-   * the best log, and no peer a state that is new enough to copy. It then leads until its log is
-   * committed, and so on a majority.
+   * A replica without a usable state does not campaign until the group has had no leader for this
+   * long. It must campaign eventually, since it may have the best log while no peer has a state new
+   * enough to copy. It then leads only until its log is committed, and thus on a majority.
    */
   private static final long STAND_WITHOUT_STATE_MILLIS = 5 * Host.TIMEOUT_MILLIS;
 
@@ -60,7 +60,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private @Nullable ProposalBatcher<C, R> batcher;
   private long lastCommandAtMillis;
 
-  /** The end of the committed log. Only during a repair do the arrears end before it. */
+  /** The end of the committed log. Only during a repair do the unapplied entries end before it. */
   private LogPosition committed;
 
   private boolean loadingEntries;
@@ -68,7 +68,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private boolean givesHeadStart;
   private long standsWithoutStateAt;
 
-  /** While a copy is being installed, and for good after leaving a token or closing. */
+  /**
+   * True while a copy is being installed, and permanently after leaving a stop token or closing.
+   */
   private boolean stopped;
 
   private boolean closed;
@@ -126,7 +128,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     } else if (envelope.hasDiff()) {
       unapplied.onDiff(envelope.getDiff());
     } else if (envelope.hasTakeOver() && !canLead()) {
-      // The leader that offered it goes on after a moment.
+      // Ignored. The leader's transfer times out, and it goes on leading.
     } else if (!stopped && (envelope.getAppend().getEntriesCount() == 0 || !isCongested())) {
       guard.receive(from, envelope);
       settle();
@@ -159,7 +161,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  /** A newcomer often knows of no leader, since MicroRaft forgets one that is not in its list. */
+  /**
+   * Whether another node would be a better source for a copy. A new member often knows of no
+   * leader, because MicroRaft forgets a leader that is not in its list of members.
+   */
   private boolean hasBetterSourceThan(String source) {
     String leader = leader();
     return leader == null ? repair.isNeeded() : !leader.equals(source);
@@ -239,7 +244,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return repair.isNeeded() || !canLead();
   }
 
-  /** Only a disk that shows no sign of loss is ever unproven, and only from the replica's start. */
+  /**
+   * Proves an unproven disk after the configured wait. The wait counts from the replica's start,
+   * the only time at which a running disk becomes unproven. A disk known to be lost is never
+   * trusted.
+   */
   private void trustDiskIfDue() {
     long after = host.settings.trustDiskAfterMillis();
     if (after > 0 && log.standing() == Standing.UNPROVEN && host.now() - startedAt >= after) {
@@ -253,7 +262,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  /** A lone voter holds no election in which {@link ElectionGuard} could allow this. */
+  /**
+   * Bootstraps a new group of one voter, which holds no election that {@link ElectionGuard} could
+   * allow.
+   */
   private void foundAloneIfNew() {
     boolean blank = log.standing() == Standing.LOST && log.last() == StateStore.GENESIS;
     if (newGroup && blank && guard.engine.isLoneVoter()) {
@@ -305,7 +317,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  /** Lets the state catch up with whatever MicroRaft has just decided. */
+  /** Brings the state up to date with MicroRaft's commit index and role. */
   private void settle() {
     withState(this::advance);
   }
@@ -314,7 +326,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     guard.engine.settle();
     if (givesHeadStart && leader() != null) {
       givesHeadStart = false;
-      guard.elections.holdBack(0); // If that leader dies, a new shard may already have keys.
+      guard.elections.holdBack(
+          0); // Keeps no head start for the next election, as a new shard may have keys by then.
     }
     boolean unreadable = applier.store.isUnreadable();
     Leadership leadership = leadership();
@@ -334,7 +347,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     if (!stopped) {
       boolean behind = unapplied.last() < committed.index();
-      // Without a leader it may be elected, and the votes take about as long as this does.
+      // A replica without a leader applies its entries now. It may be elected, and voting takes
+      // about as long as applying does.
       unapplied.work(behind || leadership != null || leader() == null);
       if (behind) {
         loadArrears();
@@ -415,7 +429,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  /** Null unless the machine has been told that it leads. */
+  /** Null unless the state machine has been told that it leads. */
   @Nullable ProposalBatcher<C, R> batcher() {
     return batcher;
   }
@@ -502,7 +516,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return stopped ? null : guard.leadership();
   }
 
-  /** With the entry below the floor, followers that need it take a copy instead. */
+  /**
+   * Trims the log past an unreadable entry, so that followers that need it copy the state instead.
+   */
   @Override
   public void onUnreadable(long index) {
     log.trimUpTo(Math.min(index, applier.store.flushedIndex()));
@@ -522,8 +538,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   /**
-   * Writing the copy's head is the switch. A log that does not reach the copy is emptied, but only
-   * after that is durable.
+   * Switches to a copied state, by writing its head. A log that does not reach the copy is emptied,
+   * but only after the switch is durable.
    */
   private void install(StateHead copy) {
     long index = copy.getApplied().getIndex();

@@ -32,14 +32,14 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The replicas of one loop. They share one timer, and one write of the log a turn. */
+/** The replicas of one loop. They share one timer, and one log write in each turn. */
 public final class Replicas implements Logs {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
   private final Host host;
   private final Map<Integer, LogHandle<?, ?>> groups = new LinkedHashMap<>();
 
-  /** Groups whose records may still be readable, though their deletion is on its way. */
+  /** Retired groups, whose records may still be readable because the deletion is asynchronous. */
   private final Map<Integer, LogHead> retired = new HashMap<>();
 
   public Replicas(String self, Loop loop, Disk disk) {
@@ -93,11 +93,12 @@ public final class Replicas implements Logs {
       return;
     }
     try {
-      // Entries are most of the bytes, and need no copy of their own.
+      // Aliasing avoids a copy of the entries, which are most of the bytes.
       var in = message.newCodedInput();
       in.enableAliasing(true);
       replica.receive(node, Envelope.parseFrom(in));
-      // A leader waits for this, so the disk should work on it while the loop does other things.
+      // Starts the log write now, since a leader waits for it and the loop may have other work
+      // first.
       host.writer.write();
     } catch (IOException e) {
       LOG.warn("Dropped a message from {} for group {}: {}", node, group, e.getMessage());
@@ -111,7 +112,7 @@ public final class Replicas implements Logs {
 
   @Override
   public void linkLost(String node) {
-    // A link can break in the middle of a send, and so from inside the library.
+    // Deferred, because a link can break during a send, and thus inside MicroRaft.
     host.loop.soon(() -> forEachRunning(replica -> replica.suspect(node)));
   }
 
@@ -146,7 +147,7 @@ public final class Replicas implements Logs {
     forEachRunning(Replica::tick);
   }
 
-  /** A machine may open or retire groups meanwhile. */
+  /** Iterates over a copy, because a state machine may open or retire groups meanwhile. */
   private void forEachRunning(Consumer<Replica<?, ?>> action) {
     for (LogHandle<?, ?> handle : List.copyOf(groups.values())) {
       Replica<?, ?> replica = handle.running();

@@ -24,7 +24,7 @@ final class StateRepair {
   private long foundAtMillis;
   private int attempts;
 
-  /** The last entry that its own log turned out to lack. A copy must have applied that. */
+  /** The last index that the replica's own log turned out to lack. A copy must have applied it. */
   private long missingIndex;
 
   StateRepair(Host host, int group) {
@@ -58,12 +58,12 @@ final class StateRepair {
     missingIndex = index;
   }
 
-  /** The lowest index from which a log that holds the entries above {@code floor} can go on. */
+  /** The lowest applied index of a copy that a log with this {@code floor} can continue. */
   long lowestUsefulIndex(long floor) {
     return Math.max(floor, missingIndex);
   }
 
-  /** The leader first, since its state is the newest, and then the other voters in turn. */
+  /** The node to copy from: first the leader, whose state is the newest, then each other voter. */
   String nextSource(List<String> others, @Nullable String leader) {
     int first = leader == null ? 0 : Math.max(0, others.indexOf(leader));
     return others.get((first + attempts++) % others.size());

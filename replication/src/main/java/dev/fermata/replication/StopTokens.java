@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a replica that stops cleanly while a voter is down count again after a reboot, when it has
- * no mark and cannot hear every member. It leaves a one-time token with one proven peer, writes the
- * same token to its disk, and shows it when it returns.
+ * Lets a replica that stops cleanly while a voter is down be proven after a reboot, when it has no
+ * mark and no leader can hear every member. The replica leaves a one-time token with one proven
+ * peer, writes the same token to its disk, and presents the token when it returns.
  *
  * <p>Invariant: a disk has a token only after its replica has stopped acknowledging, so such a disk
  * lacks nothing; and the holder spends the token durably, on one start, before that start counts.
@@ -43,13 +43,13 @@ final class StopTokens {
     final Set<String> silent;
     final Runnable done;
 
-    /** The leader if it can hold the token, or else the first that can. */
+    /** The peer that will hold the token: the leader if it can, or else the first that can. */
     @Nullable String candidate;
 
-    /** The candidate's answer to the roll call, which the deposit answers in turn. */
+    /** The candidate's answer to the probe. The deposit is stamped as an answer to it. */
     Envelope offer = Envelope.getDefaultInstance();
 
-    /** Null during the roll call. */
+    /** Null while the voters are being probed. */
     @Nullable StopToken token;
 
     Stop(long since, Set<String> silent, Runnable done) {
@@ -65,7 +65,7 @@ final class StopTokens {
   private final Host host;
   private final DurableLog log;
 
-  /** Each node's latest, so that a lost answer can be given again to the same start. */
+  /** Each node's latest redemption, so that a lost answer can be repeated to the same start. */
   private final Map<String, Redemption> redeemed = new HashMap<>();
 
   /** For each node, the earliest round of this replica that a deposit may still answer. */
@@ -149,7 +149,10 @@ final class StopTokens {
     }
   }
 
-  /** With all voters up, the mark is kept: after a reboot they can admit this replica. */
+  /**
+   * Records a voter's answer to the probe. If all voters are up, the replica stops without a token
+   * and keeps its mark, since they can admit it after a reboot.
+   */
   private void onPresent(String voter, Envelope answer) {
     Stop current = stop;
     if (current == null || current.token != null || !current.silent.remove(voter)) {
@@ -170,7 +173,9 @@ final class StopTokens {
     return log.isProven() && !stopping;
   }
 
-  /** A deposit that arrives late, or twice, must not bring back a token that has been spent. */
+  /**
+   * Stores a peer's token. Ignores a late or repeated deposit, which could restore a spent token.
+   */
   private void onDeposit(String from, Envelope request) {
     boolean fresh =
         request.getAnswersStart() == guard.post.start

@@ -11,25 +11,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed entries that a follower's state lacks. They wait for the leader's next diff, which
- * makes applying them needless. They are applied after all if the replica may soon lead, if no diff
- * comes, or to reach the index at which one begins.
+ * makes applying them unnecessary. They are applied anyway if the replica may soon lead, if no diff
+ * arrives, or to reach the index at which a diff begins.
  *
- * <p>A diff fits only the state that was saved at its very beginning. A later one may hold what the
- * leader made and dropped again between two saves, and no diff would ever delete that.
+ * <p>Invariant: a diff is written only on a state that was saved at exactly the diff's first index.
+ * A later state may hold keys that the leader created and deleted between two saves, and no diff
+ * would ever delete those.
  */
 final class UnappliedEntries {
   /** A leader saves well before it has applied this much. */
   private static final long MAX_BYTES = 2 * Applier.SAVE_BYTES;
 
   /**
-   * Entries wait for a diff as long as this many saves should take. A leader that is overloaded
+   * Entries wait this many save periods for a diff. The wait is long because an overloaded leader
    * saves late, and applying would then add to the load.
    */
   private static final int SAVES_OF_TIMEOUT = 12;
 
   private static final int MAX_DIFFS = 6;
 
-  /** Entries are applied in this share of a batch at a time, with the loop's other work between. */
+  /**
+   * A batch of entries is applied in this many slices, so that the loop can do other work between.
+   */
   private static final int SLICES_IN_A_BATCH = 8;
 
   private final Host host;
@@ -44,7 +47,7 @@ final class UnappliedEntries {
   private long overdueIndex;
   private boolean resting;
 
-  /** {@code resume} leads to {@link #work} again, unless the replica has stopped. */
+  /** {@code resume} must call {@link #work} again, unless the replica has stopped. */
   UnappliedEntries(Host host, Applier<?, ?> applier, DurableLog log, Runnable resume) {
     this.host = host;
     this.applier = applier;
@@ -52,7 +55,7 @@ final class UnappliedEntries {
     this.resume = resume;
   }
 
-  /** The last committed entry that it was given, or that the state has. */
+  /** The index of the last committed entry that is queued here or applied. */
   long last() {
     return applier.index() + entries.size();
   }
@@ -96,7 +99,10 @@ final class UnappliedEntries {
     }
   }
 
-  /** Takes the next step, if any is due. {@code urgent} says that no diff is to be waited for. */
+  /**
+   * Takes the next step, if any is due. If {@code urgent}, applies entries without waiting for a
+   * diff.
+   */
   void work(boolean urgent) {
     if (urgent) {
       diffsByFrom.clear();
@@ -119,7 +125,10 @@ final class UnappliedEntries {
     }
   }
 
-  /** The first that the state has not overshot, once all that it stands for is committed here. */
+  /**
+   * The first diff that the state has not passed, or null if its entries are not all committed
+   * here.
+   */
   private Diffs.@Nullable Unpacked nextDiff() {
     while (!diffsByFrom.isEmpty()) {
       Diffs.Unpacked diff = diffsByFrom.firstEntry().getValue();
@@ -143,7 +152,7 @@ final class UnappliedEntries {
     diffsByFrom.remove(diff.from());
     long count = diff.to() - applier.index();
     LogPosition end = placeAfter(count);
-    // Only an operator who has vouched for the wrong disk can make the terms differ.
+    // The terms can differ only if an operator has trusted the wrong disk.
     if (end.term() == diff.toTerm()) {
       for (long i = 0; i < count; i++) {
         remove();

@@ -8,7 +8,10 @@ import java.util.List;
 final class WaitReason {
   private WaitReason() {}
 
-  /** Empty if it can. {@code damage} is what its recovery found. */
+  /**
+   * The reason, or an empty string if the replica can serve. {@code damage} is what its recovery
+   * found.
+   */
   static String reason(Guard guard, String damage) {
     Engine engine = guard.engine;
     String leader = engine.leader();

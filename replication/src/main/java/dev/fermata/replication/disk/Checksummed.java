@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a checksum and the format's version in front of a record. */
 public final class Checksummed {
-  /** In format 1 the replicas of a shard did not save alike, so no diff would fit them. */
+  /**
+   * The record format. Format 1 is refused: its replicas saved different bytes, so no diff would
+   * fit.
+   */
   private static final byte VERSION = 2;
 
   private static final int VERSION_AT = Integer.BYTES;
@@ -34,7 +37,9 @@ public final class Checksummed {
     return sealed;
   }
 
-  /** A peer's record, whose bytes are not copied. Null if it is damaged or of another format. */
+  /**
+   * Parses a peer's record without copying its bytes. Null if it is damaged or of another format.
+   */
   public static <T> @Nullable T openInPlace(ByteString sealed, Parser<T> parser) {
     if (sealed.size() < RECORD_AT || sealed.byteAt(VERSION_AT) != VERSION) {
       return null;

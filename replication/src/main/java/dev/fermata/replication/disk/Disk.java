@@ -6,10 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's way to its node's two ordered maps, the log and the state, and to the outside marks.
+ * One loop's access to its node's storage: two ordered maps, the log and the state, and the marks
+ * that are kept outside the data folder.
  *
- * <p>Each list of changes is applied whole or not at all, and after those given before it.
- * Callbacks run on the loop, in order. A write that fails never calls back: it stops the process.
+ * <p>Each list of changes is applied atomically, and after the lists given before it. Callbacks run
+ * on the loop, in order. A write that fails never calls back: it stops the process.
  *
  * <p>Damaged bytes are never returned, and do not stop the process. The state's keys start with a
  * group and a generation, and damage stays within one such generation: see {@link #stateDamage}. A
@@ -49,8 +50,8 @@ public interface Disk {
   Reader log();
 
   /**
-   * Whether this start found records of the log missing. Nobody knows which keys they had, so any
-   * key may have an earlier value than its last.
+   * Whether this start found records of the log missing. Their keys are unknown, so any key may
+   * read as an earlier value than its last.
    */
   boolean logHasGap();
 
@@ -59,7 +60,7 @@ public interface Disk {
 
   Reader state();
 
-  /** The group's head, and the generation that it names. */
+  /** A snapshot of the group's head and of the generation that the head names. */
   View freezeState(int group);
 
   /** Changes the state, and calls back once that can be read. A crash may still undo it. */
@@ -74,13 +75,16 @@ public interface Disk {
    */
   long roomForLog(int group);
 
-  /** What a read, a write or the background scrub has found, if anything. Cheap. */
+  /** The damage that a read, a write or the background scrub has found, if any. Cheap to call. */
   @Nullable Damage stateDamage(int group, long generation);
 
   /** Whether records of this group's log were lost to damage since the last call. Cheap. */
   boolean takeLogLoss(int group);
 
-  /** A group's mark, which is kept outside the data folder and lasts until the machine reboots. */
+  /**
+   * A group's mark, which names its last durable log write. It is kept outside the data folder, so
+   * that it exposes an old copy of the folder, and lasts until the machine reboots.
+   */
   @Nullable Mark mark(int group);
 
   void mark(int group, Mark mark);

@@ -1,5 +1,5 @@
 /**
- * What replicas need of a disk, and the seal on each record that they put there. A node backs
- * {@link Disk} with RocksDB, and a simulation with memory.
+ * What replicas need of a disk, and the checksum on each record that they store. Start at {@link
+ * Disk}, which a node implements with RocksDB and a simulation with memory.
  */
 package dev.fermata.replication.disk;

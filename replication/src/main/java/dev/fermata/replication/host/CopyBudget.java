@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.IntSupplier;
 
-/** Keeps a loop's copies of state from crowding out its other work. */
+/** Limits how many state copies a loop receives at once, and the rate at which it sends them. */
 public final class CopyBudget {
   private static final int MAX_INCOMING = 8;
 
@@ -34,8 +34,8 @@ public final class CopyBudget {
   }
 
   /**
-   * Runs a task once those before it have had their time. It returns how many bytes it sent, so a
-   * chunk that is no longer wanted by then delays nobody. Each copy has one task here at most.
+   * Queues a task that sends a chunk, and runs it when the rate limit allows. The task returns how
+   * many bytes it sent, so a cancelled chunk delays nobody. Each copy has at most one task queued.
    */
   public void pace(IntSupplier send) {
     waiting.add(send);

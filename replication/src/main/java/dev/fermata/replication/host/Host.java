@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   public static final long TICK_MILLIS = 25;
 
-  /** How long a leader or a follower may be silent before it is taken for dead. */
+  /** How long a leader or a follower may be silent before it is considered dead. */
   public static final long TIMEOUT_MILLIS = 600;
 
   public final String self;
@@ -60,8 +60,8 @@ public final class Host {
   }
 
   /**
-   * Milliseconds, counted in ticks. They stand still while the loop does, so that after a pause of
-   * its own a replica reads its mail before it suspects anyone else.
+   * Milliseconds, counted in ticks. This clock stops while the loop is paused, so that after its
+   * own pause a replica reads its pending messages before it suspects any peer.
    */
   public long now() {
     return now;

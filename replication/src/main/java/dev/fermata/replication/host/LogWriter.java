@@ -7,14 +7,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers what a loop's logs wrote in one turn, so that it costs one hand-over to the disk. */
+/** Group commit: combines what a loop's logs wrote in one turn into one write to the disk. */
 public final class LogWriter {
   public interface Source {
     /** Adds its changes to the list, and returns what to do once they are durable. */
     Runnable drainTo(List<Change> changes);
   }
 
-  /** How much the latest sync counts in the average, and for how long that is reported. */
+  /**
+   * The weight of the latest sync in the moving average; and below, how long the average is
+   * reported.
+   */
   private static final double WEIGHT = 0.25;
 
   private static final long FRESH_MILLIS = 1_000;
@@ -23,7 +26,7 @@ public final class LogWriter {
   private final Disk disk;
   private final List<Source> waiting = new ArrayList<>();
 
-  /** When each write was handed over that is not yet durable. */
+  /** The start time of each write that is not yet durable. */
   private final ArrayDeque<Long> unsyncedSince = new ArrayDeque<>();
 
   private double averageMillis;
@@ -41,9 +44,7 @@ public final class LogWriter {
     waiting.add(source);
   }
 
-  /**
-   * Hands over what has gathered. Unless it is asked sooner, it does so in the course of the turn.
-   */
+  /** Passes the gathered changes to the disk now. Otherwise that happens later in the same turn. */
   public void write() {
     if (waiting.isEmpty()) {
       return;
@@ -64,7 +65,10 @@ public final class LogWriter {
         });
   }
 
-  /** The recent average, or the age of a sync that is taking longer. Without either it is -1. */
+  /**
+   * The recent average sync time, or the age of a pending sync if that is greater; -1 without
+   * either.
+   */
   public long syncMillis() {
     long now = loop.millis();
     long average = now - syncedAt <= FRESH_MILLIS ? Math.round(averageMillis) : -1;

@@ -1,81 +1,122 @@
 package dev.fermata.replication.host;
 
 /**
- * What is enforced around MicroRaft. Each can be switched off in {@link Settings}, only to show
- * that a test notices. The library's bugs are described in docs/microraft-bugs.md.
+ * The rules that the guard enforces around MicroRaft. Each can be switched off in {@link Settings},
+ * only to show that a test notices. MicroRaft's bugs are described in docs/microraft-bugs.md.
  */
 public enum Rule {
-  /** A replica starts unproven unless the outside mark vouches for its disk. */
+  /** A replica starts unproven unless the mark outside its data folder matches its disk. */
   DISTRUST_DISKS,
-  /** A mark speaks for one machine only, so messages from a superseded incarnation are refused. */
+  /** Messages from a superseded incarnation are refused, since a mark covers only one machine. */
   REFUSE_OLD_INCARNATIONS,
   /**
    * A leader's fences go to every follower that may lack them, such as a member that joins later.
    */
   FENCES_REACH_LATER_MEMBERS,
-  /** An unproven candidate proves itself by winning, so its voters fence its older incarnations. */
-  CANDIDATE_TAKES_AN_INCARNATION,
-  /** Half of an even group may hold the removal of a voter that went on to commit with the rest. */
-  EVEN_UNANIMITY_HEARS_LEAVERS,
   /**
-   * A replica that leaves a token gives up its mark, or a copy of its disk would count beside it.
+   * An unproven candidate takes a new incarnation, which its voters fence, since winning proves it.
    */
+  CANDIDATE_TAKES_AN_INCARNATION,
+  /**
+   * A unanimous vote of an even group includes voters whose removal is uncommitted. Half of the
+   * group may hold the removal, while the removed voter went on to commit with the rest.
+   */
+  EVEN_UNANIMITY_HEARS_LEAVERS,
+  /** A replica that leaves a token gives up its mark, or a copy of its disk would count as well. */
   TOKEN_REPLACES_MARK,
-  /** A token proves one start. A copy of the stopped disk has the same token. */
+  /** A token proves only one start, since a copy of the stopped disk has the same token. */
   TOKEN_IS_SPENT,
-  /** The network may deliver a token's deposit again after the token has been spent. */
+  /**
+   * A stale deposit is ignored, since the network may deliver it again after the token is spent.
+   */
   DEPOSIT_IS_FRESH,
-  /** A copy made during an admission would have the new incarnation and an unspent token. */
+  /**
+   * A new incarnation drops the token, or a disk copy made during the admission would have both.
+   */
   NEW_INCARNATION_DROPS_TOKEN,
-  /** A holder that had to be proven again may have forgotten that a token is spent. */
+  /**
+   * A replica that is proven again drops the tokens it holds, as it may have forgotten spending
+   * them.
+   */
   OLD_HOLDER_DROPS_TOKENS,
   /** Votes count if they are a proven majority for a proven candidate, or else unanimous. */
   UNPROVEN_VOTES_NEED_UNANIMITY,
   /** Not even a unanimous vote counts if most of the voters know that they have lost data. */
   LOST_MAJORITY_WAITS,
-  /** Half of an even group may have promoted a learner, committed with it, and then forgotten. */
+  /**
+   * A unanimous vote of an even group includes the learners. Half of the group may have promoted a
+   * learner, committed with it, and then lost that data.
+   */
   EVEN_UNANIMITY_HEARS_LEARNERS,
-  /** To a member that slept through all of the growth, two old disks of five are a majority. */
+  /**
+   * A fifth voter is added only once all know of the fourth. To a member that still counts three
+   * voters, two old disks would be a majority.
+   */
   FIFTH_VOTER_WAITS_FOR_ALL,
-  /** A replica that left and was taken back refuses the candidates that its old log would have. */
+  /**
+   * A replica that left and was added again refuses the candidates that its old log would refuse.
+   */
   RETURNER_REMEMBERS,
-  /** An operator's word covers one loss, and ends when the group commits again. */
+  /** An operator's trust in a disk covers one loss, and ends when the group commits again. */
   VOUCH_IS_SPENT,
-  /** An unproven follower is filled, but its acknowledgements commit nothing. */
+  /** An unproven follower receives the log, but its acknowledgements commit nothing. */
   UNPROVEN_DOES_NOT_COMMIT,
-  /** It may have forgotten a later term, so it cannot confirm a leader either. */
+  /** An unproven follower cannot confirm a leader, since it may have forgotten a later term. */
   UNPROVEN_DOES_NOT_CONFIRM,
-  /** A proven majority is too few to admit a replica, whose forgotten vote may count elsewhere. */
+  /**
+   * An admission needs an answer from every member, since the replica's forgotten vote may count in
+   * an election that a proven majority has not seen.
+   */
   ADMISSION_HEARS_EVERYONE,
-  /** MicroRaft grants a vote again to the same name, which may by now be a rolled-back disk. */
+  /**
+   * A vote is repeated only to the same start of a candidate. MicroRaft repeats it to the same
+   * name, which may by now be a rolled-back disk.
+   */
   VOTE_ONCE,
-  /** MicroRaft's match index never goes back within a term. */
+  /**
+   * A leader steps down if a follower has lost entries, since MicroRaft never lowers a match index.
+   */
   NEW_TERM_AFTER_ROLLBACK,
-  /** MicroRaft's own check counts any reply, so the unanimous election would never come. */
+  /**
+   * A leader steps down without a proven majority. MicroRaft's own check counts any reply, so the
+   * unanimous election would never happen.
+   */
   LEADER_NEEDS_PROVEN_MAJORITY,
   /**
-   * MicroRaft commits on half of an even group, which is unsafe while a member is being removed.
+   * An even group commits only on a true majority. MicroRaft commits on half, which is unsafe while
+   * a member is being removed.
    */
   TRUE_MAJORITY_WHEN_EVEN,
-  /** MicroRaft lets a replica stand, and count its own vote, though its log says it was removed. */
+  /** Only voters campaign. MicroRaft lets a removed replica campaign and count its own vote. */
   ONLY_VOTERS_STAND,
-  /** A learner cannot stand, so it must not block a unanimous vote by having the best log. */
+  /**
+   * A learner with the best log still grants its vote. It cannot campaign, and would otherwise
+   * block a unanimous vote.
+   */
   LEARNER_YIELDS,
   /**
-   * MicroRaft ignores the term in a refused pre-vote, so the best log can stay at too low a term.
+   * A replica adopts the term of a refused pre-vote. MicroRaft ignores it, so the replica with the
+   * best log could stay at too low a term.
    */
   LEARN_TERM_FROM_PRE_VOTE,
-  /** A leader whose log is full cannot append the entry of its term, and so never commits. */
+  /**
+   * An engine is replaced before its log is full, or a leader could not append its term's first
+   * entry.
+   */
   ROOM_FOR_NEW_TERMS,
   /**
-   * MicroRaft looks for a follower's position one entry in each round trip, and only on its heap.
+   * A leader skips to a follower's commit index. MicroRaft searches back one entry in each round
+   * trip, and only among the entries on its heap.
    */
   SKIP_TO_COMMIT_INDEX,
-  /** MicroRaft takes a write for durable at once. Votes and acknowledgements wait until it is. */
+  /**
+   * Votes and acknowledgements wait for the sync. MicroRaft assumes that a write is durable at
+   * once.
+   */
   SYNC_BEFORE_REPLY,
   /** A leader sends an entry while writing it, but counts itself only afterwards. */
   LEADER_COUNTS_ONLY_SYNCED,
-  /** The state has no log of its own, so the entries that it has not flushed must stay. */
+  /** Entries are trimmed only once the state is flushed, since the state has no write-ahead log. */
   TRIM_ONLY_FLUSHED,
   /** The entries after a copy stay until its receiver has them, however slow the copy is. */
   KEEP_LOG_FOR_COPIES

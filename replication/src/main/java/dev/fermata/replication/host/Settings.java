@@ -44,7 +44,7 @@ public record Settings(
     rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
   }
 
-  /** These settings with a planted mistake. */
+  /** These settings with one rule switched off, for tests. */
   public Settings without(Rule rule) {
     var rest = EnumSet.copyOf(rules);
     rest.remove(rule);

@@ -24,8 +24,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One machine's data folder and outside marks, which outlive its processes. Each process {@link
- * #mount}s it. Whatever ends a process here also cuts off the disks that it had mounted.
+ * Simulates one machine's data folder and marks, which outlive its processes. Each process calls
+ * {@link #mount}. A method that kills the process also disconnects the disks that it had mounted.
  */
 public final class MemoryDisk {
   /** A copy of the data folder. */
@@ -76,10 +76,12 @@ public final class MemoryDisk {
   private final Map<Generation, Disk.Damage> damageFound = new HashMap<>();
   private final Set<Integer> logLosses = new HashSet<>();
 
-  /** The entries that the latest write to replace any has replaced. */
+  /** The old values from the most recent write that overwrote log entries. */
   private List<Change> replacedEntries = List.of();
 
-  /** What the scrubber would find. A generation stays damaged until it is deleted. */
+  /**
+   * The damaged generations, which the scrubber would find. Each stays damaged until it is deleted.
+   */
   private Set<Generation> rotten = new LinkedHashSet<>();
 
   private MemoryMap log = new MemoryMap();
@@ -176,8 +178,9 @@ public final class MemoryDisk {
   }
 
   /**
-   * Some values of one group's state become unreadable, while the process runs on. Nothing shows it
-   * until one of them is read, or until the next {@link #scrub}. Says whether there was any state.
+   * Simulates bit rot: some values of one group's state become unreadable while the process runs.
+   * The damage is found when one of them is read, or at the next {@link #scrub}. Returns whether
+   * there was any state to damage.
    */
   public boolean rotState() {
     var keys = state.keys().stream().filter(key -> Generation.of(key).number != 0).toList();
@@ -206,9 +209,7 @@ public final class MemoryDisk {
     }
   }
 
-  /**
-   * Finds all that has rotted. If a compaction found it instead, the state takes no more writes.
-   */
+  /** Reports all damaged generations. If {@code byCompaction}, they also stop taking writes. */
   public void scrub(boolean byCompaction) {
     var damage = new Disk.Damage("a file fails its checksum", byCompaction);
     rotten.forEach(
@@ -240,7 +241,9 @@ public final class MemoryDisk {
     unflushed.count++;
   }
 
-  /** A head is stored with the generation that it names. */
+  /**
+   * Whether these changes go to a generation that loses writes. A head belongs to the one it names.
+   */
   private boolean isLost(List<Change> changes) {
     if (damageFound.isEmpty()) {
       return false;
@@ -315,7 +318,7 @@ public final class MemoryDisk {
     public void close() {}
   }
 
-  /** How long a sync or a flush takes from now on, give or take half. */
+  /** Sets how long a sync or a flush takes from now on, plus or minus half. */
   public void setSyncMillis(long millis) {
     syncMillis = millis;
   }
@@ -325,7 +328,7 @@ public final class MemoryDisk {
     failing = true;
   }
 
-  /** What a failed sync does, besides never calling back. A real node's process would end. */
+  /** Sets what runs when a sync fails. A real node's process would end. */
   public void onFailure(Runnable stopProcess) {
     onFailure = stopProcess;
   }
@@ -453,7 +456,7 @@ public final class MemoryDisk {
       }
     }
 
-    /** Work that ends in the order in which it began, whichever timer fires first. */
+    /** Runs delayed tasks in the order in which they were added, whichever timer fires first. */
     private final class InOrder {
       private final ArrayDeque<Runnable> work = new ArrayDeque<>();
 

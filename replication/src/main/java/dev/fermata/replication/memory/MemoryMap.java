@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An ordered map of bytes. */
 final class MemoryMap implements Disk.View {
-  /** Stands, by identity, for a value whose block fails its checksum. */
+  /** A sentinel, compared by identity, for a value whose block fails its checksum. */
   private static final byte[] ROTTEN = {};
 
   private final TreeMap<byte[], byte[]> entries;

@@ -1,2 +1,5 @@
-/** A disk in memory for simulations, which can crash, lose power, go back in time and fail. */
+/**
+ * An in-memory disk for simulations, which can crash, lose power, be rolled back and fail. Start at
+ * {@link MemoryDisk}.
+ */
 package dev.fermata.replication.memory;

@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Gathers one copy of another replica's state under a new generation, beside the state in use. It
- * asks for a chunk when the one before is written, so a copy of any size takes one chunk of heap.
+ * Receives a copy of another replica's state (Raft's snapshot transfer) into a new generation,
+ * beside the state in use. It asks for each chunk after the previous one is written, so a copy of
+ * any size needs one chunk of heap.
  */
 public final class CopyReceiver {
   private static final long FIRST_RETRY_MILLIS = 400;
@@ -37,7 +38,7 @@ public final class CopyReceiver {
   private boolean ended;
 
   /**
-   * The caller has taken a place in the {@code CopyBudget}, which this gives back.
+   * The caller must have taken a slot in the {@code CopyBudget}, which this receiver releases.
    *
    * @param atLeast a source whose state is below this index does not answer
    */
@@ -107,12 +108,15 @@ public final class CopyReceiver {
     }
   }
 
-  /** How long a copy that has taken this long is waited for, before it is begun again. */
+  /**
+   * How long to wait for the next chunk of a copy that has run for {@code millis}, before
+   * restarting it.
+   */
   static long timeoutAfter(long millis) {
     return Math.clamp(millis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
   }
 
-  /** If there is {@code aBetterSource}, a copy that has only just begun is given up sooner. */
+  /** Whether the copy has timed out. With {@code aBetterSource}, a young copy times out sooner. */
   public boolean isStuck(boolean aBetterSource) {
     long taken = progressAt - beganAt;
     long patience =

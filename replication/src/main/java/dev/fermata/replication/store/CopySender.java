@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 
 /** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
 public final class CopySender {
-  /** Beyond the receiver's own patience, for the time that it needs to install a copy. */
+  /** Added to the receiver's timeout, for the time that the receiver needs to install a copy. */
   private static final long GRACE_MILLIS = 5_000;
 
   private static final class Copy {
@@ -33,7 +33,7 @@ public final class CopySender {
       this.head = head;
     }
 
-    /** The view may be in use on another thread, and is then closed when that ends. */
+    /** Closes the view, or if another thread is reading it, has it closed after that read. */
     void drop() {
       dropped = true;
       if (!busy) {
@@ -91,7 +91,7 @@ public final class CopySender {
         });
   }
 
-  /** Empty if the state is damaged, which the disk reports to the replica by itself. */
+  /** Empty if the state is damaged. The disk reports the damage to the replica separately. */
   private Optional<Envelope> tryToRead(Copy copy, Fetch fetch) {
     try {
       return Optional.of(read(copy, fetch));

@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Packs a leader's save for its followers, and unpacks it. Both are work for another thread. */
+/** Encodes a leader's save as a diff for its followers, and decodes it. Both run off the loop. */
 public final class Diffs {
-  /** A diff as a follower's disk takes it. */
+  /** A decoded diff, as changes to a follower's disk. */
   public record Unpacked(long from, long to, int toTerm, List<Change> changes) {}
 
   private Diffs() {}
 
-  /** The whole message. */
+  /** Encodes the writes as a complete {@link Envelope}. */
   static ByteString pack(long from, Point to, Overlay writes) {
     var diff = Diff.newBuilder().setFrom(from).setTo(to.getIndex()).setToTerm(to.getTerm());
     writes.forEach(

@@ -20,15 +20,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's term, vote, standing and entries. A change shows at once and is durable later, so
- * whatever must not run ahead of the disk goes through {@link #whenDurable}.
+ * One replica's term, vote, standing and entries. A change is visible at once and durable later, so
+ * anything that needs it to be durable must go through {@link #whenDurable}.
  */
 public final class DurableLog {
   private static final long IDLE_MILLIS = 2000;
 
-  /**
-   * Up to this many times the usual size, a log is kept for a replica whatever the state's size.
-   */
+  /** For a lagging replica, the log may always grow to this many times its usual size. */
   private static final long MIN_GROWTH = 256;
 
   /** The changes of one turn, on their way to the disk. */
@@ -79,7 +77,7 @@ public final class DurableLog {
     return head.getTerm();
   }
 
-  /** Empty if there is none in this term. */
+  /** The node that this replica voted for in this term, or an empty string. */
   public String vote() {
     return head.getVote();
   }
@@ -88,7 +86,7 @@ public final class DurableLog {
     return head.getStanding();
   }
 
-  /** The same, except that it is proven only once that would survive a crash. */
+  /** Like {@link #standing}, but proven only once that would survive a crash. */
   public Standing durableStanding() {
     return isProven() ? durableStanding : standing();
   }
@@ -131,12 +129,12 @@ public final class DurableLog {
     return head.getLastTerm();
   }
 
-  /** See {@link Tombstones}. */
+  /** Where this replica's log ended when it last left the group. See {@link Tombstones}. */
   public Candidacy farewell() {
     return head.getFarewell();
   }
 
-  /** What is to be kept if the log is erased now. */
+  /** The head to keep if the log is erased now. */
   public LogHead remains() {
     return Tombstones.after(head);
   }
@@ -158,7 +156,9 @@ public final class DurableLog {
     return writes.isEmpty() ? 0 : host.now() - writes.getFirst().since;
   }
 
-  /** Has at least every entry that is not yet both applied and durable. */
+  /**
+   * The entries on the heap, which include every entry that is not yet both applied and durable.
+   */
   public RecentEntries recent() {
     return recent;
   }
@@ -202,7 +202,10 @@ public final class DurableLog {
     write();
   }
 
-  /** Tokens that were held before now are dropped, since an old disk may have them unspent. */
+  /**
+   * Marks this replica as proven. If it was not, drops the tokens that it holds for peers, since an
+   * old disk may have tokens that were spent later.
+   */
   public void prove() {
     if (!isProven() && host.enforces(Rule.OLD_HOLDER_DROPS_TOKENS)) {
       head.clearHeldTokens();
@@ -218,7 +221,7 @@ public final class DurableLog {
     write();
   }
 
-  /** Drops this replica's token, which speaks only for the incarnation that it stopped with. */
+  /** Sets the incarnation, and drops this replica's token, which is valid only for the old one. */
   public void setIncarnation(long incarnation) {
     head.setIncarnation(incarnation);
     if (host.enforces(Rule.NEW_INCARNATION_DROPS_TOKEN)) {
@@ -266,9 +269,10 @@ public final class DurableLog {
   }
 
   /**
-   * Advances the commit index. Two commits are worth a write of their own: the first, which ends a
-   * founder's right to lead replicas that have nothing, and a change of members, which ends the
-   * need to hear the former ones. Others just let a restart apply more before it hears of a leader.
+   * Advances the commit index. Only two kinds of commit cause a write: the first, after which an
+   * initial member may no longer lead empty replicas, and a change of members, after which the
+   * former members need not be heard. Any other only lets a restart apply more before it hears of a
+   * leader.
    */
   public void setCommit(long index) {
     if (commit() == StateStore.GENESIS || recent.get(index).hasMembers()) {
@@ -291,7 +295,10 @@ public final class DurableLog {
     appendedAt = host.now();
   }
 
-  /** The records stay until they are overwritten, since only the head says what the log is. */
+  /**
+   * Drops the entries from an index on. Their records stay until overwritten, as the head bounds
+   * the log.
+   */
   public void truncateFrom(long index) {
     invariant(index > commit(), "group %s was told to drop committed entry %s", group, index);
     head.setLast(index - 1).setLastTerm(recent.get(index).getPriorTerm());
@@ -330,7 +337,8 @@ public final class DurableLog {
     if (surplus < host.settings.keptLogBytes() / 4 || count == 0) {
       return;
     }
-    // A replica that restarts knows less to be committed than it holds, hence the margin below it.
+    // Keeps a margin below the needed index, since a restarted replica's commit index is behind its
+    // log.
     long margin = (long) Math.ceil((double) count * host.settings.keptLogBytes() / bytes);
     boolean tooLong =
         bytes > MIN_GROWTH * host.settings.keptLogBytes() && bytes > host.disk.roomForLog(group);

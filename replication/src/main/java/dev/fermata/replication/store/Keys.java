@@ -5,9 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Where a group's records are. In both maps a key starts with the group and a number, and number 0
+ * The layout of a group's keys. In both maps a key starts with the group and a number, and number 0
  * is the head. In the log the other numbers are indexes. In the state they are generations, and the
- * machine's own key follows.
+ * state machine's own key follows.
  */
 public final class Keys {
   private static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;

@@ -22,12 +22,12 @@ final class Overlay implements Disk.Reader {
     this.below = below;
   }
 
-  /** Moves onto another map, which must read the same as the one below did. */
+  /** Replaces the map below, with one that must have the same contents. */
   void restOn(Disk.Reader map) {
     below = map;
   }
 
-  /** A copy of these writes and of the overlays beneath them, which rests on another map. */
+  /** Copies this overlay and the overlays beneath it onto another map. */
   Overlay copyOnto(Disk.Reader map) {
     var copy = new Overlay(below instanceof Overlay older ? older.copyOnto(map) : map);
     copy.writes.putAll(writes);
@@ -47,7 +47,10 @@ final class Overlay implements Disk.Reader {
     return bytes;
   }
 
-  /** Visits the writes by key, with null for a deletion. Suits any thread, once they have ended. */
+  /**
+   * Visits the writes by key, with null for a deletion. Any thread may call it once writing has
+   * ended.
+   */
   void forEach(BiConsumer<byte[], byte @Nullable []> visitor) {
     writes.forEach((key, value) -> visitor.accept(key, value == DELETED ? null : value));
   }
@@ -68,7 +71,7 @@ final class Overlay implements Disk.Reader {
     merge.visitWritesBefore(to);
   }
 
-  /** Visits the map below, and slips the writes in where they belong. */
+  /** Merges the writes, in key order, into a scan of the map below. */
   private static final class Merge implements Store.Visitor {
     private final Iterator<Map.Entry<byte[], byte[]>> writes;
     private final Store.Visitor visitor;

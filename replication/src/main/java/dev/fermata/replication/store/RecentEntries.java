@@ -50,7 +50,7 @@ public final class RecentEntries {
     }
   }
 
-  /** Drops the oldest, but none above an index, until the rest fit a size. */
+  /** Drops the oldest entries, but none above {@code upTo}, until the rest fit {@code maxBytes}. */
   void shrink(long upTo, long maxBytes) {
     int count = 0;
     while (bytes > maxBytes && count < entries.size() && first + count <= upTo) {

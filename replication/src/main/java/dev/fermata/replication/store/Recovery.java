@@ -17,14 +17,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out what a replica's disk is worth. The state is the starting point, and the log counts as
- * far as it continues that state in one piece. Nothing is written, so a disk that was put in by
- * mistake can still be taken out.
+ * Reads a replica's disk at its start, and decides whether it is proven, unproven or lost. The
+ * saved state is the starting point, and the log counts as far as it continues that state without a
+ * gap. Recovery writes nothing, so a disk that was mounted by mistake can still be removed.
  */
 public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-  /** No cause for alarm: it is how every replica but a founder begins. */
+  /** Not logged as a warning, since every replica except an initial member starts empty. */
   private static final String EMPTY = "its disk is empty";
 
   private final Host host;
@@ -84,7 +84,7 @@ public final class Recovery {
             && head.getMark().getSerial() >= mark.getSerial());
   }
 
-  /** Whether this is the first start of a founder. */
+  /** Whether this is the first start of one of the group's initial members. */
   public boolean founds() {
     return founds;
   }
@@ -94,7 +94,7 @@ public final class Recovery {
     return damage;
   }
 
-  /** What is to be kept if the log is erased unread. */
+  /** The head to keep if the log is erased before it was replayed. */
   public LogHead remains() {
     return Tombstones.after(head);
   }
@@ -125,7 +125,7 @@ public final class Recovery {
     head.setCommit(reached - tail.size());
     var log = new DurableLog(host, group, head.build(), tail, afterSync);
     if (host.disk.logHasGap()) {
-      log.trimUpTo(applied); // These entries were not read, so they are not confirmed either.
+      log.trimUpTo(applied); // These entries were not read, so they may be replaced ones.
     }
     if (founds || !host.enforces(Rule.DISTRUST_DISKS)) {
       log.prove();
@@ -134,9 +134,9 @@ public final class Recovery {
   }
 
   /**
-   * After a gap in the files, an entry may be one that a later leader had replaced. It is confirmed
-   * by an entry of the log's last term, since those have never been replaced, and neither have the
-   * entries that they continue.
+   * Checks one stored entry, and returns whether the scan goes on. After a gap in the files, an
+   * entry may be one that a later leader had replaced. It is confirmed by a following entry of the
+   * log's last term, since neither such entries nor those that they continue have been replaced.
    */
   private boolean take(long index, @Nullable Entry entry, Consumer<Entry> apply) {
     if (entry == null || index != reached + unconfirmed.size() + 1) {
@@ -167,7 +167,8 @@ public final class Recovery {
 
   private void cutShort(long applied) {
     boolean useless = reached == applied;
-    // A crash between installing a copy and emptying the log leaves just this, and loses nothing.
+    // A crash between installing a copy and emptying the log leaves exactly this, and loses
+    // nothing.
     boolean superseded = state.getCopied() && useless && (diverges || head.getLast() <= applied);
     if (!superseded) {
       lose("its log is damaged, or older than its state");

@@ -21,13 +21,18 @@ import org.jspecify.annotations.Nullable;
  * disk, together with the point that it belongs to), and at last flushed.
  */
 public final class StateStore implements Store {
-  /** Every replica is born with this index committed, so it always has a place to tell a leader. */
+  /**
+   * Every replica starts with this index committed, so it always has an index to report to a
+   * leader.
+   */
   public static final long GENESIS = 1;
 
-  /** Followers work out a larger save for themselves. It would clog their links. */
+  /**
+   * A larger save is not sent, as it would clog the links. Followers apply its entries themselves.
+   */
   private static final long MAX_DIFF_BYTES = 8 << 20;
 
-  /** Who is sent what a leader saves. */
+  /** Receives the diff of each save of a leader. */
   public interface SaveListener {
     void share(long from, ByteString diff);
   }
@@ -103,7 +108,7 @@ public final class StateStore implements Store {
   @Override
   public Frozen freeze() {
     Disk.View view = host.disk.freezeState(group);
-    // After lost writes the disk is older than the overlays take it to be.
+    // After lost writes the disk is older than the overlays assume, so check for that first.
     var _ = checkForDamage();
     if (isUnreadable()) {
       view.close();
@@ -123,17 +128,19 @@ public final class StateStore implements Store {
     };
   }
 
-  /** Says how the machine is stopped after a failed read, by whoever catches that. */
+  /** Sets the task that stops the state machine. Whoever catches a failed read runs it. */
   public void onFailedRead(Runnable stopMachine) {
     this.stopMachine = stopMachine;
   }
 
-  /** Whether its machine must not run any more. Nothing that it wrote since is ever saved. */
+  /**
+   * Whether a read has failed. The state machine must then stop, and its writes are never saved.
+   */
   public boolean isUnreadable() {
     return readFailure != null;
   }
 
-  /** Asks the disk what it has found. Null if nothing is wrong. */
+  /** Describes the damage that the disk or a read has found, or returns null if there is none. */
   public @Nullable String checkForDamage() {
     Disk.Damage damage = host.disk.stateDamage(group, generation);
     if (damage != null && damage.writesLost()) {
@@ -190,7 +197,9 @@ public final class StateStore implements Store {
         });
   }
 
-  /** Saves what a leader has written since this state's point. Nothing may be read meanwhile. */
+  /**
+   * Writes a leader's diff, which must start at this state's index. Nothing may be read meanwhile.
+   */
   public void take(Diffs.Unpacked diff, Point applied, DurableLog log, Runnable saved) {
     unsaved = new Overlay(onDisk);
     saving = true;
@@ -208,7 +217,9 @@ public final class StateStore implements Store {
     return changes;
   }
 
-  /** Waits for the log first, so that a state found ahead of its log is a sign of damage. */
+  /**
+   * Writes a save once the log is durable, so that a state ahead of its log always means damage.
+   */
   private void write(List<Change> changes, Point applied, DurableLog log, Runnable saved) {
     if (closed) {
       return;
@@ -225,7 +236,9 @@ public final class StateStore implements Store {
     log.whenDurable(() -> host.disk.writeState(changes, readable));
   }
 
-  /** A save that is still being packed must not land after the switch to a copy, or an erasure. */
+  /**
+   * Cancels a save that is still being encoded. It must not be written after a copy or an erasure.
+   */
   public void close() {
     closed = true;
   }

@@ -5,10 +5,9 @@ import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.LogHeadOrBuilder;
 
 /**
- * All that a replica keeps when it leaves its group: where its log ended, and its fences. If it is
- * taken back, a member that slept through its absence still counts it as a voter. Its empty disk
- * would then be one loss more than the group had reckoned with, so it votes as if it still had that
- * log.
+ * What a replica keeps when it leaves its group: where its log ended, and its fences. If it is
+ * added again, a member that missed its removal still counts it as a voter. Its empty disk would
+ * then be one loss more than the group tolerates, so it votes as if it still had the old log.
  */
 public final class Tombstones {
   private Tombstones() {}
@@ -23,12 +22,12 @@ public final class Tombstones {
         .build();
   }
 
-  /** Whether this is such a head. Every write of a log has a mark. */
+  /** Whether a head is only a tombstone. A head that a live log wrote always has a mark. */
   static boolean isAllThatIsLeft(LogHead head) {
     return head.hasFarewell() && !head.hasMark();
   }
 
-  /** Whether the erased log would have refused this one. */
+  /** Whether the erased log would have refused this candidate. */
   public static boolean forbid(Candidacy farewell, Candidacy candidate) {
     return LogEnds.isBehind(candidate, farewell.getLastTerm(), farewell.getLast());
   }

@@ -1,8 +1,8 @@
 /**
- * What one replica keeps on a disk that is never waited for: its entries in a {@link DurableLog},
- * and its machine's state in a {@link StateStore}. {@link Recovery} finds out what they are worth
- * after a start, and a {@link CopyReceiver} replaces a state that is too far behind.
+ * One replica's storage, written asynchronously: its entries in a {@link DurableLog}, and its state
+ * machine's data in a {@link StateStore}. {@link Recovery} checks both after a start, and a {@link
+ * CopyReceiver} replaces a state that is too far behind.
  *
- * <p>Knows nothing of MicroRaft, or of who leads.
+ * <p>This package does not depend on MicroRaft, or on who leads.
  */
 package dev.fermata.replication.store;
