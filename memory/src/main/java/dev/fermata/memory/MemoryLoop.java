@@ -10,7 +10,9 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A loop in virtual time, which can be frozen and killed like the process that it stands for. */
+/**
+ * A loop in virtual time, which can be paused and killed like the process that it simulates.
+ */
 public final class MemoryLoop implements Loop {
   private static final long FIRST_WALL_MILLIS =
       Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
@@ -75,13 +77,17 @@ public final class MemoryLoop implements Loop {
     this.random = scheduler.newRandom();
   }
 
-  /** No task runs any more. */
+  /**
+ * Stops running tasks for good.
+ */
   public void stop() {
     stopped = true;
     overdue.clear();
   }
 
-  /** Tasks wait, while time goes on. */
+  /**
+ * Holds back tasks, while time goes on.
+ */
   public void pause() {
     paused = true;
   }
@@ -93,12 +99,16 @@ public final class MemoryLoop implements Loop {
     }
   }
 
-  /** No two processes agree on monotonic time. Set this before anything has asked for it. */
+  /**
+ * Sets the origin of monotonic time, which differs between processes. Call it before any use.
+ */
   public void setOrigin(long millis) {
     originMillis = millis;
   }
 
-  /** Makes it report overload, though its tasks run as promptly as ever. */
+  /**
+ * Makes the loop report this lag, though its tasks are not delayed.
+ */
   public void setLagMillis(long millis) {
     lagMillis = millis;
   }
@@ -120,7 +130,9 @@ public final class MemoryLoop implements Loop {
     return inTask ? tasksBegun : 0;
   }
 
-  /** How long work on another thread takes from now on. */
+  /**
+ * Sets how long work on another thread takes from now on.
+ */
   public void setOffloadMillis(long millis) {
     offloadMillis = millis;
   }

@@ -120,10 +120,10 @@ public final class MemoryNetwork {
   }
 
   /**
-   * Plugs in a new start of a node.
-   *
-   * @param cluster the id of the cluster that it is in at the time of asking; empty for none
-   */
+ * Connects a new process of a node.
+ * 
+ * @param cluster gives the id of the node's current cluster, or an empty string for none
+ */
   public Socket plugIn(String node, String address, Lanes lanes, Supplier<String> cluster) {
     var socket = new Socket(node, lanes, cluster);
     sockets.computeIfAbsent(node, _ -> new ArrayList<>()).add(socket);

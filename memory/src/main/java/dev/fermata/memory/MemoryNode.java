@@ -25,7 +25,9 @@ public final class MemoryNode {
   private final List<Lane> lanes = new ArrayList<>();
   private @Nullable String refusal;
 
-  /** Starts it. The functions are asked once for each lane. */
+  /**
+ * Starts the node. Each function is called once for each lane.
+ */
   public MemoryNode(
       Scheduler scheduler,
       MemoryNetwork network,
@@ -109,7 +111,9 @@ public final class MemoryNode {
     return nodeState.programs();
   }
 
-  /** Why it stopped of its own accord, if it did. */
+  /**
+ * Why the node stopped itself, if it did.
+ */
   public @Nullable String refusal() {
     return refusal;
   }
@@ -120,7 +124,9 @@ public final class MemoryNode {
     socket.close();
   }
 
-  /** The machine falls silent. */
+  /**
+ * The machine stops, and its peers are not told.
+ */
   public void vanish() {
     loops.forEach(MemoryLoop::stop);
     socket.unplug();

@@ -19,7 +19,9 @@ public final class MemoryRecords implements NodeRecords {
     records.put(name, value);
   }
 
-  /** An image of them as they are now. */
+  /**
+ * A copy of the records as they are now.
+ */
   public MemoryRecords copy() {
     var copy = new MemoryRecords();
     copy.records.putAll(records);

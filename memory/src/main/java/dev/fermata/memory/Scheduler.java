@@ -51,7 +51,9 @@ public final class Scheduler {
     return micros;
   }
 
-  /** A source of chance of its own, so that one user's draws do not shift another's. */
+  /**
+ * An independent random generator, so that one user's draws do not shift another's.
+ */
   public RandomGenerator newRandom() {
     return random.split();
   }

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** A founded cluster of one node and any number of shards: the real core, in virtual time. */
+/**
+ * A bootstrapped cluster of one node and any number of shards: the real core, in virtual time.
+ */
 public final class SoloCluster {
   private static final String NODE = "n1";
   private static final long TIMEOUT_MILLIS = 120_000;

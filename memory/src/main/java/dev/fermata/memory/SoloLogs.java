@@ -30,7 +30,9 @@ public final class SoloLogs implements Logs {
     observer = newObserver;
   }
 
-  /** A failover: every machine is built anew from its store, and open proposals are lost. */
+  /**
+ * Simulates a failover: every state machine is rebuilt from its store, and open proposals are lost.
+ */
   public void failOver() {
     groups.values().forEach(SoloLog::failOver);
   }

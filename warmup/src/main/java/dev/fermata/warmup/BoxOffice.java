@@ -8,7 +8,9 @@ import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.List;
 
-/** The warm-up's program. It is deployed like any other, so it may use nothing but the API. */
+/**
+ * The warm-up's program, which sells tickets. It is deployed like any other, so it may use only the API.
+ */
 final class BoxOffice {
   record Booking(String show, long seats, String patron, List<String> agents) {}
 
@@ -56,7 +58,9 @@ final class BoxOffice {
     return ticket;
   }
 
-  /** The first agent may be asked only once, and the others again. */
+  /**
+ * Asks all agents for a price. The first gets a once call and the others keyed calls, to cover both.
+ */
   private static List<Price> askAround(Flow flow, List<String> agents, Enquiry enquiry) {
     var first = agents.getFirst();
     return flow.forkEach(

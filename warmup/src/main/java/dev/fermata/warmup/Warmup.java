@@ -10,9 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
- * The script: a crowd for too few seats, and then the loss of a node, three times over. A compiler
- * leaves out the branches that it has not seen taken, and sees none in a method's first few hundred
- * calls, so playing it once would do little more than load the classes. See journal/jvm.md.
+ * The JIT warm-up's scenario: a burst of bookings for too few seats and then the loss of a node, three times over. The compiler omits branches that it has not seen taken, and profiles none in a method's first few hundred calls, so one run would do little more than load the classes. See journal/jvm.md.
  */
 public final class Warmup {
   private static final long SEED = 1;
@@ -22,7 +20,9 @@ public final class Warmup {
   private static final int CROWD = 150;
   private static final long PLENTY = 1_000_000_000;
 
-  /** Between two bookings. */
+  /**
+ * The gap between two bookings under load; and below, when nearly idle.
+ */
   private static final long BRISK_MILLIS = 35;
 
   private static final long SLACK_MILLIS = 1_000;
@@ -43,13 +43,15 @@ public final class Warmup {
   }
 
   /**
-   * Takes a few seconds of the caller's thread, does the same work each time, and keeps nothing.
-   */
+ * Runs the warm-up. It takes a few seconds of the caller's thread, is deterministic, and keeps nothing.
+ */
   public static void play() {
     play((_, logs) -> logs);
   }
 
-  /** For a test, which puts itself between each lane and its replicas. */
+  /**
+ * Runs the warm-up for a test, which wraps each lane's replicas to observe them.
+ */
   static void play(BiFunction<Loop, Logs, Logs> watch) {
     var warmup = new Warmup(watch);
     warmup.open();
@@ -76,7 +78,9 @@ public final class Warmup {
     settle();
   }
 
-  /** Half of the crowd is woken from disk, and half from its workers' memory. */
+  /**
+ * Resumes a burst of bookings at once: half from disk, and half from their workers' memory.
+ */
   private void sellOut(String show) {
     load.supply("seats", show, CROWD);
     settle();

@@ -30,12 +30,18 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** Three nodes in memory, and the way that clients reach them. */
+/**
+ * Three nodes in memory, and a client that retries across them.
+ */
 final class WarmupCluster {
-  /** Something to ask of a lane. It must be safe to ask twice. */
+  /**
+ * A request to a lane. It must be idempotent.
+ */
   interface Request<T> extends BiConsumer<Lane, Consumer<Outcome<T>>> {}
 
-  /** What a node leaves behind when it stops. */
+  /**
+ * The data that outlives a node's process.
+ */
   private record Folder(MemoryDisk disk, MemoryRecords records) {}
 
   static final List<String> NODES = List.of("n1", "n2", "n3");
@@ -87,7 +93,9 @@ final class WarmupCluster {
     return Objects.requireNonNull(folders.get(id)).disk;
   }
 
-  /** Asks one node after another, until one has done it or says that it comes too late. */
+  /**
+ * Retries a request on random nodes, until one has done it or answers that it is too late.
+ */
   <T> void ask(Request<T> request, Consumer<T> done) {
     unanswered++;
     insist(request, done);
@@ -121,7 +129,9 @@ final class WarmupCluster {
     node.loops().get(lane).soon(() -> request.accept(node.lane(lane), then));
   }
 
-  /** In memory a packet needs no bytes, but the code that writes and reads them is wanted too. */
+  /**
+ * Serializes and parses each packet, only so that this code is compiled too.
+ */
   private static long[] carry(Packet packet) {
     try {
       var _ = Packet.parseFrom(packet.toByteArray());

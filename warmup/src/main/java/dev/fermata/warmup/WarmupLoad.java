@@ -23,7 +23,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Everybody around the cluster: patrons who book, and the services that their bookings call. */
+/**
+ * The warm-up's clients, which book tickets, and the services that the bookings call.
+ */
 final class WarmupLoad {
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
@@ -37,7 +39,9 @@ final class WarmupLoad {
   private final Scheduler time;
   private final RandomGenerator random;
 
-  /** The calls for consent of those who wait to be let in, by workflow. */
+  /**
+ * The consent calls that are held until {@link #openDoors}, by workflow.
+ */
   private final Map<String, Post> queue = new LinkedHashMap<>();
 
   private int serial;
@@ -65,7 +69,9 @@ final class WarmupLoad {
     start("booking-" + ++serial, show, patron, status -> follow(status.getWorkflow()));
   }
 
-  /** Books, but gets no consent until the doors open. */
+  /**
+ * Starts a booking that gets no consent until {@link #openDoors}.
+ */
   void queue(String show, String patron) {
     start(QUEUEING + ++serial, show, patron, _ -> {});
   }
@@ -110,7 +116,7 @@ final class WarmupLoad {
   private CallTransport.Result quote() {
     return switch (random.nextInt(60)) {
       case 0 -> new CallTransport.Broken("the line is dead");
-      case 1 -> new CallTransport.Responded(ACCEPTED, ByteString.EMPTY); // And so it times out.
+      case 1 -> new CallTransport.Responded(ACCEPTED, ByteString.EMPTY); // Never answered, so it times out.
       default -> new CallTransport.Responded(OK, Encoder.encode(new BoxOffice.Price(900)));
     };
   }

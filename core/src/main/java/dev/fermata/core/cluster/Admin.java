@@ -27,7 +27,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What an operator can ask of a node. Everything here is safe to repeat, and ends in time. */
+/**
+ * Serves operators' requests on one node. Each request is safe to repeat, and has a deadline.
+ */
 public final class Admin {
   /** A program that every node can now run. */
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
@@ -52,14 +54,15 @@ public final class Admin {
   }
 
   /**
-   * Founds a cluster of the running nodes at these peer addresses, unless any of them is in one
-   * already, and gives its id.
-   */
+ * Bootstraps a cluster from the running nodes at these peer addresses, unless any of them is in one already, and returns the cluster's id.
+ */
   public void found(List<String> peers, int shards, int replicas, Consumer<Outcome<String>> then) {
     found(peers, shards, replicas, null, then);
   }
 
-  /** Given an origin, the new cluster does nothing but wait to be loaded from that backup. */
+  /**
+ * Bootstraps a cluster. Given an origin, the cluster serves nothing until that backup is loaded.
+ */
   public void found(
       List<String> peers,
       int shards,
@@ -77,7 +80,9 @@ public final class Admin {
     }
   }
 
-  /** Makes a JAR the program for its workflow types, and says where its services are. */
+  /**
+ * Makes a JAR the program for its workflow types, and sets the addresses of its services.
+ */
   public void deploy(
       ByteString jar, Map<String, String> services, Consumer<Outcome<Deployed>> then) {
     deploy(jar, ServiceSettings.of(services), then);
@@ -136,8 +141,8 @@ public final class Admin {
   }
 
   /**
-   * Once the cluster is answered to be read-only, a backup will hold all that it ever confirmed.
-   */
+ * Sets the read-only mode. Once read-only is confirmed, a backup holds every acknowledged commit.
+ */
   public void setReadOnly(boolean readOnly, Consumer<Outcome<Boolean>> then) {
     if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
@@ -148,12 +153,16 @@ public final class Admin {
     }
   }
 
-  /** Answers within a second, whichever groups have no leader. */
+  /**
+ * Reports the state of the cluster within a second, even if some groups have no leader.
+ */
   public void cluster(Consumer<ClusterOverview> then) {
     ReplicaSurvey.ofCluster(jobs, then);
   }
 
-  /** Begins or calls off the draining of a node, and says how many replicas it still has. */
+  /**
+ * Starts or cancels the draining of a node, and returns how many replicas the node still has.
+ */
   public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
     var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
@@ -164,7 +173,9 @@ public final class Admin {
             ::cancel);
   }
 
-  /** Has the cluster raise its number of shards, and says how many serve so far. */
+  /**
+ * Raises the cluster's number of shards, and returns how many shards serve so far.
+ */
   public void reshard(int shards, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
     var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
@@ -185,9 +196,8 @@ public final class Admin {
   }
 
   /**
-   * Takes an operator's word that this node's disk has all that it ever acknowledged, and lists the
-   * groups concerned. If that is not so, acknowledged commits can be lost.
-   */
+ * Trusts this node's disk to hold all that it ever acknowledged, as an operator asks, and lists the groups concerned. If the disk does not, acknowledged commits can be lost.
+ */
   public void vouch(Consumer<Outcome<List<Integer>>> then) {
     var probe = Probe.newBuilder().setVouchForStart(jobs.nodeState.self().getStart()).build();
     ReplicaSurvey.ofThisNode(
@@ -198,7 +208,9 @@ public final class Admin {
                 new Outcome.Done<>(reports.stream().map(ReplicaReport::getGroup).toList())));
   }
 
-  /** Lists what keeps this node from doing its full share; nothing if it is ready. */
+  /**
+ * Lists the reasons why this node is not ready. The list is empty if it is ready.
+ */
   public void whyNotReady(Consumer<List<String>> then) {
     var reasons = new ArrayList<String>();
     if (!hasJoined()) {
@@ -231,7 +243,9 @@ public final class Admin {
         });
   }
 
-  /** A replica that is being moved here or away is no reason to keep clients from the node. */
+  /**
+ * Whether a replica makes the node unready: it cannot serve, and its group is not being moved.
+ */
   private boolean isMissed(ReplicaReport report) {
     return !report.getWaitingFor().isEmpty()
         && !jobs.router.view().getGroups(report.getGroup()).getMoving();
@@ -241,7 +255,9 @@ public final class Admin {
     return Groups.name(report.getGroup()) + ": " + report.getWaitingFor();
   }
 
-  /** Passes on every lead that another node can take, so that stopping this one stalls nobody. */
+  /**
+ * Hands over every lead that another node can take, so that stopping this node stalls no group.
+ */
   public void handOverLeads(Runnable then) {
     jobs.nodeState.beginStopping();
     AdminJobs.Job<Boolean> job =

@@ -12,9 +12,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The jobs that one lane is doing for operators. Each ends once, at the latest by its deadline. */
+/**
+ * The jobs that one lane runs for operators. Each ends exactly once, at the latest at its deadline.
+ */
 public final class AdminJobs {
-  /** One job. What it has started is called off when it ends. */
+  /**
+ * One job. Its timers and requests are cancelled when it ends.
+ */
   final class Job<T> {
     final long id = loop.random().nextLong();
     private final Consumer<T> then;
@@ -33,13 +37,17 @@ public final class AdminJobs {
       cleanUps.add(cleanUp);
     }
 
-    /** Hears the packets that answer those which were sent under its id. */
+    /**
+ * Registers a listener for the answers to packets that were sent with this job's id.
+ */
     void listen(BiConsumer<String, Packet> listener) {
       listeners.put(id, listener);
       atEnd(() -> listeners.remove(id));
     }
 
-    /** Does something now, and again until the errand ends. */
+    /**
+ * Runs a task now, and then periodically until the job ends.
+ */
     void repeat(long millis, Runnable task) {
       atEnd(loop.every(millis, task)::cancel);
       task.run();

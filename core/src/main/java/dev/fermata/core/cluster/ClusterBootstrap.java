@@ -22,15 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Founds a cluster, or finds that it has been founded.
- *
- * <ol>
- *   <li>Every listed node must say that it is blank. If any has a view, that is the cluster.
- *   <li>The charter names the start of each process that said so, and no other may found a group.
- *   <li>The charter goes to the node with the lowest id alone, which keeps the first that it gets.
- *       That settles a race between two foundings.
- *   <li>Whatever that node has kept goes to all the others.
- * </ol>
+ * Bootstraps a cluster, or finds that the nodes are in one already. <ol> <li>Every listed node must say that it is blank. If any has a view, that is the cluster. <li>The initial view names the start of each process that said so. No other process may bootstrap a group. <li>The initial view goes only to the node with the lowest id, which keeps the first that it gets. That decides a race between two bootstraps. <li>The view that this node has kept goes to all the others. </ol>
  */
 final class ClusterBootstrap {
   private static final long DEADLINE_MILLIS = 20_000;
@@ -130,7 +122,9 @@ final class ClusterBootstrap {
     }
   }
 
-  /** Nodes that do not read the field must all go on without it. */
+  /**
+ * The restore's term offset, or 0 if some node would ignore the field, since all must agree on it.
+ */
   private long termOffsetAfter(Origin backup) {
     return Formats.isOn(Formats.CHANGE_FEED, charter)
         ? RestoredPositions.newTermOffset(backup.getPosition(), jobs.loop.random())
@@ -164,7 +158,7 @@ final class ClusterBootstrap {
       return;
     }
     var lacking = addresses.stream().filter(address -> !hasJoined(address)).toList();
-    // Those that stay silent will have it from their seeds.
+    // Nodes that stay silent will get the view from their seeds.
     if (lacking.isEmpty() || ++roundsSpread > ROUNDS_OF_SPREADING) {
       job.end(new Outcome.Done<>(founded.getCluster()));
     } else {

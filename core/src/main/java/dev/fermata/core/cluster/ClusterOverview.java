@@ -6,18 +6,25 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster as one node finds it just now. Before the founding it has no nodes and no shards. */
+/**
+ * The cluster's current state as one node sees it. Before bootstrap it has no nodes and no shards.
+ */
 public record ClusterOverview(View view, Group sequencer, List<Group> shards) {
   /**
-   * One group.
-   *
-   * @param id the shard's number, or -1 for the control group
-   * @param leader null if no replica says that it leads
-   * @param census all zero without a leader
-   * @param waiting for each replica that cannot serve, why not
-   * @param damage for each replica whose state is damaged, what was found
-   * @param lag for each replica that answered, how many entries it has applied fewer than the first
-   */
+ * One group.
+ * 
+ * @param id the shard's number, or -1 for the control group
+ * 
+ * @param leader null if no replica says that it leads
+ * 
+ * @param census all zero without a leader
+ * 
+ * @param waiting for each replica that cannot serve, why not
+ * 
+ * @param damage for each replica whose state is damaged, what was found
+ * 
+ * @param lag for each replica that answered, how many entries it is behind the most advanced one
+ */
   public record Group(
       int id,
       @Nullable String leader,

@@ -23,11 +23,15 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Checks a JAR, stores it, and only then lets the view name it. */
+/**
+ * One deploy: checks a JAR, stores it, and only then has the view name it.
+ */
 final class Deployment {
   private static final long DEADLINE_MILLIS = 60_000;
 
-  /** A warning is not worth waiting longer for a shard that keeps an earlier program. */
+  /**
+ * How long to wait for earlier programs to load. They are needed only for warnings.
+ */
   private static final long COMPARE_MILLIS = 5_000;
 
   private final AdminJobs jobs;
@@ -54,7 +58,9 @@ final class Deployment {
         "the control group or the shards that keep this program did not answer. Deploy again.");
   }
 
-  /** Loading runs the program's static initializers, so a sandbox does it first. */
+  /**
+ * Loads the JAR in a sandbox first, because loading runs the program's static initializers.
+ */
   void start() {
     jobs.supervisor.tryLoading(
         jar, problem -> problem.ifPresentOrElse(why -> refuse(List.of(why)), this::load));
@@ -81,7 +87,9 @@ final class Deployment {
     job.atEnd(new Upload(router, jobs.loop, program.hash(), jar, stored)::cancel);
   }
 
-  /** Only now is the view fresh enough to say which services have an address. */
+  /**
+ * Runs the linter. It comes after a view refresh, since it needs the services' current addresses.
+ */
   private void proofread(Program program) {
     var known = jobs.router.view().getServicesMap().keySet();
     var reading = new ProgramLinter(program, services.addresses().keySet(), known);
@@ -98,7 +106,9 @@ final class Deployment {
     }
   }
 
-  /** Compares it with the programs that are deployed now, as far as they load in time. */
+  /**
+ * Compares the program with those that are deployed now, as far as they load in time.
+ */
   private void compare(Program program, ProgramLinter reading) {
     var others = new LinkedHashSet<>(new TreeMap<>(jobs.router.view().getTypesMap()).values());
     others.remove(program.hash());
@@ -125,8 +135,8 @@ final class Deployment {
     if (job.hasEnded()) {
       return;
     }
-    // The deploy takes effect only if no other has since this view, so the check cannot be
-    // overtaken.
+    // The deploy takes effect only if there was no other since this view, so this check has no
+    // race.
     var view = jobs.router.view();
     var conflicts = services.conflicts(view, program.types());
     if (!conflicts.isEmpty()) {
@@ -151,7 +161,8 @@ final class Deployment {
   }
 
   private void end(ControlResponse response, Admin.Deployed deployed) {
-    // A repeat can be refused after the first sending took effect, so a refusal proves nothing.
+    // A refusal leaves the outcome unknown: a retry can be refused after the first request took
+    // effect.
     job.end(
         response.hasRefusal()
             ? new Outcome.Unknown<>(response.getRefusal())

@@ -6,15 +6,17 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import java.util.List;
 
-/** Writes gossip: who this node is and which view it has. Lane 0 answers it. */
+/**
+ * Builds gossip packets, which say who this node is and which view it has. Lane 0 answers them.
+ */
 final class GossipWriter {
   private GossipWriter() {}
 
   /**
-   * A question, whose answer goes to {@code replyLane} under the given id.
-   *
-   * @param gift a view for the other to adopt, or an empty one
-   */
+ * A gossip request, whose answer goes to {@code replyLane} under the given id.
+ * 
+ * @param gift a view for the receiver to adopt, or an empty one
+ */
   static Packet ask(NodeState nodeState, String name, int replyLane, long id, View gift) {
     var gossip = about(nodeState, nodeState.view()).setAskedAs(name);
     if (Views.isFounded(gift)) {

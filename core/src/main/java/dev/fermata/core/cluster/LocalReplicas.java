@@ -30,7 +30,9 @@ import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The replicas that live on one lane. They come and go as the saved view says. */
+/**
+ * The replicas that run on one lane. They are opened and deleted according to the saved view.
+ */
 public final class LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
@@ -93,7 +95,9 @@ public final class LocalReplicas {
     return nodeState.settings().lanes().ofGroup(group) == lane;
   }
 
-  /** Finishes a deletion that the last start of this node may not have lived to see through. */
+  /**
+ * Deletes a replica again, in case the previous process ended before it finished doing so.
+ */
   private void clearOut(int group, View view) {
     if (belongsHere(group)) {
       open(group, view.getGroups(group).getFoundersList(), false);
@@ -102,9 +106,8 @@ public final class LocalReplicas {
   }
 
   /**
-   * Only the very process that the founding found blank may found. Any later start of this node has
-   * another number, whatever its disk holds and whichever view it is sent.
-   */
+ * Whether this is the very process that the bootstrap found blank. A later process of this node has another start id, and so never bootstraps a group, whatever its disk holds.
+ */
   private boolean isFounder(View view) {
     var self = nodeState.self();
     return Views.node(view, self.getNode())

@@ -19,9 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the node's view current; it runs on lane 0. Views come in answer to heartbeats. While those
- * go unanswered it asks seeds and peers in their place, since the control group may have moved, or
- * may be waiting for this very node.
+ * Keeps the node's view current, on lane 0. Views arrive in the answers to heartbeats. While heartbeats go unanswered, the node asks seeds and peers for the view, since the control group may have moved, or may be waiting for this very node.
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -41,7 +39,9 @@ public final class Membership {
   private final Loop loop;
   private final SeedDiscovery seeds;
 
-  /** The newest view that has arrived, which is ahead of the commons' while it is being saved. */
+  /**
+ * The newest view that has arrived. It is ahead of {@link NodeState#view} while it is being saved.
+ */
   private View newest;
 
   private long ticksInTouch;
@@ -95,9 +95,8 @@ public final class Membership {
   }
 
   /**
-   * A node may be silent because all that it knows are dead or behind a hole. The others take turns
-   * to call on it, about one a second in all, and it then asks the caller for the view.
-   */
+ * Sends gossip to a node that is down, which then asks the sender for the view. Such a node may be running, but unable to reach any node that it knows. The nodes share this work in rotation, at about one packet a second in all.
+ */
   private void askAfterTheMissing() {
     var nodes = nodeState.view().getNodesList();
     if (++ticksInTouch % TICKS_BETWEEN_CALLS != 0 || nodes.isEmpty()) {
@@ -126,9 +125,8 @@ public final class Membership {
   }
 
   /**
-   * A node that cannot save a view sends no heartbeats, so that nothing waits for it for ever. It
-   * still sends its measurements, so that operators are told why.
-   */
+ * Reports measurements while a view is being saved, so that operators see why the node is silent. It sends no real heartbeats meanwhile, so that nothing waits forever for a node that cannot save.
+ */
   private void reportWhileSaving() {
     if (saving && !reporting && !refused && Views.isFounded(router.view())) {
       reporting = true;
@@ -194,9 +192,8 @@ public final class Membership {
   }
 
   /**
-   * A blank node whose seed is a live member would have this view from that seed, if it could reach
-   * it. Its own address proves nothing, nor does a stale view: addresses pass to other clusters.
-   */
+ * Whether a blank node has a live member of this cluster as a seed, and so would join if it could reach that seed. Its own address or a stale view is no evidence, since other clusters reuse addresses.
+ */
   private boolean seeksThisCluster(Gossip answer) {
     return nodeState.isInTouch()
         && nodeState.view().getNodesList().stream()
@@ -213,7 +210,9 @@ public final class Membership {
     return cluster.isEmpty() || cluster.equals(view.getCluster());
   }
 
-  /** The first view settles which cluster this node is in, for good. */
+  /**
+ * Accepts a newer view of this cluster. The first view decides permanently which cluster that is.
+ */
   private void offer(View view) {
     if (view.getVersion() > newest.getVersion() && isCompatible(newest.getCluster(), view)) {
       var tooOld = Formats.whyTooOld(nodeState.settings().self().getMaxFormat(), view);
@@ -228,7 +227,9 @@ public final class Membership {
     }
   }
 
-  /** Replicas follow the saved view, so that a restart opens every one that may have a vote. */
+  /**
+ * Saves the newest view. Replicas follow only saved views, so a restart opens every possible voter.
+ */
   private void save() {
     if (saving || newest.getVersion() == nodeState.view().getVersion()) {
       return;

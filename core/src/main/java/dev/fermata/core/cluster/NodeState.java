@@ -20,18 +20,28 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The little that one process's lanes share. Any thread may use it. */
+/**
+ * The state that all lanes of one process share. It is thread-safe.
+ */
 public final class NodeState {
-  /** The process around the lanes. */
+  /**
+ * Receives the events that concern the whole process.
+ */
   public interface Listener {
-    /** Tells the addresses of a new view's nodes, before this node acts on it. */
+    /**
+ * Announces a new view, and so its nodes' addresses, before this node acts on it.
+ */
     void viewChanged(View view);
 
-    /** This node must not go on, for a reason that is worded for an operator. */
+    /**
+ * This node must stop. The reason is worded for an operator.
+ */
     void refused(String why);
   }
 
-  /** The data folder is another node's. */
+  /**
+ * The data folder belongs to another node.
+ */
   public static final class ForeignData extends IllegalStateException {
     ForeignData(String message) {
       super(message);
@@ -74,9 +84,8 @@ public final class NodeState {
   }
 
   /**
-   * Throws if this build must not touch a data folder. It needs only the folder's records, and so
-   * can be asked before any database is opened.
-   */
+ * Throws if this build must not use a data folder. It reads only the folder's records, and so can be called before any database is opened.
+ */
   public static void checkFormat(NodeInfo self, Function<String, byte @Nullable []> records) {
     var view = recall(records, self.getId()).getView();
     Formats.whyTooNew(view)
@@ -113,16 +122,17 @@ public final class NodeState {
   }
 
   /**
-   * The same, or a newer one that is still being saved. Routers may act on that, and a node whose
-   * disk is slow must not wait for it to learn that it is to give up its leads.
-   */
+ * The saved view, or a newer one that is still being saved. Routers may use the newer one, so that a node with a slow disk learns without delay that it must give up its leads.
+ */
   public View newestView() {
     var view = view();
     var newer = unsaved;
     return Views.isFounded(view) && newer.getVersion() > view.getVersion() ? newer : view;
   }
 
-  /** Why this node is set aside; the default instance if it is not. */
+  /**
+ * Why this node is set aside as slow, or the default instance if it is not.
+ */
   public Slowness slowness() {
     return Views.node(newestView(), self.getNode()).orElse(NodeInfo.getDefaultInstance()).getSlow();
   }
@@ -185,7 +195,9 @@ public final class NodeState {
     this.inTouch = inTouch;
   }
 
-  /** Whether it has been in touch for so long that the view would show any node's death. */
+  /**
+ * Whether heartbeats have been answered for so long that the view would show any node's failure.
+ */
   public boolean isViewCurrent() {
     return viewCurrent;
   }
@@ -194,7 +206,9 @@ public final class NodeState {
     this.viewCurrent = viewCurrent;
   }
 
-  /** The address at which another machine is up under this node's id, by the view. */
+  /**
+ * The address of another machine that the view shows as up under this node's id.
+ */
   Optional<String> twinAddress() {
     return Views.node(view(), self.getNode())
         .filter(node -> node.getUp() && !node.getPeer().equals(settings.self().getPeer()))
@@ -205,7 +219,9 @@ public final class NodeState {
     return warming;
   }
 
-  /** While it warms up, a node answers, but is not ready and is handed no leads. */
+  /**
+ * Marks the JIT warm-up, during which the node answers, but is not ready and is handed no leads.
+ */
   public void setWarming(boolean warming) {
     this.warming = warming;
   }

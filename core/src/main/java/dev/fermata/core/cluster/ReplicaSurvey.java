@@ -21,7 +21,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks replicas how they are. It needs no leader anywhere, and does not wait long for anyone. */
+/**
+ * Collects status reports from replicas. It needs no leader, and has a short deadline.
+ */
 final class ReplicaSurvey {
   private static final long DEADLINE_MILLIS = 600;
   private static final long ROUND_MILLIS = 250;
@@ -93,7 +95,9 @@ final class ReplicaSurvey {
     }
   }
 
-  /** A lead that changes hands between two reports is in neither. The next round will find it. */
+  /**
+ * Asks again if no replica reported leading, since the lead may have moved between two reports.
+ */
   private void askAgainIfUnled(int group) {
     var replicas =
         view.getGroups(group).getReplicasList().stream()
@@ -125,7 +129,9 @@ final class ReplicaSurvey {
     }
   }
 
-  /** The view may be wrong about who is down, so those count too while they might be leading. */
+  /**
+ * The view may be wrong about who is down, so a down replica is awaited until a leader is found.
+ */
   private boolean isWorthWaitingFor(Replica replica) {
     return !withCensus || Views.isUp(view, replica.node()) || leader(replica.group()) == null;
   }
@@ -164,7 +170,9 @@ final class ReplicaSurvey {
         Groups.shardOfGroup(group), leader(group), replicas, census, waiting, damage, lag(group));
   }
 
-  /** One text of each replica's report, where that is not empty. */
+  /**
+ * Maps each node to one text field of its replica's report, leaving out empty texts.
+ */
   private Map<String, String> byNode(int group, Function<ReplicaReport, String> text) {
     var texts = new LinkedHashMap<String, String>();
     for (var node : view.getGroups(group).getReplicasList()) {

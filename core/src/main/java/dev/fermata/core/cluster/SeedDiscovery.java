@@ -10,8 +10,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
- * Asks a starting node's seeds which cluster they are in. One that differs may have the wrong
- * folder itself, so this node gives way only if most of them do.
+ * Asks a starting node's seeds which cluster they are in, and stops the node if most are in another. A single seed that differs may have the wrong data folder itself.
  */
 final class SeedDiscovery {
   private static final int MAX_ASKED = 5;
@@ -30,7 +29,9 @@ final class SeedDiscovery {
     this.jury = List.copyOf(seeds.subList(0, Math.min(MAX_ASKED, seeds.size())));
   }
 
-  /** Whom to ask in this round. A node without a view goes on asking for as long as it takes. */
+  /**
+ * The seeds to ask in this round. A node without a view keeps asking until it has one.
+ */
   List<String> due() {
     if (Views.isFounded(nodeState.view()) && ++rounds > ROUNDS) {
       return List.of();

@@ -11,15 +11,19 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * What a node is told when it starts.
- *
+ * A node's settings.
+ * 
  * @param self its id, addresses, zone and roles
+ * 
  * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
+ * 
  * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
- * @param dropAbsentAfterMillis how long one voter of three may be down before the others go on as
- *     two
+ * 
+ * @param dropAbsentAfterMillis how long one voter of three may be down before the others go on as two
+ * 
  * @param loader turns a JAR into a program
- * @param hunchAfter how many looks in a row must have found enough before a worker guesses the next
+ * 
+ * @param hunchAfter how many reads in a row must have found enough before a worker speculates on the next
  */
 public record Settings(
     NodeInfo self,
@@ -36,7 +40,9 @@ public record Settings(
   /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
   public static final long DROP_ABSENT_AFTER_MILLIS = 20_000;
 
-  /** A wrong hunch costs about as much as ten right ones save. */
+  /**
+ * A wrong speculative read costs about as much as ten right ones save.
+ */
   public static final int HUNCH_AFTER = 32;
 
   public Settings {

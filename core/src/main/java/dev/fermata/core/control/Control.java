@@ -14,8 +14,7 @@ import dev.fermata.core.schema.View;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of the control group. Its whole state is the view, and each command is the next view,
- * so followers decide nothing and the planner can change without changing the log's meaning.
+ * The state machine of the control group. Its whole state is the view, and each command is the next view, so followers decide nothing and the planner can change without changing the log's meaning.
  */
 public final class Control implements StateMachine<ControlCommand, View> {
   private static final byte[] VIEW = {0};
@@ -68,7 +67,7 @@ public final class Control implements StateMachine<ControlCommand, View> {
 
   @Override
   public void lead(long term) {
-    // Until the first entry, the view is the founding one, which every node was given.
+    // Until the first entry, the view is the initial one, which every node was given at bootstrap.
     var current = Views.isFounded(view) ? view : router.view();
     leader = new ControlLeader(log, current, loop, rebuildAfterMillis);
     router.host(Groups.CONTROL, leader);

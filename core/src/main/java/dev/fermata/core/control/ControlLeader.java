@@ -15,8 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The control group's leader for one term. It revises the view one version at a time, and each
- * revision takes in all that has been asked and noticed since the last.
+ * The control group's leader for one term. It commits one new view at a time, and each includes all requests and observations since the last.
  */
 final class ControlLeader implements Server {
   private record OpenRequest(ControlRequest request, Consumer<ControlResponse> reply) {}
@@ -90,7 +89,7 @@ final class ControlLeader implements Server {
 
   private void onHeartbeat(Heartbeat heartbeat, Consumer<ControlResponse> reply) {
     if (heartbeat.getNode().getMaxFormat() < view.getRequiredFormat()) {
-      reply.accept(viewUnless(0)); // The view tells it to stop.
+      reply.accept(viewUnless(0)); // The view makes that node stop.
       return;
     }
     var twin = heartbeats.twinOf(heartbeat.getNode());
@@ -119,9 +118,8 @@ final class ControlLeader implements Server {
   }
 
   /**
-   * Rounds follow the clock, and a late tick asks for new reports at once. The slow node may be
-   * this one, and counting its ticks would slow down its own verdict.
-   */
+ * Runs outlier detection and load tracking when a round is due. Rounds follow the clock and not the ticks, because the slow node may be this one. After a late tick it asks for new reports at once.
+ */
   private void judgeIfDue() {
     long now = loop.millis();
     if (now - tickedAtMillis > 2 * HeartbeatTable.TICK_MILLIS) {
@@ -179,7 +177,9 @@ final class ControlLeader implements Server {
         });
   }
 
-  /** Makes one edit, and returns how to answer it once the draft is committed. */
+  /**
+ * Applies one request to the draft, and returns the task that answers it after the commit.
+ */
   private Runnable edit(ViewBuilder draft, OpenRequest asked) {
     var request = asked.request();
     if (request.hasMoved()) {

@@ -10,14 +10,9 @@ import dev.fermata.core.schema.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's replica of the counter from which {@link Positions} come: an epoch and a tick, in
- * memory, which only rise. It answers only as a proven voter of the control group, and names the
- * membership that its log ends in. So Raft's own rules keep an outdated majority from answering,
- * and the counter needs no membership and no disk of its own.
- *
- * <p>Invariant: a voter's counter is above all that its node has offered before. A restart forgets
- * the counter, so a process first <em>enrols</em>: it has a new entry of the control log committed,
- * and takes that as its epoch. The model is described in journal/leaderless-counter.md.
+ * This node's replica of the counter from which {@link Positions} come: an epoch and a tick, in memory, which only rise. It answers only as a proven voter of the control group, and names the membership at the end of its log. Raft's own rules thus keep an outdated majority from answering, and the counter needs no membership protocol and no disk of its own.
+ * 
+ * <p>Invariant: a voter's counter is above all that its node has offered before. A restart loses the counter, so a process first <em>enrols</em>: it has a new entry of the control log committed, and takes that as its epoch. The model is described in journal/leaderless-counter.md.
  */
 public final class CounterReplica {
   private static final long NEVER = -1;
@@ -33,7 +28,9 @@ public final class CounterReplica {
     this.router = router;
   }
 
-  /** Enrols if need be, so that the counter does not lack this replica when another fails. */
+  /**
+ * Enrols this replica if it has not yet, so that it is available when another replica fails.
+ */
   public void enrolIfNeeded() {
     var entry = lastEntry();
     if (entry == null || entry.incarnation() == enrolledIncarnation || enrolling) {
@@ -57,7 +54,8 @@ public final class CounterReplica {
     var offer = Offer.newBuilder();
     var entry = lastEntry();
     if (entry != null && entry.incarnation() == enrolledIncarnation) {
-      // After two changes of members, a majority may have nobody who saw the latest position.
+      // Starts a new epoch, since after two changes of members a majority may not know the last
+      // position.
       if (entry.membership() != lastMembership) {
         lastMembership = entry.membership();
         raiseTo(epochOf(entry), 0);

@@ -7,8 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Times how long each replica of one group has been down by the view. Followers count too, so a
- * change of leader does not start the time again.
+ * Measures how long the view has shown each replica of one group as down. Followers measure too, so a change of leader does not reset the time.
  */
 final class DowntimeTracker {
   private final long limitMillis;
@@ -29,7 +28,9 @@ final class DowntimeTracker {
     }
   }
 
-  /** One of these voters that has been down for the limit. */
+  /**
+ * One of these voters that has been down for at least the limit, if any has.
+ */
   Optional<String> overdue(List<String> voters) {
     return voters.stream()
         .filter(node -> downMillis.getOrDefault(node, 0L) >= limitMillis)

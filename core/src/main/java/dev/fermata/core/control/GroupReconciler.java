@@ -12,21 +12,23 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a group what the view says, for as long as the replica beside it leads.
- *
- * <p>A replica is deleted once the view drops it, so two rules keep a leader with an old view from
- * bringing one back. It changes members only by a view fetched after its election, and it reports a
- * move as done only after confirming that it still leads.
+ * Reconciles a group's members and leader with the view, while the local replica leads.
+ * 
+ * <p>Invariant: a leader with an old view never brings back a replica that the view has dropped, and that is therefore deleted. It changes members only by a view fetched after its election, and it reports a move as done only after confirming that it still leads.
  */
 public final class GroupReconciler {
   public static final long TICK_MILLIS = 100;
 
   private static final int TICKS_BETWEEN_OFFERS = 5;
 
-  /** Nobody is disturbed if the first elections of a new cluster are corrected at once. */
+  /**
+ * For this long after bootstrap, leads go to the preferred nodes without a slow start.
+ */
   private static final int EAGER_TICKS = 50;
 
-  /** What holds for one term as leader. */
+  /**
+ * The reconciler's state for one term as leader.
+ */
   private final class Term {
     final SlowStart slowStart = new SlowStart(group, router.self().getNode());
     @Nullable PendingRequest pending;
@@ -52,7 +54,9 @@ public final class GroupReconciler {
     this.eagerTicks = newlyFounded ? EAGER_TICKS : 0;
   }
 
-  /** The same machine, through which this steward learns when it leads. */
+  /**
+ * Wraps a state machine, so that this reconciler learns when the replica leads.
+ */
   public <C, R> StateMachine<C, R> watching(StateMachine<C, R> machine) {
     return new StateMachine<>() {
       @Override
@@ -100,7 +104,7 @@ public final class GroupReconciler {
     eagerTicks = Math.max(0, eagerTicks - 1);
     var info = router.view().getGroups(group);
     downtime.tick(router.view(), info.getReplicasList());
-    // A shard that resharding adds serves nobody until its parent has found its copy complete.
+    // A shard that resharding adds is new until its parent has found its copy complete.
     log.setNewGroup(Groups.shardOfGroup(group) >= Groups.shardCount(router.view()));
     var now = term;
     if (now == null) {
@@ -119,7 +123,9 @@ public final class GroupReconciler {
     }
   }
 
-  /** Carries out a move, drops a voter that stays away, or takes such a voter back. */
+  /**
+ * Carries out a move, drops a voter that stays down, or adds such a voter again.
+ */
   private void steerMembers(Log<?, ?> log, Term now, GroupInfo info) {
     var absent = downtime.overdue(log.report().voters());
     if (!info.getMoving() && absent.isEmpty() && hasArrived(log, info)) {
@@ -167,9 +173,8 @@ public final class GroupReconciler {
   }
 
   /**
-   * Offers the lead to the voters in turn, since only the log knows which of them have caught up.
-   * Each of this node's groups begins with another, which spreads its load.
-   */
+ * Offers the lead to each voter in rotation, since only the log knows which have caught up. Each of this node's groups starts with a different voter, which spreads the load.
+ */
   private void giveUpLead(Log<?, ?> log, Term now, GroupInfo info, boolean stopping) {
     var voters = log.report().voters();
     // A voter that is being moved away would have to hand the lead back to be removed.

@@ -12,14 +12,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has been heard from, and which view they have. It lives in the leader's memory, so heartbeats
- * cost no log entries. Silence is counted in the leader's own ticks, from its election: a leader
- * that is new or was frozen does not find everyone dead.
+ * The control leader's record of each node's last heartbeat and view version. It is in memory, so heartbeats cost no log entries. Silence is counted in the leader's own ticks since its election, so a leader that is new or was paused does not declare every node down.
  */
 final class HeartbeatTable implements RebalancePlanner.Reach {
   static final long TICK_MILLIS = 100;
 
-  /** A heartbeat is answered when the view changes, or else after this long. */
+  /**
+ * A heartbeat is a long poll: it is answered when the view changes, or else after this long.
+ */
   static final long HOLD_MILLIS = 500;
 
   private static final int TICKS_OF_HOLD = (int) (HOLD_MILLIS / TICK_MILLIS);
@@ -27,7 +27,9 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
   private static final int TICKS_BETWEEN_ARRIVALS = 30;
 
   private static final class Entry {
-    /** What it says of itself; null until it has been heard in this term. */
+    /**
+ * The node's description of itself, or null until it has sent a heartbeat in this term.
+ */
     @Nullable NodeInfo node;
 
     @Nullable Runnable answer;
@@ -37,7 +39,9 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     long version;
     long silentTicks;
 
-    /** For how much longer its measurements count. */
+    /**
+ * For how many more ticks the node's measurements count.
+ */
     int freshTicks;
 
     boolean isUp() {
@@ -69,14 +73,18 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     }
   }
 
-  /** Another node that is up under this one's id. */
+  /**
+ * Another machine that is up under this node's id, or null.
+ */
   @Nullable NodeInfo twinOf(NodeInfo node) {
     var entry = entries.get(node.getId());
     var known = entry != null && entry.isUp() ? entry.node : null;
     return known != null && !known.getPeer().equals(node.getPeer()) ? known : null;
   }
 
-  /** The process of each node that has been heard from within two heartbeats. */
+  /**
+ * The start id of each node that has been heard from within two heartbeat periods.
+ */
   Map<String, Long> starts() {
     var starts = new HashMap<String, Long>();
     entries.forEach(
@@ -88,7 +96,9 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     return starts;
   }
 
-  /** Notes a heartbeat, and holds its answer. Answering twice does no harm. */
+  /**
+ * Records a heartbeat, and keeps its answer for later. Answering twice does no harm.
+ */
   void hear(Heartbeat heartbeat, Runnable answer) {
     var known = entries.get(heartbeat.getNode().getId());
     if (known == null || known.silentTicks >= ticksUntilLost) {
@@ -118,14 +128,15 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
   }
 
   /**
-   * A node that is new or was lost has just come. If a whole zone is on its way, planning now would
-   * give that one node the zone's share of every group.
-   */
+ * Whether a new or lost node has just arrived, so that rebalancing should wait. If a whole zone is starting, planning now would give that one node the zone's share of every group.
+ */
   boolean expectsMoreNodes() {
     return ticksToAwaitArrivals > 0;
   }
 
-  /** The last report of each node that is warm, and has lately been heard in this term. */
+  /**
+ * The last measurements of each node that has warmed up, and has reported recently in this term.
+ */
   Map<String, List<Measurement>> measurements() {
     var reports = new LinkedHashMap<String, List<Measurement>>();
     entries.forEach(
@@ -137,7 +148,9 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     return reports;
   }
 
-  /** The request rate of each of so many groups, as its leader last reported it. */
+  /**
+ * The request rate of each group below {@code groups}, as its leader last reported it.
+ */
   Map<Integer, Integer> requestRates(int groups) {
     var rates = new HashMap<Integer, Integer>();
     for (var entry : entries.values()) {
@@ -158,7 +171,9 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     spreading.add(new Spreading(version, then));
   }
 
-  /** Says whether anything has changed that the planner looks at. */
+  /**
+ * Advances the timers, and returns whether any input of the planner has changed.
+ */
   boolean tick() {
     boolean changed = hasNews || ticksToAwaitArrivals == 1;
     ticksToAwaitArrivals = Math.max(0, ticksToAwaitArrivals - 1);

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Writes a cluster's first view. */
+/**
+ * Builds a cluster's first view.
+ */
 public final class InitialView {
   private InitialView() {}
 

@@ -17,33 +17,35 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside a node that is far slower than its peers, and lets it back once it has been well for a
- * while. It follows TiKV's slow-store eviction and Envoy's outlier detection.
- *
- * <p>Nodes are only compared with each other, so if all are slow, none is to blame. Those that are
- * set aside or down stay a minority. Each relapse doubles the time for which a node must be well.
- * Verdicts and relapses are in the view; a new control leader starts its other counts afresh.
+ * Sets aside a node that is far slower than its peers, and returns it to service once it has been healthy for a while. It follows TiKV's slow-store eviction and Envoy's outlier detection.
+ * 
+ * <p>Nodes are only compared with each other, so if all are slow, none is set aside. Invariant: a node is set aside only if those that are set aside or down remain a minority. Each relapse doubles the time for which a node must be healthy. Verdicts and relapses are in the view; a new control leader resets all other counts.
  */
 final class OutlierDetector {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
 
-  /** As often as nodes report. */
+  /**
+ * The length of a round, which equals the nodes' reporting period.
+ */
   static final long ROUND_MILLIS = HeartbeatTable.HOLD_MILLIS;
 
-  /** An outlier has this many times the usual value, plus the indicator's tolerance. */
+  /**
+ * An outlier exceeds this many times the usual value, plus the indicator's tolerance.
+ */
   private static final int FACTOR = 3;
 
   /**
-   * A bad round adds two points, and four if the value is over twice its limit. A good one takes
-   * one away. So a single pause is forgiven, and the worst nodes are left soonest.
-   */
+ * A bad round adds two points, or four if the value is over twice its limit. A good round removes one. So a single pause has no effect, and the slowest nodes are set aside soonest.
+ */
   private static final int POINTS_FOR_A_BAD_ROUND = 2;
 
   private static final int POINTS_TO_SET_ASIDE = 4 * POINTS_FOR_A_BAD_ROUND;
   private static final long FIRST_COOL_DOWN_MILLIS = 5_000;
   private static final int MAX_DOUBLINGS = 6;
 
-  /** For each such time in service, one relapse is forgotten. */
+  /**
+ * One relapse is forgotten for each period of this length in which the node is healthy.
+ */
   private static final long FORGET_MILLIS = 120_000;
 
   private static final class NodeStatus {
@@ -51,7 +53,9 @@ final class OutlierDetector {
     int points;
     int relapses;
 
-    /** For how long it has been well, since the verdict last changed. */
+    /**
+ * How long the node has been healthy, since the verdict last changed.
+ */
     long wellMillis;
   }
 
@@ -86,7 +90,9 @@ final class OutlierDetector {
     return severe ? 2 * POINTS_FOR_A_BAD_ROUND : POINTS_FOR_A_BAD_ROUND;
   }
 
-  /** The node, with the present verdict on it. */
+  /**
+ * Returns the node's description with the current verdict added.
+ */
   NodeInfo judged(NodeInfo node) {
     var status = standingOf(node.getId());
     var judged = node.toBuilder().setRelapses(status.relapses);
@@ -94,10 +100,10 @@ final class OutlierDetector {
   }
 
   /**
-   * Judges one round, and says whether a verdict has changed.
-   *
-   * @param reports of the nodes that have lately sent one
-   */
+ * Evaluates one round, and returns whether a verdict has changed.
+ * 
+ * @param reports the measurements of the nodes that have reported recently
+ */
   boolean judge(Map<String, List<Measurement>> reports, View view) {
     standings
         .keySet()
@@ -138,7 +144,9 @@ final class OutlierDetector {
     return true;
   }
 
-  /** Nodes with replicas and those without are counted apart, as neither can replace the other. */
+  /**
+ * Whether only a minority would be out of service. Nodes with storage and those without are counted separately, as neither kind can replace the other.
+ */
   private boolean maySetAside(String id, View view) {
     boolean storage = Views.node(view, id).filter(NodeInfo::getStorage).isPresent();
     var nodes = view.getNodesList().stream().filter(node -> node.getStorage() == storage).toList();

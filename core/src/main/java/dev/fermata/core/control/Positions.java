@@ -19,21 +19,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's source of positions: a linearizable counter without a leader. A request goes to every
- * {@link CounterReplica}, and any majority of one membership will do ({@link CounterQuorum}), so no
- * single node is on a commit's path.
- *
- * <p>Those who ask in the same turn of the loop share a request. Nobody joins a request that has
- * left, since its answer may be older than their question.
+ * One lane's source of positions: a linearizable counter without a leader. A request goes to every {@link CounterReplica}, and any majority of one membership is enough ({@link CounterQuorum}), so no single node is on a commit's path.
+ * 
+ * <p>Callers in the same turn of the loop share a request. Invariant: no caller joins a request that was already sent, since its answer may be older than the call.
  */
 public final class Positions implements Sequencer {
-  /** With one, a latecomer would wait out another's round trip before beginning its own. */
+  /**
+ * Several requests may be in flight, so that a caller need not wait for an earlier round trip.
+ */
   static final int MAX_IN_FLIGHT = 16;
 
   /**
-   * How long to wait for the remaining answers, which usually make a second round needless. It is
-   * the shortest that a timer can be, and doubles for each further round.
-   */
+ * How long to wait for the remaining answers, which usually make a second round unnecessary. It is the shortest possible timer, and doubles for each further round.
+ */
   private static final long SECOND_ROUND_MILLIS = 1;
 
   /** After this long without a position, a request is sent again and the view is refreshed. */
@@ -45,7 +43,9 @@ public final class Positions implements Sequencer {
   private List<Consumer<Position>> gathering = new ArrayList<>();
   private long nextId;
 
-  /** The highest counter that this lane has chosen. It pulls up a replica that is behind. */
+  /**
+ * The highest counter that this lane has chosen. Requests carry it, to raise replicas that are behind.
+ */
   private Position highest = Position.getDefaultInstance();
 
   private boolean sendIsDue;
@@ -54,7 +54,7 @@ public final class Positions implements Sequencer {
   public Positions(Router router, Loop loop) {
     this.router = router;
     this.loop = loop;
-    // An answer to an earlier start of this node must match no request of this one.
+    // A random first id keeps answers to an earlier process of this node from matching a request.
     this.nextId = loop.random().nextLong();
   }
 
@@ -65,7 +65,9 @@ public final class Positions implements Sequencer {
     sendSoon();
   }
 
-  /** Waits for a request that is out, so the requests follow the round trip and not the load. */
+  /**
+ * Waits for a request in flight to end, so the request rate follows the round trip and not the load.
+ */
   @Override
   public void nextBatched(Consumer<Position> then) {
     gathering.add(then);
@@ -102,7 +104,9 @@ public final class Positions implements Sequencer {
     batch.start();
   }
 
-  /** The members may have changed. Asking also shows the router whether this node is cut off. */
+  /**
+ * Refreshes the view, as the members may have changed. The router also learns if it is cut off.
+ */
   private void refreshView() {
     if (!refreshing && Views.isFounded(router.view())) {
       refreshing = true;
@@ -115,7 +119,9 @@ public final class Positions implements Sequencer {
     return Views.isFounded(view) ? view.getGroups(Groups.CONTROL).getReplicasList() : List.of();
   }
 
-  /** Those who share a request. */
+  /**
+ * One request, and the callers that share it.
+ */
   private final class Batch {
     final long id;
     private final List<Consumer<Position>> askers;
@@ -165,7 +171,9 @@ public final class Positions implements Sequencer {
       }
     }
 
-    /** Earlier offers still stand, so asking again also serves as their write-back. */
+    /**
+ * Resends the request. Earlier offers remain valid, so this also serves as their write-back.
+ */
     private void onTimeout() {
       refreshView();
       start();

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Orders moves of replicas: first off nodes that are lost or draining, then towards distinct zones
- * and an even load. Each move copies a shard, so only a few run at a time.
+ * Plans moves of replicas: first off nodes that are lost or draining, then towards distinct zones and an even load. Each move copies a shard, so only a few run at a time.
  */
 final class RebalancePlanner {
-  /** Which views have reached which nodes. */
+  /**
+ * Tells which nodes have saved which versions of the view.
+ */
   interface Reach {
     boolean hasSaved(String node, long version);
   }
@@ -38,7 +39,8 @@ final class RebalancePlanner {
   void plan() {
     rebuildAll();
     for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
-      // A founder that saw a move before the founding would not found.
+      // A pending shard is not moved: an initial member that saw the move first would not bootstrap
+      // it.
       if (!draft.group(group).getMoving()
           && !draft.isPending(group)
           && hasMajority(draft.group(group))) {
@@ -48,7 +50,9 @@ final class RebalancePlanner {
     LeaderBalancer.spread(draft);
   }
 
-  /** Only what cannot wait. */
+  /**
+ * Plans only what cannot wait: it replaces lost replicas, and reassigns leads.
+ */
   void repair() {
     rebuildAll();
     LeaderBalancer.spread(draft);
@@ -60,7 +64,9 @@ final class RebalancePlanner {
     }
   }
 
-  /** A move that waits for a dead node copies nothing, and must not keep others waiting. */
+  /**
+ * Whether another move may start. A move that waits for a dead node copies nothing, and is not counted.
+ */
   private boolean mayMove() {
     return draft.groups().stream().filter(this::isCopying).count() < maxMoves;
   }
@@ -73,13 +79,17 @@ final class RebalancePlanner {
     return nodes.stream().allMatch(node -> draft.node(node).getUp());
   }
 
-  /** Without one the group cannot change, and its lost replicas may hold the only copies. */
+  /**
+ * Without a majority a group cannot change, and its lost replicas may hold the only copies.
+ */
   private boolean hasMajority(GroupInfo group) {
     long up = group.getReplicasList().stream().filter(node -> draft.node(node).getUp()).count();
     return 2 * up > group.getWantedCount();
   }
 
-  /** Replaces a lost voter, even in the middle of a move: it may be the one that was to come. */
+  /**
+ * Replaces a lost voter, even during a move, since the lost node may be the move's target.
+ */
   private void rebuild(int group) {
     var info = draft.group(group);
     if (!hasMajority(info)) {
@@ -132,7 +142,9 @@ final class RebalancePlanner {
     return ViewBuilder.takesReplicas(node) && node.getUp() ? layout.load(voter) : Integer.MAX_VALUE;
   }
 
-  /** All at once or not at all, since an even number of voters is no safer than one fewer. */
+  /**
+ * Adds all missing voters or none, since an even number of voters is no safer than one fewer.
+ */
   private void grow(int group) {
     var voters = new ArrayList<>(draft.group(group).getWantedList());
     while (voters.size() < layout.size(group)) {
@@ -165,9 +177,8 @@ final class RebalancePlanner {
   }
 
   /**
-   * A node that left the group must first have seen that it did. Otherwise its old replica could be
-   * made a voter again, and then be deleted by the late news.
-   */
+ * A node that left the group must first have saved the view that says so. Otherwise its old replica could be made a voter again, and then be deleted when that view arrives late.
+ */
   private boolean mayJoin(int group, String node) {
     var info = beforePlanning.get(group);
     return info.getReplicasList().contains(node) || reach.hasSaved(node, info.getSince());

@@ -13,7 +13,9 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** How a draft's replicas lie across nodes and zones, and where one more would lie best. */
+/**
+ * How a draft view's replicas are spread over nodes and zones, and where to place another.
+ */
 final class ReplicaLayout {
   /** How many equally light nodes of a zone are compared by their lanes. */
   private static final int MAX_TIES = 16;
@@ -43,7 +45,8 @@ final class ReplicaLayout {
     if (group != Groups.CONTROL) {
       return draft.replicasPerShard();
     }
-    // A lost node is no reason to have five, but its loss is none to fall below three, or a shard.
+    // Five voters need five nodes that are not lost. Lost nodes still count towards the minimum,
+    // which is three voters, or as many as a shard has.
     long present =
         draft.nodes().stream()
             .filter(node -> ViewBuilder.takesReplicas(node) && !node.getLost())
@@ -57,7 +60,9 @@ final class ReplicaLayout {
     return loads.getOrDefault(node, 0);
   }
 
-  /** How many of the others would be lost with this node's zone. */
+  /**
+ * How many of the other nodes are in this node's zone.
+ */
   int crowding(String node, List<String> others) {
     var zone = draft.node(node).getZone();
     if (zone.isEmpty()) {
@@ -67,9 +72,8 @@ final class ReplicaLayout {
   }
 
   /**
-   * The best node to join these in a group: zones come first, then an even load on nodes, and then
-   * on their lanes. To keep planning quick, it looks only at each zone's lightest nodes.
-   */
+ * The best node to join the others in a group: distinct zones come first, then an even load on nodes, and then on their lanes. To keep planning quick, it considers only each zone's lightest nodes.
+ */
   Optional<String> bestBeside(int group, List<String> others, Predicate<String> eligible) {
     return candidatesByZone.values().stream()
         .flatMap(zone -> lightest(zone, eligible.and(not(others::contains))))

@@ -15,10 +15,10 @@ final class Resharding {
   private Resharding() {}
 
   /**
-   * Returns why not, or null.
-   *
-   * @param starts the process that runs now under each node id, as far as the leader has heard
-   */
+ * Adds the new shards to the draft. Returns the reason for a refusal, or null.
+ * 
+ * @param starts the start id of each node's current process, as far as the leader has heard
+ */
   static @Nullable String begin(ViewBuilder draft, int shards, Map<String, Long> starts) {
     int present = draft.groups().size() - 1;
     if (shards < present || shards > ShardMap.MAX_SHARDS) {

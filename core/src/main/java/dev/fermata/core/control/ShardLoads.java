@@ -16,7 +16,9 @@ final class ShardLoads {
   /** A few percent of what one lane can serve. Differences below it are not worth a move. */
   static final double MIN_UNIT_REQUESTS_PER_SECOND = 500;
 
-  /** How far a shard's share must be from its weight to change it. Over a half is hysteresis. */
+  /**
+ * How far a shard's share must be from its weight to change it. The excess over 0.5 is hysteresis.
+ */
   private static final double MIN_DIFFERENCE = 0.75;
 
   private final Map<Integer, Double> averages = new HashMap<>();
@@ -35,8 +37,8 @@ final class ShardLoads {
   }
 
   /**
-   * Changes the weights that are off. A nearly idle cluster keeps those from its last busy time.
-   */
+ * Updates the weights that no longer fit. A nearly idle cluster keeps those from its last busy time.
+ */
   void enterInto(ViewBuilder draft) {
     averages.keySet().removeIf(group -> group == Groups.CONTROL || draft.isPending(group));
     double[] rates = averages.values().stream().mapToDouble(rate -> rate).sorted().toArray();
@@ -47,7 +49,7 @@ final class ShardLoads {
     averages.forEach(
         (group, rate) -> {
           double share = Math.max(1, rate / unit);
-          // The noise in a share grows with it.
+          // The threshold grows with the share, as the noise does.
           if (Math.abs(share - draft.weight(group)) > Math.max(MIN_DIFFERENCE, share / 4)) {
             draft.setWeight(group, (int) Math.round(share));
           }

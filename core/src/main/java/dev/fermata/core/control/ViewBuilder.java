@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The next view, while it is being written. */
+/**
+ * Builds the next view. A method that can refuse a request returns the reason, or else null.
+ */
 final class ViewBuilder {
   private final View before;
   private final long version;
@@ -88,7 +90,9 @@ final class ViewBuilder {
     return (int) nodes.values().stream().filter(ViewBuilder::takesReplicas).count();
   }
 
-  /** Enters what a node says of itself, if it has spoken, and keeps what was decided about it. */
+  /**
+ * Records a node's description of itself, if there is one, and keeps the decisions made about it.
+ */
   void enter(String id, @Nullable NodeInfo itsWord, boolean up) {
     var known = nodes.getOrDefault(id, NodeInfo.getDefaultInstance());
     var node = known.toBuilder().setId(id).setUp(up).setLost(known.getLost() && !up);
@@ -136,7 +140,9 @@ final class ViewBuilder {
     return drained;
   }
 
-  /** Returns why not, or null. */
+  /**
+ * Starts or cancels a drain. Returns the reason for a refusal, or null.
+ */
   @Nullable String drain(Drain drain) {
     var node = nodes.get(drain.getNode());
     if (node == null) {
@@ -152,7 +158,9 @@ final class ViewBuilder {
     return null;
   }
 
-  /** Returns why not, or null. */
+  /**
+ * Applies a deploy. Returns the reason for a refusal, or null.
+ */
   @Nullable String deploy(Deploy deploy) {
     boolean inForce =
         deploy.getTypesList().stream()
@@ -179,7 +187,9 @@ final class ViewBuilder {
     return null;
   }
 
-  /** Returns why not, or null. */
+  /**
+ * Ends a restore. Returns the reason for a refusal, or null.
+ */
   @Nullable String endRestore(Restored restored) {
     if (next.getRestoring()) {
       next.setRestoring(false).setDeployedIn(version);
@@ -190,7 +200,9 @@ final class ViewBuilder {
     return next.hasOrigin() ? null : "this cluster was not founded from a backup";
   }
 
-  /** Returns why not, or null. */
+  /**
+ * Sets or clears the read-only mode. Returns the reason for a refusal, or null.
+ */
   @Nullable String setWriteMode(WriteMode asked) {
     if (asked.getReadOnly() == next.getWriteMode().getReadOnly()) {
       return null;
@@ -209,7 +221,9 @@ final class ViewBuilder {
     return null;
   }
 
-  /** Adds a shard without keys, which these processes are to found. */
+  /**
+ * Adds a shard without keys, which these processes will bootstrap.
+ */
   void addShard(Map<String, Long> founders) {
     next.setInitialShards(ShardMap.of(before).initial());
     next.setPendingShards(next.getPendingShards() + 1);
@@ -221,7 +235,9 @@ final class ViewBuilder {
         .setSince(version);
   }
 
-  /** Whether it is a shard without keys. */
+  /**
+ * Whether the group is a shard that has no keys yet.
+ */
   boolean isPending(int group) {
     return group >= groups().size() - next.getPendingShards();
   }
@@ -241,7 +257,9 @@ final class ViewBuilder {
     return next.getRestoring() ? "The cluster is still being restored." : null;
   }
 
-  /** Orders a move. Those who are to leave keep their replicas until it is settled. */
+  /**
+ * Starts a move to these voters. Nodes that are leaving keep their replicas until it is finished.
+ */
   void want(int group, List<String> voters) {
     var replicas = new LinkedHashSet<>(group(group).getReplicasList());
     replicas.addAll(voters);

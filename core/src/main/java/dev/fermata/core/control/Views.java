@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Questions about a view. */
+/**
+ * Queries on a view.
+ */
 public final class Views {
   static final long FOUNDING_VERSION = 1;
 
@@ -18,7 +20,9 @@ public final class Views {
     return view.getVersion() >= FOUNDING_VERSION;
   }
 
-  /** Its members are still its founders, and have never been any others. */
+  /**
+ * Whether the group's members have never changed since bootstrap.
+ */
   public static boolean isAsFounded(GroupInfo group) {
     return group.getSince() == FOUNDING_VERSION;
   }

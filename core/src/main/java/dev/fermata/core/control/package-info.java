@@ -1,9 +1,4 @@
 /**
- * The control group, whose voters keep the counter of positions, and whose leader decides the view:
- * the nodes, where replicas and leads belong, and what is deployed. Start at {@link
- * dev.fermata.core.control.Control}. Its agents elsewhere are {@link
- * dev.fermata.core.control.Positions} on every lane and a {@link
- * dev.fermata.core.control.GroupReconciler} beside every replica. Knows nothing of what shards
- * hold.
+ * The control group. Its voters keep the counter of positions, and its leader decides the view: the nodes, the placement of replicas and leads, and what is deployed. Start at {@link dev.fermata.core.control.Control}. Outside the group, {@link dev.fermata.core.control.Positions} runs on every lane, and a {@link dev.fermata.core.control.GroupReconciler} beside every replica. This package does not depend on what shards hold.
  */
 package dev.fermata.core.control;

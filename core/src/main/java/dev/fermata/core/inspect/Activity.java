@@ -12,10 +12,11 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the shards' leaders have seen in the last five to ten seconds.
- *
+ * The cluster's activity in the last five to ten seconds, as the shards' leaders report it.
+ * 
  * @param answerToAckMillis null if no commit followed an answer
- * @param silent the shards that are left out
+ * 
+ * @param silent the shards that did not answer, and are left out
  */
 public record Activity(
     long running,
@@ -28,7 +29,9 @@ public record Activity(
 
   private static final int HOTTEST = 10;
 
-  /** A leader that has just taken over has seen too little to tell a rate from. */
+  /**
+ * Rates are computed over at least this long, since a new leader has seen too little.
+ */
   private static final long MIN_SPAN_MILLIS = 1_000;
 
   public record Latency(long p50, long p99, long max) {}

@@ -11,7 +11,9 @@ import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
 
-/** Fetches one workflow's history piece by piece, while the workflow may be running on. */
+/**
+ * Fetches one workflow's history page by page, while the workflow may still be running.
+ */
 public final class HistoryExporter<T> {
   private static final long TIMEOUT_MILLIS = 20_000;
   private static final long MAX_BYTES = 128 << 20;
@@ -39,7 +41,9 @@ public final class HistoryExporter<T> {
     ask(first, fetched);
   }
 
-  /** Names what is to be called off if time runs out. */
+  /**
+ * Sets the task that cancels the current request if the deadline passes.
+ */
   void waitFor(Runnable cancel) {
     stopWaiting = cancel;
   }
@@ -91,7 +95,9 @@ public final class HistoryExporter<T> {
     }
   }
 
-  /** Only a rewind or a purge changes what a journal already has. */
+  /**
+ * Whether a page continues the earlier ones. Only a rewind or a purge changes existing events.
+ */
   private boolean continues(Extracted piece) {
     return piece.hasHistory() && piece.getStatus().getRewinds() == whole.getStatus().getRewinds();
   }

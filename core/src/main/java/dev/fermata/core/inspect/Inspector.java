@@ -16,13 +16,17 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Answers an operator's questions, a few at a time. */
+/**
+ * Serves operators' inspection requests, with a limit on how many run at once.
+ */
 public final class Inspector {
   private static final long LIST_TIMEOUT_MILLIS = 3_000;
   private static final long PULSE_TIMEOUT_MILLIS = 600;
   private static final int MAX_QUESTIONS = 8;
 
-  /** Each may gather 128 MiB. */
+  /**
+ * The limit is low because each extraction may hold 128 MiB.
+ */
   private static final int MAX_EXTRACTIONS = 2;
 
   /** A longer journal is shown from its newest checkpoint on, or else only in part. */
@@ -50,7 +54,9 @@ public final class Inspector {
     canvass(question, LIST_TIMEOUT_MILLIS, result -> Page.of(result, browse), then);
   }
 
-  /** After-commit calls and cancellation notices that are not delivered. */
+  /**
+ * Lists the after-commit calls and cancellation notices that are not delivered.
+ */
   public void calls(ListCalls list, Consumer<Outcome<CallList>> then) {
     var question = InspectRequest.newBuilder().setCalls(list);
     canvass(question, LIST_TIMEOUT_MILLIS, result -> CallList.of(result, list.getLimit()), then);
@@ -64,7 +70,9 @@ public final class Inspector {
     extract(id, MAX_INSPECTED_EVENTS, then, this::addProgram);
   }
 
-  /** All that is needed to run the workflow again. Whoever has it can answer its calls. */
+  /**
+ * Exports all that is needed to run the workflow again. Whoever has it can answer its calls.
+ */
   public void export(String id, Consumer<Outcome<Export>> then) {
     extract(id, 0, then, this::addJar);
   }

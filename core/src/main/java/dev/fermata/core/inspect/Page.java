@@ -13,15 +13,17 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Workflows, newest first or by id. It is no snapshot, but paging to the end meets once each
- * workflow that matched all along.
- *
- * @param next where to go on, which may be needed even after an empty page; null after the last
+ * One page of workflows, newest first or by id. It is not a snapshot, but paging to the end returns exactly once each workflow that matched throughout.
+ * 
+ * @param next the cursor for the next page, which may be set even after an empty page; null after the last
+ * 
  * @param silent the shards whose workflows are missing
  */
 public record Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
 
-  /** Only as far as every shard has looked can nothing be missing in between. */
+  /**
+ * Merges the shards' pages, only as far as every shard has scanned, so that no workflow is skipped.
+ */
   static Page of(ScatterGather.Result result, Browse browse) {
     int limit = browse.getLimit();
     Function<Status, String> place = status -> WorkflowListing.placeOf(status, browse);

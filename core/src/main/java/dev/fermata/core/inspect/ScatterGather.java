@@ -14,7 +14,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Asks every shard the same thing, and makes do with those that answer in time. */
+/**
+ * Sends one request to every shard, and collects the answers that arrive in time.
+ */
 final class ScatterGather {
   /** The answers by shard, and the shards that gave none. */
   record Result(SortedMap<Integer, InspectResponse> answers, List<Integer> silent) {}
@@ -50,7 +52,8 @@ final class ScatterGather {
             Groups.ofShard(shard),
             request,
             response -> {
-              // One that has just been split cannot speak for all its keys, and counts as silent.
+              // A shard that has just been split cannot answer for all its keys, and counts as
+              // silent.
               if (response.hasInspect()) {
                 answers.put(shard, response.getInspect());
               }

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One workflow as its home has it, with the program that can make sense of that.
- *
+ * One workflow as its home stores it, with the program that can replay it.
+ * 
  * @param history null once it is purged. It holds the secret from which reply tokens are made
  */
 public record WorkflowExport(
@@ -34,7 +34,9 @@ public record WorkflowExport(
 
   private static final int MAX_ENTRIES = 1_000;
 
-  /** Runs the program, so this is no work for a lane. Null once the history is purged. */
+  /**
+ * Replays the workflow and summarizes it. Do not call it on a lane. Null once the history is purged.
+ */
   public @Nullable WorkflowSummary portray() {
     return history == null
         ? null
@@ -54,7 +56,9 @@ public record WorkflowExport(
         .orElse(null);
   }
 
-  /** Why the program could not read this answer to an open call. It runs the program too. */
+  /**
+ * Why the program could not read this answer to an open call. This also replays the workflow.
+ */
   public Optional<String> problemWithAnswer(ByteString call, ByteString body) {
     return history == null
         ? Optional.empty()

@@ -35,8 +35,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that runs on one loop: replicas, a worker and a desk around one router. Build and use it on
- * that loop.
+ * Wires together all that runs on one event loop: replicas, a worker and a client service, which share one router. Build and use it on that loop.
  */
 public final class Lane implements Network.Receiver {
 
@@ -63,7 +62,9 @@ public final class Lane implements Network.Receiver {
   private final Inspector inspector;
   private final Migrator migrator;
 
-  /** Lane 0 alone has it. */
+  /**
+ * Null on all lanes but lane 0.
+ */
   private final @Nullable Membership membership;
 
   private long followedVersion;
@@ -155,9 +156,8 @@ public final class Lane implements Network.Receiver {
   }
 
   /**
-   * Tells every node that these workflows were holding up a lane when this node last died, so that
-   * they take no other node down. A wake may be lost, so it is repeated for a while.
-   */
+ * Tells every node that these workflows were blocking a lane when this node last died, so that they crash no other node. The message may be lost, so it is repeated for a while.
+ */
   public void announceSuspects(List<String> workflows) {
     for (var workflow : workflows) {
       supervisor.suspect(workflow);
@@ -182,12 +182,16 @@ public final class Lane implements Network.Receiver {
     return scheduler;
   }
 
-  /** How many continuations its worker holds. */
+  /**
+ * How many continuations this lane's worker holds.
+ */
   public int workflowsInMemory() {
     return worker.size();
   }
 
-  /** For a node that is about to stop, and has passed on its leads. See {@link Worker#leave}. */
+  /**
+ * Call it when the node is about to stop and has handed over its leads. See {@link Worker#leave}.
+ */
   public void finishCalls(Runnable then) {
     worker.leave(then);
   }
@@ -229,14 +233,17 @@ public final class Lane implements Network.Receiver {
     relayNetwork.linkLost(node);
   }
 
-  /** What is meant for this lane, by whichever way it came. */
+  /**
+ * Receives the packets for this lane, whether they came directly or through a relay.
+ */
   private final class Arrivals implements RelayNetwork.User {
     @Override
     public void receive(String node, Packet packet) {
       if (!passes(node, packet)) {
         return;
       }
-      // Gossip may come from another cluster's node of the same id, which is no sign of life here.
+      // Gossip bypasses the failure detector, since it may come from another cluster's node of the
+      // same id.
       if (packet.hasGossip()) {
         dispatch(node, packet);
         return;
@@ -275,7 +282,7 @@ public final class Lane implements Network.Receiver {
       case IMAGE_REQUEST -> localReplicas.onImageRequest(node, packet);
       case REPORT, IMAGE_RESPONSE -> jobs.onAnswer(node, packet);
       case GOSSIP -> onGossip(node, packet);
-      default -> {} // A newer version's, which this one can do without.
+      default -> {} // Ignores a newer version's packet.
     }
   }
 

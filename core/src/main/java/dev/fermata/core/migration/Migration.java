@@ -19,15 +19,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves one workflow by optimistic concurrency: it reads the history, checks it against the new
- * program, and changes the program by a compare-and-set on the revision that it read. Any append in
- * between makes it start again. An answer in between does not, since the program that takes over
- * finds it in the call table.
+ * Migrates one workflow by optimistic concurrency: it reads the history, checks it against the new program, and changes the program by a compare-and-set on the revision that it read. Any append in between makes it start again. An answer in between does not, since the new program finds it in the call table.
  */
 final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
 
-  /** A workflow that has won this many races is paused for the next, or it could win for ever. */
+  /**
+ * After this many failed compare-and-sets the workflow is paused, or it could starve the migration.
+ */
   private static final int MAX_LOST_RACES = 3;
 
   private static final long RETRY_MILLIS = 50;
@@ -91,7 +90,7 @@ final class Migration {
     } else if (latest == null
         || start.getProgram().isEmpty()
         || latest.equals(start.getProgram())) {
-      // After a lost race, the winner may have been a repeat of this very migration.
+      // After a lost race, the winner may have been a retry of this same migration.
       release(found, () -> end(lostRaces > 0 ? Kind.MIGRATED : Kind.CURRENT, ""));
     } else if (found.getCommitting() && !options.dryRun()) {
       migrator.loop.after(RETRY_MILLIS, this::attempt);
@@ -151,7 +150,9 @@ final class Migration {
     }
   }
 
-  /** Resumes a workflow that is not going to be moved, if only a migration had paused it. */
+  /**
+ * Resumes a workflow that will not be migrated, if it was paused only for the migration.
+ */
   private void release(Extracted found, Runnable then) {
     if (!options.dryRun() && found.getStatus().getPaused().equals(MIGRATING)) {
       ask(HomeRequest.newBuilder().setResume(id), _ -> then.run());

@@ -1,8 +1,8 @@
 package dev.fermata.core.migration;
 
 /**
- * What became of one workflow.
- *
+ * The result of migrating one workflow.
+ * 
  * @param detail why it was refused, or why its outcome is unknown; otherwise empty
  */
 public record MigrationResult(String id, Kind kind, String detail) {
@@ -11,7 +11,9 @@ public record MigrationResult(String id, Kind kind, String detail) {
     MIGRATED,
     /** It ran the latest deploy already. */
     CURRENT,
-    /** The new code does not follow its history. It is as it was. */
+    /**
+ * The new code does not reproduce its history. The workflow is unchanged.
+ */
     REFUSED,
     ENDED,
     NOT_FOUND,

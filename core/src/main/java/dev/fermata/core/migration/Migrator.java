@@ -17,13 +17,17 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** One lane's migrations. They come in batches, of which a few workflows are moved at a time. */
+/**
+ * Runs one lane's migrations. They come in batches, and a few workflows of a batch run at a time.
+ */
 public final class Migrator {
   public static final int MAX_BATCH = 250;
 
   private static final int MAX_BATCHES = 8;
 
-  /** Each holds a history in memory and has one request open. */
+  /**
+ * Each running migration holds a history in memory and has one request open.
+ */
   private static final int MAX_CONCURRENT_IN_BATCH = 8;
 
   private static final long BATCH_TIMEOUT_MILLIS = 60_000;
@@ -59,7 +63,9 @@ public final class Migrator {
     refresher = new ViewRefresher(router);
   }
 
-  /** Answers with a result for each different id, in their order. */
+  /**
+ * Migrates these workflows, and returns a result for each distinct id, in their order.
+ */
   public void migrate(
       List<String> ids, Options options, Consumer<Outcome<List<MigrationResult>>> then) {
     if (ids.isEmpty() || ids.size() > MAX_BATCH) {

@@ -1,11 +1,9 @@
 package dev.fermata.core.port;
 
 /**
- * A read of a {@link Store} met damaged bytes. It ends the work of that one replica's machine, and
- * not the process.
- *
- * <p>Code that runs callbacks for several replicas (a loop, a router, a shared request) catches it
- * around each callback and calls {@link #stopMachine}. All other code lets it pass.
+ * A read of a {@link Store} met damaged bytes. That stops one replica's state machine, but not the process.
+ * 
+ * <p>Code that runs callbacks for several replicas (a loop, a router, a shared request) catches it around each callback and calls {@link #stopMachine}. All other code lets it propagate.
  */
 public final class DamagedStoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -17,7 +15,9 @@ public final class DamagedStoreException extends RuntimeException {
     this.stopMachine = stopMachine;
   }
 
-  /** Ends the machine's lead at once, since it was interrupted halfway and must answer nobody. */
+  /**
+ * Ends the state machine's lead at once, since it was interrupted halfway and must not answer.
+ */
   public void stopMachine() {
     stopMachine.run();
   }

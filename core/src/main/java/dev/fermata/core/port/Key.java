@@ -74,7 +74,9 @@ public final class Key {
     return end;
   }
 
-  /** Reads the parts that follow this prefix in a longer key. */
+  /**
+ * Reads the parts that follow this prefix in a longer key.
+ */
   public Reader rest(byte[] key) {
     return new Reader(ByteBuffer.wrap(key).position(bytes.length));
   }
@@ -103,7 +105,9 @@ public final class Key {
       return out.toByteArray();
     }
 
-    /** All that is left. */
+    /**
+ * Reads all remaining bytes.
+ */
     public byte[] raw() {
       var raw = new byte[in.remaining()];
       in.get(raw);

@@ -2,7 +2,9 @@ package dev.fermata.core.port;
 
 import org.jspecify.annotations.Nullable;
 
-/** A few named records of the node's own. Unlike other ports it blocks, and suits any thread. */
+/**
+ * A few named records that belong to the node. Unlike other ports it blocks, and is thread-safe.
+ */
 public interface NodeRecords {
   byte @Nullable [] read(String name);
 

@@ -1,6 +1,8 @@
 package dev.fermata.core.port;
 
-/** A timer that sets itself again. */
+/**
+ * A periodic timer, which reschedules itself each time it fires.
+ */
 final class RepeatingTimer implements Loop.Timer {
   private final Loop loop;
   private final long millis;

@@ -7,7 +7,9 @@ import dev.fermata.core.schema.ProgramResponse;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Fetches a JAR, turning to the next keeper whenever one is silent or lacks a chunk. */
+/**
+ * Fetches a JAR from the shards that store it, trying the next if one is silent or lacks a chunk.
+ */
 final class Download {
   private static final long FIRST_TIMEOUT_MILLIS = 300;
   private static final int MAX_DOUBLINGS = 4;

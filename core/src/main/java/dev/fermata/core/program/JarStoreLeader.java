@@ -5,9 +5,13 @@ import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.ProgramResponse;
 import java.util.function.Consumer;
 
-/** Answers for a shelf. Chunks never change, so it needs no proof that it still leads. */
+/**
+ * Serves requests for a {@link JarStore}. Chunks never change, so reads need no leadership check.
+ */
 public final class JarStoreLeader {
-  /** The shard around it. */
+  /**
+ * The shard that contains the store.
+ */
   public interface Host {
     void propose(ProgramCommand command, Runnable applied);
   }

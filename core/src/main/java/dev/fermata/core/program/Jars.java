@@ -11,7 +11,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Where a JAR lies, and how it is cut up. Stored data depends on the former. */
+/**
+ * Which shards store a JAR, and how it is cut into chunks. Stored data depends on the placement.
+ */
 public final class Jars {
   /** Small enough that one chunk does not hold up the commits behind it in a shard's log. */
   static final int CHUNK_BYTES = 128 * 1024;
@@ -24,7 +26,9 @@ public final class Jars {
     return HexFormat.of().formatHex(hash.toByteArray());
   }
 
-  /** The groups that keep a program: several, so that one dead shard stops no other's workflows. */
+  /**
+ * The groups that store a program. There are several, so that one dead shard blocks no other shard.
+ */
   static List<Integer> keepers(ByteString hash, View view) {
     int shards = ShardMap.of(view).initial();
     int first = Groups.shardOf(name(hash), shards);

@@ -4,13 +4,17 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.workflow.Program;
 import java.util.List;
 
-/** What the loader made of a JAR, as a value that can cross between threads. */
+/**
+ * The result of loading a JAR, as a value that can be passed between threads.
+ */
 public sealed interface LoadResult {
   record Accepted(Program program) implements LoadResult {}
 
   record Refused(List<String> errors) implements LoadResult {}
 
-  /** Slow: keep it off the loop. */
+  /**
+ * Loads a JAR. This is slow, so do not call it on the loop.
+ */
   static LoadResult of(ByteString jar) {
     try {
       return new Accepted(Program.load(jar));

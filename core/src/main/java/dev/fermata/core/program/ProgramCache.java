@@ -7,7 +7,9 @@ import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The programs that a process has used most lately. All its lanes share them, so it locks. */
+/**
+ * An LRU cache of loaded programs. All lanes of a process share it, so it is synchronized.
+ */
 public final class ProgramCache {
   private static final int MAX_PROGRAMS = 64;
 
@@ -19,7 +21,9 @@ public final class ProgramCache {
     this.loader = loader;
   }
 
-  /** Slow: keep it off the loop. */
+  /**
+ * Loads a JAR. This is slow, so do not call it on the loop.
+ */
   public LoadResult open(ByteString jar) {
     return loader.apply(jar);
   }
@@ -28,7 +32,9 @@ public final class ProgramCache {
     return byLastUse.get(hash);
   }
 
-  /** Returns the program to use, which is another lane's if that was first. */
+  /**
+ * Caches a program, and returns the instance to use: another lane's, if that was cached first.
+ */
   public synchronized Program keep(Program program) {
     var kept = byLastUse.computeIfAbsent(program.hash(), _ -> program);
     if (byLastUse.size() > MAX_PROGRAMS) {

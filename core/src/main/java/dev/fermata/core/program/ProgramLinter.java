@@ -19,9 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The mistakes that a program's text shows, and that would otherwise wait until a workflow met
- * them. Only a deploy looks for these. A program that is stored must always load, or its workflows
- * would be stranded.
+ * Finds mistakes in a program at deploy time, before any workflow runs into them. Only a deploy runs these checks: a program that is stored must always load, or its workflows could not continue.
  */
 public final class ProgramLinter {
   private final List<String> errors = new ArrayList<>();
@@ -29,13 +27,18 @@ public final class ProgramLinter {
   private final Map<String, Set<String>> fields;
   private final SortedSet<String> called = new TreeSet<>();
 
-  /** Whether it computes the name of some service, so that it may call any. */
+  /**
+ * Whether the program computes the name of some service, and so may call any.
+ */
   private boolean callsOthers;
 
   /**
-   * @param given the services that this deploy has addresses for
-   * @param known those that the cluster has addresses for already
-   */
+ * Checks a program.
+ * 
+ * @param given the services that this deploy has addresses for
+ * 
+ * @param known those that the cluster has addresses for already
+ */
   public ProgramLinter(Program program, Set<String> given, Set<String> known) {
     fields = fieldsByChannel(program);
     program.apiCalls().forEach(this::read);
@@ -71,7 +74,9 @@ public final class ProgramLinter {
     }
   }
 
-  /** For the channels whose name and record the program spells out. */
+  /**
+ * The fields of each channel whose name and record type are literals in the program.
+ */
   private static Map<String, Set<String>> fieldsByChannel(Program program) {
     var fields = new TreeMap<String, Set<String>>();
     for (var call : program.apiCalls()) {
@@ -91,7 +96,9 @@ public final class ProgramLinter {
     report(where, "its result", TypeCheck.problemWriting(workflow.getGenericReturnType()));
   }
 
-  /** Only the declared type of a constant says what an operation's request is. */
+  /**
+ * Checks operations' request types, which only the declared type of a constant reveals.
+ */
   private void checkRequests(Class<?> owner) {
     for (var field : owner.getDeclaredFields()) {
       if (field.getGenericType() instanceof ParameterizedType type
@@ -108,7 +115,9 @@ public final class ProgramLinter {
     problem.ifPresent(why -> errors.add("%s: in %s, %s".formatted(where, role, why)));
   }
 
-  /** The services whose names the program spells out. */
+  /**
+ * The services whose names are literals in the program.
+ */
   public Set<String> called() {
     return Collections.unmodifiableSet(called);
   }
@@ -118,7 +127,9 @@ public final class ProgramLinter {
     return List.copyOf(errors);
   }
 
-  /** What may be meant, since all programs share the cluster's services. */
+  /**
+ * Findings that may be intended, since all programs share the cluster's services.
+ */
   public List<String> warnings() {
     return List.copyOf(warnings);
   }
@@ -146,7 +157,9 @@ public final class ProgramLinter {
     }
   }
 
-  /** A name that is not needed and one that is missing, together, are a slip of the pen. */
+  /**
+ * Checks the service names. An unused name together with a missing one is an error, as a likely typo.
+ */
   private void compareServices(Set<String> given, Set<String> known) {
     var remarks = new ArrayList<String>();
     var unused =

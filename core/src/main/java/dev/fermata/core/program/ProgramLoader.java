@@ -15,7 +15,9 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gets one lane the program with a given hash. */
+/**
+ * Loads programs by hash for one lane, from the cache or else from the shards.
+ */
 public final class ProgramLoader {
   private static final Logger LOG = LoggerFactory.getLogger(ProgramLoader.class);
   private static final long RETRY_MILLIS = 5_000;
@@ -31,7 +33,9 @@ public final class ProgramLoader {
     this.cache = cache;
   }
 
-  /** Calls back at once if the program is at hand, and otherwise as soon as it can be had. */
+  /**
+ * Calls back at once if the program is cached, and otherwise once it has been fetched and loaded.
+ */
   public void load(ByteString hash, Consumer<Program> then) {
     var program = hash.isEmpty() ? Program.TRANSACTIONS : cache.find(hash);
     if (program != null) {
@@ -45,7 +49,9 @@ public final class ProgramLoader {
     }
   }
 
-  /** Gets the deployed programs before a workflow has to wait for one. */
+  /**
+ * Loads the deployed programs before a workflow has to wait for one.
+ */
   public void prefetch(View view) {
     for (var hash : new TreeMap<>(view.getTypesMap()).values()) {
       if (!waiting.containsKey(hash)) {
@@ -54,7 +60,9 @@ public final class ProgramLoader {
     }
   }
 
-  /** Fetches a program's JAR, which is not kept. Returns what calls that off. */
+  /**
+ * Fetches a program's JAR without caching it. Returns a task that cancels the download.
+ */
   public Runnable download(ByteString hash, Consumer<ByteString> then) {
     var download = new Download(router, loop, hash, then);
     download.fetch();

@@ -7,7 +7,9 @@ import dev.fermata.core.rpc.Router;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Stores a JAR on its keepers: on all of them, or on most if the others take too long. */
+/**
+ * Stores a JAR on its shards: on all of them, or on a majority if the others time out.
+ */
 public final class Upload {
   private static final long TIMEOUT_MILLIS = 5_000;
 

@@ -8,20 +8,16 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Decides, once for the whole node, which other nodes are silent. Any lane may ping a node, and a
- * packet that reaches any lane is a sign of life, so one busy lane at either end raises no alarm.
- *
- * <p>This is Chandra and Toueg's eventually perfect detector: the timeout for a node grows when it
- * turns out to have been only late. Here it also shrinks again. Its clock stands still while this
- * process does, so a node that was frozen does not find everyone else dead. Safety never depends on
- * it. Any thread may use it.
+ * Decides, once for the whole node, which other nodes are silent. Any lane may ping a node, and a packet that reaches any lane is a sign of life, so one busy lane at either end causes no suspicion.
+ * 
+ * <p>This is Chandra and Toueg's eventually perfect detector: the timeout for a node grows when it turns out to have been only late. Here the timeout also shrinks again. The detector's clock stops while this process is paused, so a node that resumes does not suspect all others. Safety never depends on the detector. It is thread-safe.
  */
 public final class FailureDetector {
   static final long TICK_MILLIS = 25;
 
   /**
-   * A node is suspected when a ping has gone unanswered for this long, or for more if it pauses.
-   */
+ * The minimum time for which a ping is unanswered before its node is suspected.
+ */
   private static final long MIN_TIMEOUT_MILLIS = 125;
 
   /** Raft's own timeout, beyond which waiting would gain nothing. */
@@ -32,16 +28,24 @@ public final class FailureDetector {
 
   private static final double HALF_LIFE_OF_A_WAIT_MILLIS = 10_000;
 
-  /** A process that has just started stalls often, while it loads and compiles its code. */
+  /**
+ * The assumed longest wait for a new process, which stalls often while it loads and compiles code.
+ */
   private static final double FIRST_WAIT_MILLIS = 170;
 
-  /** Giving up on a process loses its once calls, so it takes far longer than suspecting it. */
+  /**
+ * The silence after which a process is given up. It is long, since that loses the process's once calls.
+ */
   private static final long GONE_MILLIS = 1_750;
 
-  /** The same, if its connection broke or a majority has replaced it as a leader. */
+  /**
+ * The same limit for a process whose connection broke, or that a majority has replaced as a leader.
+ */
   private static final long CONFIRMED_GONE_MILLIS = 650;
 
-  /** Silence counts only while somebody pings the node at least this often. */
+  /**
+ * Silence counts only while some lane pings the node at least this often.
+ */
   private static final long MAX_PING_GAP_MILLIS = 250;
 
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -78,7 +82,9 @@ public final class FailureDetector {
     return peer != null && peer.suspect && !peer.heard;
   }
 
-  /** In order of name, as of the last tick. */
+  /**
+ * The suspected nodes in order of name, as of the last tick.
+ */
   Set<String> suspects() {
     return suspects;
   }
@@ -104,13 +110,17 @@ public final class FailureDetector {
     return peer.disconnected ? ElectionCause.DISCONNECTION : ElectionCause.SILENCE;
   }
 
-  /** For how long nothing has come from the node. */
+  /**
+ * The time since the last packet from the node.
+ */
   synchronized long quietMillis(String node) {
     var peer = peer(node);
     return peer.heard ? 0 : now - peer.heardAt;
   }
 
-  /** Whether a node that should be heard all the time has been quiet, and was not just pinged. */
+  /**
+ * Whether a node that is monitored continuously has been quiet, and was not just pinged.
+ */
   synchronized boolean needsPing(String node) {
     var peer = peer(node);
     return !peer.suspect
@@ -132,7 +142,9 @@ public final class FailureDetector {
     peer.pingedAt = now;
   }
 
-  /** This start of the node has answered a ping that was sent at the given time. */
+  /**
+ * Records that this start of the node has answered a ping that was sent at the given time.
+ */
   synchronized void answered(String node, long start, long pingMillis) {
     var peer = peer(node);
     if (pingMillis > peer.startAsOfMillis) {
@@ -154,7 +166,9 @@ public final class FailureDetector {
     peer.suspectedAt = now;
   }
 
-  /** A majority of some group has elected another leader in this node's place. */
+  /**
+ * Records that a majority of some group has elected another leader in this node's place.
+ */
   synchronized void replaced(String node) {
     var peer = peer(node);
     clearIfHeard(peer);
@@ -202,7 +216,8 @@ public final class FailureDetector {
 
   private void countSilence(Peer peer, long elapsed) {
     if (!peer.awaited || now - peer.pingedAt > MAX_PING_GAP_MILLIS) {
-      // Its old silence is reason to go on suspecting it, but not to give up on it.
+      // Without pings the node stays suspected, but its silence does not count towards giving it
+      // up.
       peer.unansweredMillis = 0;
       return;
     }

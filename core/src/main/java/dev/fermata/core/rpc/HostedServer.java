@@ -44,7 +44,9 @@ final class HostedServer {
     this.send = send;
   }
 
-  /** A repeat of a request that is still open is dropped, or being slow would bring more work. */
+  /**
+ * Serves a request. Drops a retry of one that is still open, so that slowness does not add load.
+ */
   void serve(String node, Packet packet) {
     var asker = new Asker(node, packet.getReplyLane(), packet.getId());
     var reply = new Open(asker, packet.getUnhurried());
@@ -54,7 +56,9 @@ final class HostedServer {
     }
   }
 
-  /** How many requests it has been given since this was last called. */
+  /**
+ * How many requests the server has received since this was last called.
+ */
   int takeServedCount() {
     int count = served;
     served = 0;
@@ -65,7 +69,9 @@ final class HostedServer {
     return open.size();
   }
 
-  /** Sends everyone who is still waiting to look for the next leader. */
+  /**
+ * Redirects all unanswered requests, so that their senders look for the next leader.
+ */
   void close() {
     var deposed = Redirect.newBuilder().setDeposed(true).build();
     open.values().forEach(reply -> reply.answer(Packet.newBuilder().setRedirect(deposed)));

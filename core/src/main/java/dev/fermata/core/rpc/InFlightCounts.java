@@ -1,6 +1,8 @@
 package dev.fermata.core.rpc;
 
-/** How many requests are out at one node, and how many of them it should answer at once. */
+/**
+ * How many requests are in flight to one node, and how many of them are not long polls.
+ */
 final class InFlightCounts {
   int all;
   int prompt;

@@ -22,7 +22,9 @@ public record Lanes(int count, int forGroups, int forWorkers) {
     return ofGroup(group, forGroups);
   }
 
-  /** The same for any node, of which it is known how many lanes have groups. */
+  /**
+ * The lane of a group on any node that has this many lanes for groups.
+ */
   public static int ofGroup(int group, int forGroups) {
     return Math.floorMod(group, forGroups);
   }

@@ -49,7 +49,9 @@ final class LeaderCache {
     lastFollowed.remove(group);
   }
 
-  /** Notes whom each replica follows, which it will have forgotten when it is elected itself. */
+  /**
+ * Records each local replica's leader, which the replica has forgotten by the time it is elected.
+ */
   void tick() {
     replicasHere.forEach(
         (group, log) -> {
@@ -97,7 +99,9 @@ final class LeaderCache {
     return view.getNodesList().stream().anyMatch(info -> info.getId().equals(node));
   }
 
-  /** Whom this lane's own replica follows, if it has one. */
+  /**
+ * The leader that this lane's own replica follows, if the lane has a replica.
+ */
   @Nullable String followedHere(int group) {
     var log = replicasHere.get(group);
     return log == null ? null : log.leader();
@@ -107,7 +111,9 @@ final class LeaderCache {
     return replicasHere.get(group);
   }
 
-  /** Null if there is no guess, or the node guessed is silent. */
+  /**
+ * The presumed leader, or null if there is none or it is suspected.
+ */
   @Nullable String guess(int group) {
     var guess = guesses.get(group);
     if (guess == null && group < view.getGroupsCount()) {
@@ -120,7 +126,9 @@ final class LeaderCache {
     guesses.put(group, leader);
   }
 
-  /** The nodes that might lead the group. The last guess may be news that the view lacks. */
+  /**
+ * The nodes that might lead the group. They include the last guess, which may be newer than the view.
+ */
   Set<String> candidates(int group) {
     var nodes = new LinkedHashSet<String>();
     if (group < view.getGroupsCount()) {

@@ -14,9 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
- * The indicators by which the control group compares this node with its peers, each covering about
- * the last second. Each is the lower median over the node's lanes or peers, so that one busy lane
- * or one slow peer is not held against it. Any thread may use it.
+ * The indicators by which the control group compares this node with its peers, each covering about the last second. Each is the lower median over the node's lanes or peers, so that one busy lane or one slow peer does not make the node look slow. It is thread-safe.
  */
 public final class Measurements {
   /** How much the latest sample counts in a moving average. */
@@ -24,10 +22,14 @@ public final class Measurements {
 
   private static final int ROUND_TRIPS_KEPT = 7;
 
-  /** The distance between zones is the shortest round trip, which may grow this much a sample. */
+  /**
+ * The distance between zones is the shortest round trip, which may grow by this much with each sample.
+ */
   private static final double DRIFT_MILLIS = 0.01;
 
-  /** Added to the writes, so that one retransmission among a few is no rate of loss. */
+  /**
+ * Added to the number of writes, so that one retransmission among a few is not a high loss rate.
+ */
   private static final double PRIOR_WRITES = 30;
 
   private static final long FRESH_MILLIS = 1_500;
@@ -74,12 +76,16 @@ public final class Measurements {
     requestRates.remove(group);
   }
 
-  /** For each group that this node leads, the requests that it has lately served in a second. */
+  /**
+ * For each group that this node leads, its recent requests per second.
+ */
   public synchronized Map<Integer, Integer> requestRates() {
     return new TreeMap<>(requestRates);
   }
 
-  /** A lane's timer ran this late. Its syncs take this long, or -1 if it has had none lately. */
+  /**
+ * Records how late a lane's timer ran, and its sync time, which is -1 without recent syncs.
+ */
   synchronized void onTick(int lane, long lateMillis, long syncMillis) {
     var figures = lanes.computeIfAbsent(lane, _ -> new LaneFigures());
     figures.lagMillis += WEIGHT * (lateMillis - figures.lagMillis);
@@ -94,10 +100,10 @@ public final class Measurements {
   }
 
   /**
-   * Takes a sample of the round trip.
-   *
-   * @param mayBeFurther whether longer round trips may in time be taken for a longer distance
-   */
+ * Records a sample of the round trip.
+ * 
+ * @param mayBeFurther whether longer round trips may gradually be counted as a longer distance
+ */
   synchronized void onPong(String node, Ping pong, long nowMillis, boolean mayBeFurther) {
     var connection = connections.computeIfAbsent(node, _ -> new Connection());
     long millis = nowMillis - pong.getMillis();
@@ -109,8 +115,8 @@ public final class Measurements {
   }
 
   /**
-   * Tells a node how it looks from here: it cannot see its own pauses, or what never reaches it.
-   */
+ * Adds this node's measurements of a peer to a pong. The peer cannot measure its own pauses, or packets that never reach it.
+ */
   synchronized void describe(String node, Ping.Builder pong, long nowMillis) {
     var connection = connections.get(node);
     if (connection != null && nowMillis - connection.sampledAt <= FRESH_MILLIS) {
@@ -120,7 +126,9 @@ public final class Measurements {
     }
   }
 
-  /** Leaves out an indicator for which there are no recent samples. */
+  /**
+ * The current measurements, without any indicator that has no recent samples.
+ */
   public synchronized List<Measurement> latest(long nowMillis, Predicate<String> inOtherZone) {
     var roundTrips = LongStream.builder();
     var losses = LongStream.builder();
@@ -140,7 +148,7 @@ public final class Measurements {
         Indicator.SYNC,
         lanes.values().stream().mapToLong(it -> it.syncMillis).filter(millis -> millis >= 0),
         1);
-    // A single connection does not show which of its ends is slow.
+    // These need two connections, since one does not show which of its ends is slow.
     add(latest, Indicator.ROUND_TRIP, roundTrips.build(), 2);
     add(latest, Indicator.LOSS, losses.build(), 2);
     return latest;

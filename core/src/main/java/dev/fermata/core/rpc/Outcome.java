@@ -1,6 +1,8 @@
 package dev.fermata.core.rpc;
 
-/** What came of something that a client asked for. */
+/**
+ * The outcome of a client's request.
+ */
 public sealed interface Outcome<T> {
   /** Why a request was refused. */
   enum Why {
@@ -13,9 +15,13 @@ public sealed interface Outcome<T> {
 
   record Done<T>(T value) implements Outcome<T> {}
 
-  /** It changed nothing. */
+  /**
+ * The request changed nothing.
+ */
   record Refused<T>(Why why, String detail) implements Outcome<T> {}
 
-  /** It may have taken effect. Ask again, in the same words, at any node. */
+  /**
+ * The request may have taken effect. Send the same request again, to any node.
+ */
   record Unknown<T>(String detail) implements Outcome<T> {}
 }

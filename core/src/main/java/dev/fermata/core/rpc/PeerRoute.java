@@ -2,22 +2,32 @@ package dev.fermata.core.rpc;
 
 import org.jspecify.annotations.Nullable;
 
-/** What a lane knows of its way to one node. Times are ticks of its {@link RelayNetwork}. */
+/**
+ * A lane's route to one node. Times are ticks of its {@link RelayNetwork}.
+ */
 final class PeerRoute {
   static final long NEVER = Long.MIN_VALUE / 2;
 
-  /** The node that carries our packets, while the direct link does not. */
+  /**
+ * The node that relays our packets while the direct link is broken.
+ */
   @Nullable String relay;
 
-  /** One that has brought an echo back, and takes over unless the direct link does so too. */
+  /**
+ * A relay that has answered a probe. It is used unless the direct link answers too.
+ */
   @Nullable String offer;
 
   long usedAt;
 
-  /** When the oldest packet left that should have been answered by now. */
+  /**
+ * When the oldest packet that still awaits an answer was sent.
+ */
   long unansweredSince = NEVER;
 
-  /** Only an echo over the direct link ends a doubt: hearing a node does not show that it hears. */
+  /**
+ * Since when the direct link is suspected. Only an echo over it ends that, as a link may be one-way.
+ */
   long doubtedSince = NEVER;
 
   long provenAt = NEVER;

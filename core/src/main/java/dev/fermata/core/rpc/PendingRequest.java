@@ -6,7 +6,9 @@ import dev.fermata.core.schema.Response;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request on its way. It is sent again until it is answered or cancelled. */
+/**
+ * A request in flight. It is sent again until it is answered or cancelled.
+ */
 public final class PendingRequest {
   final long id;
   final Request request;
@@ -14,10 +16,14 @@ public final class PendingRequest {
   final Consumer<Response> answered;
   private final Router router;
 
-  /** Changes if a split moves the key that it is about. */
+  /**
+ * The target group, which changes if a split moves the request's key.
+ */
   int group;
 
-  /** Where it was last sent, unless it was turned away there. */
+  /**
+ * The node to which it was last sent, or null while it waits for a leader.
+ */
   @Nullable String node;
 
   @Nullable Runnable cutOff;
@@ -44,14 +50,15 @@ public final class PendingRequest {
   }
 
   /**
-   * Says what to do if the request finds no leader for longer than an election takes, while some of
-   * the group's replicas are silent. Another node may then have better luck.
-   */
+ * Sets what to run if the request finds no leader for longer than an election takes, while some of the group's replicas are silent. This node may be cut off, and another may succeed.
+ */
   public void ifCutOff(Runnable giveUp) {
     cutOff = giveUp;
   }
 
-  /** The request as it is to be sent now: with only what is left of its timeout. */
+  /**
+ * The request to send now, with its timeout reduced by the time that has passed.
+ */
   Request requestAt(long now) {
     long timeout = request.getTimeoutMillis();
     return timeout == 0 || now == askedAt
@@ -63,12 +70,16 @@ public final class PendingRequest {
     return request.getSerializedSize() > Network.MAX_PROMPT_BYTES;
   }
 
-  /** Stops asking. The request may take effect all the same. */
+  /**
+ * Stops retrying. The request may still take effect.
+ */
   public void cancel() {
     router.cancel(this);
   }
 
-  /** An earlier sending went unanswered, so a refusal does not show that nothing happened. */
+  /**
+ * Whether an earlier attempt went unanswered, so that a refusal does not prove that nothing happened.
+ */
   public boolean isUncertain() {
     return uncertain;
   }

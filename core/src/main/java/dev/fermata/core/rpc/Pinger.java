@@ -15,26 +15,32 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * One lane's part in the node's {@link FailureDetector}: it sends and answers the pings. Nodes that
- * share a group with this one are pinged all the time, by the lanes in turn. Any other is pinged
- * only while this lane depends on it, so the cost does not grow with the cluster.
+ * One lane's part in the node's {@link FailureDetector}: it sends and answers the pings. Nodes that share a group with this one are pinged continuously, by the lanes in rotation. Any other node is pinged only while this lane depends on it, so the cost does not grow with the cluster.
  */
 public final class Pinger {
-  /** How often a node that shares a group is pinged, and one that owes an answer and is quiet. */
+  /**
+ * The ping period for a node that shares a group, and for a quiet node that owes an answer.
+ */
   private static final int TICKS_BETWEEN_PINGS = 4;
 
   private static final int TICKS_OF_INTEREST = 20;
 
-  /** A node that owes nothing but long polls is left in peace for this long after each packet. */
+  /**
+ * A node that owes only answers to long polls is not pinged for this long after each packet.
+ */
   private static final int TICKS_OF_REST = 14;
 
-  /** What this lane wants of a node. */
+  /**
+ * When and why this lane last depended on a node.
+ */
   private static final class Interest {
     long watchedAt = -TICKS_OF_INTEREST - 1;
     long awaitedAt = -TICKS_OF_INTEREST - 1;
     long urgentAt = -TICKS_OF_INTEREST - 1;
 
-    /** When it last owed prompt answers twice in a row. */
+    /**
+ * When the node last owed prompt answers twice in a row.
+ */
     long busyAt = -TICKS_OF_INTEREST - 1;
 
     int quietTicks;
@@ -68,13 +74,17 @@ public final class Pinger {
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }
 
-  /** Lets the lane's replicas hear of each new suspicion at once, and measures their syncs. */
+  /**
+ * Reports each new suspicion to the lane's replicas at once, and measures their syncs.
+ */
   public void attach(Logs logs) {
     onSuspicion = logs::linkLost;
     syncMillis = logs::syncMillis;
   }
 
-  /** It has been silent for long enough to try another node, where a mistake is cheap. */
+  /**
+ * Whether the node has been silent for long enough to try another, where a mistake is cheap.
+ */
   public boolean isSuspect(String node) {
     return watch(node) && detector.isSuspect(node);
   }
@@ -89,12 +99,16 @@ public final class Pinger {
         : owner.getStart() != self.getStart();
   }
 
-  /** Goes up whenever packets to the node may have been lost. */
+  /**
+ * A count that rises whenever packets to the node may have been lost.
+ */
   public int lostLinks(String node) {
     return watch(node) ? detector.lostLinks(node) : 0;
   }
 
-  /** Keeps a node pinged for a while, and says whether it is another than this one. */
+  /**
+ * Keeps a node pinged for a while. Returns false if it is this node.
+ */
   private boolean watch(String node) {
     boolean other = !node.equals(self.getNode());
     if (other) {
@@ -146,7 +160,7 @@ public final class Pinger {
   }
 
   void onPong(String node, Ping pong) {
-    // An answer to an earlier start of this node is dated by a clock that no longer exists.
+    // Ignores an answer to an earlier process of this node, whose clock had another origin.
     if (pong.getAsker() == self.getStart()) {
       detector.answered(node, pong.getStart(), pong.getMillis());
       if (pong.getSample()) {
@@ -184,7 +198,9 @@ public final class Pinger {
     }
   }
 
-  /** A node without replicas measures itself against leaders that it keeps busy. */
+  /**
+ * The peers to measure. A node without replicas uses leaders that it has recently kept busy.
+ */
   private Collection<String> sampled() {
     return !peers.fellows().isEmpty()
         ? peers.sampled()
@@ -199,7 +215,9 @@ public final class Pinger {
     ping(node, true);
   }
 
-  /** Each lane has connections of its own, and only its own pings find a way round a broken one. */
+  /**
+ * Pings a node that this lane depends on. Each lane has its own connections, and only its own pings make it find a relay around a broken one.
+ */
   private void pingIfDue(String node, Interest interest) {
     boolean watched = ticks - interest.watchedAt <= TICKS_OF_INTEREST;
     boolean awaited = ticks - interest.awaitedAt <= TICKS_BETWEEN_PINGS;
@@ -207,7 +225,7 @@ public final class Pinger {
       return;
     }
     interest.quietTicks++;
-    // Only a pong shows a restart, so a watched node must be pinged even while it talks.
+    // Only a pong reveals a restart, so a watched node is pinged even while it sends other packets.
     long count = watched && !peers.fellows().contains(node) ? ticks : interest.quietTicks;
     if (count % TICKS_BETWEEN_PINGS == 0) {
       ping(node, false);

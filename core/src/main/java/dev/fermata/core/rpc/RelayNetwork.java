@@ -16,31 +16,38 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The network, with its holes mended. When a node stops answering, a lane sends it scouts, both
- * directly and through a few others. If only the latter come back, all its packets for that node
- * take the same way until a direct scout returns. Requests and replication know nothing of this, so
- * a broken link moves no lead and no workflow. While all is well it sends next to nothing.
+ * A network that routes around broken links. When a node stops answering, a lane sends it probes, both directly and through a few other nodes. If only the relayed probes are echoed, all the lane's packets for that node go through that relay, until a direct probe is echoed. Requests and replication do not notice, so a broken link moves no lead and no workflow. Without faults it sends almost nothing.
  */
 public final class RelayNetwork implements Network, Network.Receiver {
-  /** Longer than the pause between a leader's heartbeats. */
+  /**
+ * The silence after which a link is suspected. It exceeds the gap between a leader's heartbeats.
+ */
   private static final int TICKS_UNTIL_DOUBT = 4;
 
   private static final int TICKS_OF_A_ROUND = 4;
 
-  /** A node that nobody has reached for this long is probably dead, and is sought less often. */
+  /**
+ * A node that no route has reached for this long is probably dead, and is probed less often.
+ */
   private static final int TICKS_OF_HOPE = 40;
 
   private static final int TICKS_OF_A_HOPELESS_ROUND = 20;
 
-  /** Long enough for the other end of a healed link to notice that too. */
+  /**
+ * A healed link is trusted for this long, so that its other end has time to notice the healing too.
+ */
   private static final int TICKS_OF_TRUST = 10;
 
   private static final int TICKS_IN_USE = 10;
   private static final int TICKS_UNTIL_FORGOTTEN = 400;
 
-  /** What is above the detours. */
+  /**
+ * The layer above the relay network.
+ */
   public interface User extends Receiver {
-    /** The node answers, but by another way than before, so packets may have been lost. */
+    /**
+ * The node answers by a new route, so packets on the old one may have been lost.
+ */
     void rerouted(String node);
   }
 
@@ -92,12 +99,12 @@ public final class RelayNetwork implements Network, Network.Receiver {
           default -> false;
         };
     var route = wantsAnswer ? wayTo(node) : routes.get(node);
-    // Gossip may be for another cluster, and asks many nodes anyway.
+    // Gossip is never relayed: it may be for another cluster, and goes to many nodes anyway.
     if (route == null || packet.hasGossip()) {
       return null;
     }
     if (route.isInDoubt() && ticks - route.usedAt > TICKS_IN_USE) {
-      route.doubtedSince = ticks + 1; // Scouting had stopped, and begins afresh.
+      route.doubtedSince = ticks + 1; // Probing had stopped, and starts again.
     }
     route.usedAt = ticks;
     if (wantsAnswer && route.unansweredSince == PeerRoute.NEVER) {
@@ -121,7 +128,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
   public void receive(String node, Packet packet) {
     var detour = packet.getDetour();
     if (node.equals(self) && !packet.hasDetour()) {
-      user.receive(node, packet); // From another lane. This node must never pass for a relay.
+      user.receive(node, packet); // From another lane. This node must not be recorded as a relay.
     } else if (!packet.hasDetour()) {
       arrive(node, null, packet);
     } else if (detour.hasTo()) {
@@ -135,7 +142,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private void arrive(String node, @Nullable String relay, Packet packet) {
     switch (packet.getBodyCase()) {
       case SCOUT -> {
-        var _ = wayTo(node); // It could be a relay.
+        var _ = wayTo(node); // Remembers the sender as a possible relay.
         var echo = Packet.newBuilder().setLane(packet.getReplyLane()).setEcho(true).build();
         transmit(node, relay, echo, false);
       }
@@ -160,7 +167,9 @@ public final class RelayNetwork implements Network, Network.Receiver {
     }
   }
 
-  /** What comes by a detour is answered by it, as the sender has found the link broken. */
+  /**
+ * Records traffic from a node. Answers use the relay that it came by, as the sender found the link broken.
+ */
   private void onTraffic(String node, @Nullable String relay) {
     var route = wayTo(node);
     route.unansweredSince = PeerRoute.NEVER;
@@ -170,7 +179,9 @@ public final class RelayNetwork implements Network, Network.Receiver {
     }
   }
 
-  /** Calls to a node behind a hole keep failing, and say nothing of its health. */
+  /**
+ * Reports a lost link, unless a relay works. The direct link then keeps failing though the node is up.
+ */
   @Override
   public void linkLost(String node) {
     var route = routes.get(node);
@@ -202,7 +213,9 @@ public final class RelayNetwork implements Network, Network.Receiver {
     return (silent || route.isInDoubt()) && ticks - route.usedAt <= TICKS_IN_USE;
   }
 
-  /** The direct link has a tick's start on the others, and another before it is replaced. */
+  /**
+ * Probes a suspected route. The direct link is probed one tick before the relays, and gets one more tick to answer before it is replaced.
+ */
   private void attend(String node, PeerRoute route) {
     route.doubt(ticks);
     if (route.offer != null) {
@@ -227,9 +240,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
   }
 
   /**
-   * One that this lane talks to already, which its view may be too old to list. And any other, in
-   * case all of those have the same hole.
-   */
+ * Up to two random relays: a node that this lane already talks to, which its view may be too old to list, and any node of the view, in case none of the former can reach the target.
+ */
   private Stream<String> possibleRelaysTo(String node) {
     var near = waysWhere(route -> !route.isInDoubt());
     var far =

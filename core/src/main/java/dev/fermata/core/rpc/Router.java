@@ -29,9 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's requests and responses. A request goes to whoever leads its group, and is sent again
- * until it is answered: at once when it is redirected, when its node falls silent or loses its
- * link, and otherwise after a timeout. So every request must be safe to repeat.
+ * One lane's RPC client and server. A request goes to the leader of its group, and is sent again until it is answered: at once when it is redirected, when its node falls silent or loses its link, and otherwise after a timeout with backoff. Every request must therefore be idempotent.
  */
 public final class Router {
   /** What the routers of one node's lanes share. */
@@ -94,7 +92,7 @@ public final class Router {
     this.pinger = new Pinger(self, lane, lanes.count(), loop, network, shared);
     this.leaders = new LeaderCache(self.getNode(), shared);
     this.flow = new FlowControl(loop, network);
-    // A response to an earlier start of this node must match no request of this one.
+    // A random first id keeps responses to an earlier process of this node from matching a request.
     this.nextId = loop.random().nextLong();
     loop.every(TICK_MILLIS, this::tick);
   }
@@ -131,19 +129,25 @@ public final class Router {
     return shardMap().shardOf(keyOrId);
   }
 
-  /** The latest map that this lane knows of. A shard tells of its split before the view does. */
+  /**
+ * The latest map that this lane knows of. A shard reports its split before the view shows it.
+ */
   public ShardMap shardMap() {
     var map = ShardMap.of(view());
     int heardOf = Math.min(shardsHeardOf, Groups.shardGroupCount(view()));
     return heardOf > map.count() ? map.withCount(heardOf) : map;
   }
 
-  /** Says where packets go that this lane sends to itself and that are not the router's own. */
+  /**
+ * Sets the receiver of the packets that this lane sends to itself and the router does not handle.
+ */
   public void deliverOthersTo(Consumer<Packet> receiver) {
     inLane = receiver;
   }
 
-  /** Lets the router know of this lane's replica of a group, which knows its leader best. */
+  /**
+ * Registers this lane's replica of a group, which is the best source for who leads it.
+ */
   public void replicaOpened(int group, Log<?, ?> log) {
     leaders.replicaOpened(group, log);
   }
@@ -156,7 +160,9 @@ public final class Router {
     return hosted.containsKey(group);
   }
 
-  /** This lane now leads the group. */
+  /**
+ * Serves the group's requests, now that this lane leads it.
+ */
   public void host(int group, Server server) {
     hosted.put(group, new HostedServer(server, this::send));
     var predecessor = leaders.electedHere(group);
@@ -172,7 +178,9 @@ public final class Router {
     }
   }
 
-  /** Tells every router, so that none has to find out by a timeout of its own. */
+  /**
+ * Announces an election to every router, so that none has to wait for its own timeout.
+ */
   private void announce(Elected elected) {
     var packet = Packet.newBuilder().setLane(lane).setElected(elected).build();
     for (var node : view().getNodesList()) {
@@ -203,7 +211,9 @@ public final class Router {
     }
   }
 
-  /** If the news is stale, its sender redirects these requests in turn. */
+  /**
+ * Resends the predecessor's requests to the new leader, which redirects them if it has lost the lead.
+ */
   private void redirectAll(Elected elected) {
     var predecessor = elected.getPredecessor();
     if (!predecessor.equals(self.getNode())) {
@@ -224,7 +234,9 @@ public final class Router {
     return ask(group, request, 0, answered);
   }
 
-  /** Asks something that the leader may take up to {@code holdMillis} to answer on purpose. */
+  /**
+ * Sends a long poll: a request that the leader may hold for up to {@code holdMillis}.
+ */
   public PendingRequest ask(
       int group, Request request, long holdMillis, Consumer<Response> answered) {
     var ask = new PendingRequest(this, nextId++, group, request, holdMillis, answered);
@@ -261,7 +273,7 @@ public final class Router {
 
   /** Whether some request to this group meets the condition of {@link PendingRequest#ifCutOff}. */
   public boolean isCutOffFrom(int group) {
-    // The first to be stranded has waited longest, so the others need not be looked at.
+    // The first request has waited longest, so the others need no check.
     var oldest = stranded.getOrDefault(group, Set.of()).iterator();
     return oldest.hasNext() && isCutOff(oldest.next()) && hasSilentReplica(group);
   }
@@ -287,7 +299,9 @@ public final class Router {
         });
   }
 
-  /** Is shown every packet that arrives, and says whether it was the router's own. */
+  /**
+ * Must be given every packet that arrives. Returns whether the router has handled it.
+ */
   public boolean receive(String node, Packet packet) {
     pinger.heardFrom(node);
     switch (packet.getBodyCase()) {
@@ -311,7 +325,9 @@ public final class Router {
     strandAt(node, _ -> true);
   }
 
-  /** What was sent to the node may have been lost, but it does answer. */
+  /**
+ * Resends the requests to a node whose route has changed, without suspecting the node.
+ */
   public void rerouted(String node) {
     linkLost(node);
     pinger.heardFrom(node);
@@ -357,7 +373,7 @@ public final class Router {
       startTimeout(ask);
     }
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
-    // A commit has been acknowledged by the time that it is settled.
+    // A settle may wait for a batch, since its commit has been acknowledged already.
     packet.setUnhurried(ask.request.getSpace().hasSettle());
     send(node, packet.setRequest(ask.requestAt(loop.millis())).build());
   }
@@ -392,7 +408,9 @@ public final class Router {
     }
   }
 
-  /** A request that may have a large response waits until that could leave. Repeats are merged. */
+  /**
+ * Delays a request that may have a large response until the connection has room. Retries are merged.
+ */
   private void admit(String node, Packet packet) {
     if (mayHaveLargeResponse(packet.getRequest()) && !node.equals(self.getNode())) {
       var key = List.of(packet.getReplyLane(), packet.getId());
@@ -444,7 +462,9 @@ public final class Router {
     }
   }
 
-  /** Sends a request on to the shard that now owns its key, if it has just one. */
+  /**
+ * Resends a request to the shard that now owns its key. Returns false if it has no single key.
+ */
   private boolean followsSplit(PendingRequest ask, Response refusal) {
     shardsHeardOf = Math.max(shardsHeardOf, refusal.getShards());
     var key = RoutingKeys.of(ask.request);
@@ -454,7 +474,7 @@ public final class Router {
     int group = Groups.ofShard(shardOf(key));
     asking.put(ask.id, ask);
     if (group == ask.group) {
-      strand(ask); // The view lacks the new shard, so try again in a while.
+      strand(ask); // The view lacks the new shard, so retry later.
     } else {
       ask.group = group;
       ask.redirects = 0;
@@ -526,7 +546,9 @@ public final class Router {
     return ticks - ask.strandedAtTick >= TICKS_UNTIL_CUT_OFF;
   }
 
-  /** Asks every replica whether it leads: a few small packets, however many requests wait. */
+  /**
+ * Asks every replica whether it leads. That costs a few small packets, however many requests wait.
+ */
   private void seek(int group) {
     var seek = Packet.newBuilder().setGroup(group).setReplyLane(lane).setSeek(true).build();
     leaders.candidates(group).forEach(node -> send(node, seek));
@@ -553,7 +575,7 @@ public final class Router {
   private void resendOverdue() {
     var overdue = new ArrayList<PendingRequest>();
     for (var ask : asking.values()) {
-      // What was sent to this node itself cannot have been lost.
+      // A request to this node itself cannot have been lost.
       if (ask.node != null && ask.resendAt <= loop.millis() && !ask.node.equals(self.getNode())) {
         overdue.add(ask);
       }

@@ -8,13 +8,17 @@ import java.util.stream.Collectors;
 
 /**
  * The nodes that this one measures its connections to, according to one view.
- *
- * @param fellows those that share a group with it
- * @param sampled the fellows, and enough other nodes with replicas
+ * 
+ * @param fellows the nodes that share a group with this one
+ * 
+ * @param sampled those nodes, and enough others with replicas
+ * 
  * @param outliers the slow nodes, except those of a zone whose several nodes are all slow
  */
 record SampledPeers(String self, Set<String> fellows, Set<String> sampled, Set<String> outliers) {
-  /** With this many peers, the lower median is that of a sound one even if two are slow. */
+  /**
+ * With this many peers, the lower median is that of a healthy peer even if two are slow.
+ */
   static final int ENOUGH = 4;
 
   static final SampledPeers NONE = new SampledPeers("", Set.of(), Set.of(), Set.of());
@@ -36,9 +40,8 @@ record SampledPeers(String self, Set<String> fellows, Set<String> sampled, Set<S
   }
 
   /**
-   * Whether a lasting rise in the round trip may be a longer route between two zones. If it is an
-   * outlier's, taking it for distance would bring that node back while it is still slow.
-   */
+ * Whether a lasting rise in the round trip may be a longer route between two zones. That is false for an outlier, which would otherwise return to service while it is still slow.
+ */
   boolean mayBeFurther(String node) {
     return !outliers.contains(node) && !outliers.contains(self);
   }

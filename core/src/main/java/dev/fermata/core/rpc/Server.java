@@ -7,8 +7,7 @@ import java.util.function.Consumer;
 /** A group's leader, as the router sees it. */
 public interface Server {
   /**
-   * Answers a request, now or later, at most once. A server that stops leading just drops what it
-   * has not answered, and the router sends the askers on.
-   */
+ * Answers a request, now or later, at most once. A server that stops leading just drops what it has not answered, and the router redirects those requests.
+ */
   void serve(Request request, Consumer<Response> reply);
 }

@@ -1,5 +1,4 @@
 /**
- * Getting a request to the leader of its group, and knowing which nodes answer. Start at {@link
- * dev.fermata.core.rpc.Router}. Knows nothing of what the requests mean.
+ * Gets a request to the leader of its group, with retries, flow control and relays, and detects failed nodes. Start at {@link dev.fermata.core.rpc.Router}. This package does not depend on what the requests mean.
  */
 package dev.fermata.core.rpc;

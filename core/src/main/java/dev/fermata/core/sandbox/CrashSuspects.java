@@ -5,8 +5,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * The workflows that were holding up a lane when some node died. They run only in a sandbox. All
- * lanes of a process share this.
+ * The workflows that were blocking a lane when some node died. They run only in a sandbox. All lanes of a process share this set.
  */
 public final class CrashSuspects {
   private static final int MAX_SUSPECTS = 256;
@@ -14,7 +13,9 @@ public final class CrashSuspects {
   private final SequencedSet<String> oldestFirst = new LinkedHashSet<>();
   private volatile Set<String> snapshot = Set.of();
 
-  /** Says whether the workflow is new here. */
+  /**
+ * Adds a workflow, and returns whether it was new.
+ */
   public synchronized boolean add(String workflow) {
     boolean added = oldestFirst.add(workflow);
     if (oldestFirst.size() > MAX_SUSPECTS) {

@@ -10,8 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An {@link Execution}, on the lane or in a sandbox. Its methods mean what they mean there. Those
- * that run the program may throw {@link Lost} or {@link Runaway}, which both end the handle.
+ * An {@link Execution}, on the lane or in a sandbox, with the same methods. Those that run the program may throw {@link Lost} or {@link Runaway}, after which the handle is unusable.
  */
 public interface ExecutionHandle {
   /** The execution is gone. Load the workflow again. */
@@ -37,7 +36,9 @@ public interface ExecutionHandle {
     return true;
   }
 
-  /** Calls back when it is ready. Tell it nothing between that and the call of {@link #run}. */
+  /**
+ * Calls back when the execution is ready. Call {@link #run} next, before any other method.
+ */
   default void prepare(long wallMillis, Runnable then) {
     then.run();
   }
@@ -66,6 +67,8 @@ public interface ExecutionHandle {
 
   int replayed();
 
-  /** Lets go of the sandbox, if it has one. */
+  /**
+ * Releases the sandbox, if the execution has one.
+ */
   default void close() {}
 }

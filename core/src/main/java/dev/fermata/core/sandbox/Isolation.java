@@ -3,9 +3,10 @@ package dev.fermata.core.sandbox;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The means by which one lane contains programs.
- *
+ * How one lane isolates programs.
+ * 
  * @param sandbox null only with a guard that never stops anything
+ * 
  * @param maxBytes what an execution on the lane may allocate between two checkpoints
  */
 public record Isolation(Guard guard, @Nullable Sandbox sandbox, long maxBytes) {

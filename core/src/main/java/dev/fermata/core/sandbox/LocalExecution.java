@@ -20,7 +20,7 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   @Override
   public Progress drain() {
     var progress = supervision.guarded(execution::drain);
-    // Allocation counts garbage too. After a reload from a checkpoint the count can start afresh.
+    // The allocation count includes garbage. A reload from the checkpoint lets it start from zero.
     if (progress.hasCheckpoint() && supervision.shouldShedGarbage()) {
       supervision.usage.clearBytes();
       supervision.guarded(

@@ -5,8 +5,7 @@ import dev.fermata.core.schema.sandbox.SandboxResponse;
 import java.util.function.Consumer;
 
 /**
- * One lane's access to child processes that each run a {@link SandboxServer}. A process serves one
- * session at a time, so whatever happens to it is that session's doing.
+ * One lane's access to child processes that each run a {@link SandboxServer}. A process serves one session at a time, so its failure can be attributed to that session.
  */
 public interface Sandbox {
   /** A sequence of requests to one process. One that is idle while others wait is revoked. */
@@ -17,6 +16,8 @@ public interface Sandbox {
     void close();
   }
 
-  /** The session waits its turn for a process. An urgent one goes first. */
+  /**
+ * Opens a session, which queues for a process. An urgent session goes first.
+ */
   Session open(boolean urgent);
 }

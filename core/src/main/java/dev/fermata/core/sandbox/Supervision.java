@@ -18,7 +18,9 @@ public final class Supervision {
   /** While the heap is low, a workflow that has allocated more than this leaves the lane. */
   private static final long SMALL_BYTES = 1 << 20;
 
-  /** One crash may be somebody else's doing, such as the kernel's when it is short of memory. */
+  /**
+ * Several crashes are allowed, since one may have another cause, such as the kernel's OOM killer.
+ */
   private static final int MAX_CRASHES = 3;
 
   final Usage usage;
@@ -50,17 +52,23 @@ public final class Supervision {
     return new LocalExecution(guarded(() -> Execution.resume(program, history)), this);
   }
 
-  /** Whether its type has lately overrun, so that it should run only between other work. */
+  /**
+ * Whether the workflow's type has overrun recently, so that it should run only between other work.
+ */
   public boolean isLikelyToOverrun() {
     return !sandboxed && supervisor.hasStrikes(type);
   }
 
-  /** Whether it is a transaction, which has no code that a person could repair. */
+  /**
+ * Whether the workflow is a plain transaction, which has no code that a user could repair.
+ */
   public boolean isBuiltIn() {
     return builtIn;
   }
 
-  /** Whether dropping its execution would help a heap that is low. */
+  /**
+ * Whether dropping the workflow's execution would help a heap that is low.
+ */
   public boolean isLarge() {
     return usage.bytes() > SMALL_BYTES;
   }

@@ -18,19 +18,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one way by which a lane calls a user's code.
- *
- * <p>Runaways come in crowds, since one bug is in every workflow of its type. So each overrun is a
- * <em>strike</em> against the type, and halves the time that its workflows get on the lane. A
- * workflow that ends there takes one strike away, and so does each second without an overrun.
+ * The only way by which a lane calls a user's code.
+ * 
+ * <p>Runaways come in large numbers, since a bug affects every workflow of its type. So each overrun is a <em>strike</em> against the type, and halves the time that its workflows get on the lane. A workflow that ends on the lane removes one strike, and so does each second without an overrun.
  */
 public final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
-  /** From one wait to the next. It is well below the silence after which a leader is replaced. */
+  /**
+ * The CPU limit between two waits. It is well below the silence after which a leader is replaced.
+ */
   private static final long MAX_STEP_MILLIS = 80;
 
-  /** As many as a load may replay. */
+  /**
+ * As many events as a load may replay.
+ */
   private static final int MAX_EVENTS_REPLAYED_ON_LANE = 1_000;
 
   private static final int MAX_STRIKES = 4;
@@ -55,7 +57,9 @@ public final class Supervisor {
     return new Supervision(workflow, this);
   }
 
-  /** The workflow was holding up a lane when its node died. */
+  /**
+ * Records that the workflow was blocking a lane when its node died.
+ */
   public void suspect(String workflow) {
     if (suspects.add(workflow)) {
       LOG.warn("{}: was running when a node died, so it will run in a sandbox", workflow);
@@ -67,9 +71,8 @@ public final class Supervisor {
   }
 
   /**
-   * See {@link Program#problemWith}, which runs the constructors of the input's records. If those
-   * overrun, or are likely to, it finds no problem, and leaves the input to the workflow's worker.
-   */
+ * Checks an input with {@link Program#problemWith}, which runs the constructors of its records. If those overrun, or are likely to, it reports no problem and leaves the check to the workflow's worker.
+ */
   public Optional<String> problemWith(Program program, StartOrBuilder start) {
     var type = start.getType();
     if (program.jar().isEmpty()) {
@@ -123,7 +126,7 @@ public final class Supervisor {
         || suspects.contains(start.getWorkflow())) {
       return null;
     }
-    // The new program's strikes are its own: they must not slow the workflows that are not moved.
+    // The new program's strikes are counted apart, so that they do not slow unmigrated workflows.
     var subject = "migration of " + start.getType();
     try {
       return isolation
@@ -159,7 +162,9 @@ public final class Supervisor {
     return MigrationVerdict.newBuilder().setDifference(why).build();
   }
 
-  /** Loads a JAR in a sandbox, and tells why it is unsafe to load in a node, if it is. */
+  /**
+ * Loads a JAR in a sandbox, and reports why it is unsafe to load in a node, if it is.
+ */
   public void tryLoading(ByteString jar, Consumer<Optional<String>> then) {
     var sandbox = isolation.sandbox();
     if (sandbox == null) {

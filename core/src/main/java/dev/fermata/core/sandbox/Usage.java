@@ -2,7 +2,9 @@ package dev.fermata.core.sandbox;
 
 /** The CPU time and memory that one workflow's code has used on this node. */
 public final class Usage {
-  /** A workflow may use this share of a core for ever: one millisecond in so many. */
+  /**
+ * A workflow may use one millisecond of CPU time in this many without ever reaching a limit.
+ */
   private static final int WALL_MILLIS_PER_FREE_MILLI = 10;
 
   private final String workflow;
@@ -18,12 +20,16 @@ public final class Usage {
     return workflow;
   }
 
-  /** Only calls that outlast a time slice count, less what {@link #forgive} has taken off. */
+  /**
+ * The CPU time of calls that outlasted a time slice, less what {@link #forgive} has subtracted.
+ */
   public long cpuMillis() {
     return cpuMillis;
   }
 
-  /** Allocated since its execution was built, and so an upper bound on what that holds. */
+  /**
+ * The bytes allocated since the execution was built, and so an upper bound on what it holds.
+ */
   public long bytes() {
     return bytes;
   }
@@ -33,7 +39,9 @@ public final class Usage {
     bytes += moreBytes;
   }
 
-  /** Drains the CPU time like a leaky bucket, so that a long life of modest steps is no offence. */
+  /**
+ * Drains the CPU time like a leaky bucket, so that a long life of small steps reaches no limit.
+ */
   void forgive(long nowMillis) {
     long free = (nowMillis - forgivenAt) / WALL_MILLIS_PER_FREE_MILLI;
     if (cpuMillis == 0 || free > 0) {

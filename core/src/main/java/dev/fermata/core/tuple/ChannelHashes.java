@@ -3,7 +3,9 @@ package dev.fermata.core.tuple;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Query;
 
-/** Hashes of channels that every process agrees on, unlike those of the records themselves. */
+/**
+ * Hashes of channels that are equal in every process, unlike the protobuf messages' own hash codes.
+ */
 public final class ChannelHashes {
   private ChannelHashes() {}
 
@@ -11,7 +13,9 @@ public final class ChannelHashes {
     return 31 * ofEveryKey(channel) + channel.getKey().hashCode();
   }
 
-  /** Is shared by all channels of one name. */
+  /**
+ * The hash that all channels of one name share.
+ */
   public static int ofEveryKey(ChannelId channel) {
     return channel.getName().hashCode();
   }

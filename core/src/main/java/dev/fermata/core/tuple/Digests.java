@@ -16,7 +16,9 @@ public final class Digests {
     return UnsafeByteOperations.unsafeWrap(sha256().digest(bytes.toByteArray()));
   }
 
-  /** This thread's own digest. Finish with it before anything else can ask for it. */
+  /**
+ * This thread's own digest, reset. Finish with it before calling anything that may also use it.
+ */
   public static MessageDigest sha256() {
     var digest = SHA_256.get();
     digest.reset(); // Its last user may have been stopped halfway.

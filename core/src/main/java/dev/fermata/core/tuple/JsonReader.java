@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonReader {
   private static final JsonFactory PARSERS =
       JsonFactory.builder()
-          // Field names come from strangers, and must not collect in a table that outlives them.
+          // Field names come from clients, and must not accumulate in a long-lived symbol table.
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
@@ -79,7 +79,9 @@ final class JsonReader {
     return new Json.Items(items);
   }
 
-  /** A number that is beyond the limits only by its trailing zeros loses those. */
+  /**
+ * Reads a number. One that exceeds the limits only by its trailing zeros loses those.
+ */
   private static Json decimal(JsonParser parser) throws IOException {
     var number = parser.getDecimalValue();
     if (number.signum() == 0 && parser.getText().equals("-0.0")) {

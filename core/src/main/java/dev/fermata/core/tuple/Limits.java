@@ -16,7 +16,9 @@ public final class Limits {
 
   public static final int MAX_TUPLE_BYTES = 1 << 20;
 
-  /** Of all the answers that one workflow keeps. Its home enforces this as each one arrives. */
+  /**
+ * The total size of the answers that one workflow keeps. Its home enforces this as each arrives.
+ */
   public static final int MAX_ANSWER_BYTES = 8 << 20;
 
   public static final int MAX_NAME_BYTES = 256;
@@ -25,7 +27,9 @@ public final class Limits {
   public static final int MAX_DIGITS = 400;
   public static final int MAX_EXPONENT = 9_999;
 
-  /** A shard prepares each field of a match anew for every slice of tuples that it examines. */
+  /**
+ * This is limited because a shard prepares each field again for every slice of tuples that it scans.
+ */
   public static final int MAX_MATCH_FIELDS = 1_000;
 
   private Limits() {}
@@ -74,7 +78,9 @@ public final class Limits {
     }
   }
 
-  /** Half a surrogate pair has no UTF-8, so two different strings would get the same bytes. */
+  /**
+ * Rejects half a surrogate pair. It has no UTF-8, so two different strings would get the same bytes.
+ */
   static String wholeCharacters(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))

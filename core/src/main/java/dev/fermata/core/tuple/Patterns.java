@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link Pattern} means. Its channel is the caller's business; here only tuples count. */
+/**
+ * Builds and evaluates a {@link Pattern}. Matching tests only the tuple; the caller checks the channel.
+ */
 public final class Patterns {
   private Patterns() {}
 
@@ -149,7 +151,9 @@ public final class Patterns {
     };
   }
 
-  /** By code point, as their UTF-8 sorts in an index. */
+  /**
+ * Compares by code point, which is how UTF-8 sorts in an index.
+ */
   private static int compare(String a, String b) {
     return Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8));
   }

@@ -67,7 +67,7 @@ public final class Times {
     try {
       return Instant.parse(withOffset);
     } catch (DateTimeException _) {
-      return OffsetDateTime.parse(withOffset).toInstant(); // It may leave out the seconds.
+      return OffsetDateTime.parse(withOffset).toInstant(); // This form may omit the seconds.
     }
   }
 

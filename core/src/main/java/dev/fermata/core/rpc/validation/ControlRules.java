@@ -15,7 +15,9 @@ import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 
-/** The shape of a request to the control group, and of a view. */
+/**
+ * Validates requests to the control group, and views.
+ */
 final class ControlRules {
   private ControlRules() {}
 
@@ -58,7 +60,9 @@ final class ControlRules {
         && tick < Long.MAX_VALUE / CounterQuorum.MAX_VOTERS / 2;
   }
 
-  /** A view is saved as it comes, so a bad one would be there again after a restart. */
+  /**
+ * Validates a view. A view is saved unchanged, so a bad one would survive a restart.
+ */
   static void check(View offered, View own) {
     if (offered.getVersion() <= own.getVersion()) {
       return;

@@ -18,7 +18,9 @@ import dev.fermata.core.schema.Wake;
 import dev.fermata.core.schema.journal.Events;
 import java.util.List;
 
-/** The shape of what passes between a home, its workers and the desks. */
+/**
+ * Validates the messages between a home, its workers and the client services.
+ */
 final class HomeRules {
   private HomeRules() {}
 

@@ -10,8 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops the packets that no node of this version would send. A leader logs a request much as it
- * came, and an entry that cannot be applied would halt every replica, at every restart.
+ * Drops the packets that no node of this version would send. A leader logs a request almost unchanged, and an entry that cannot be applied would halt every replica, at every restart.
  */
 public final class PacketValidator {
   private static final Logger LOG = LoggerFactory.getLogger(PacketValidator.class);
@@ -45,9 +44,8 @@ public final class PacketValidator {
   }
 
   /**
-   * A relay passes a packet on unread, and its receiver clears it. But what a node sends itself is
-   * trusted, and gossip is taken from strangers, so neither may come by a detour.
-   */
+ * Validates a packet's relay header; its final receiver validates the rest. A relayed packet may not name this node, whose own packets are trusted, or be gossip, which unknown nodes may send.
+ */
   public boolean clearsDetour(String node, Packet packet, String self) {
     if (!packet.hasDetour()) {
       return true;

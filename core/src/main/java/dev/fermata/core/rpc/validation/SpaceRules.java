@@ -16,7 +16,9 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
 
-/** The shape of a request to a shard's space. */
+/**
+ * Validates requests to a shard's space.
+ */
 final class SpaceRules {
   private static final ByteString NO_FIELDS = ByteString.copyFromUtf8("{}");
 
@@ -90,7 +92,9 @@ final class SpaceRules {
     }
   }
 
-  /** A shard parses a tuple only when a pattern needs that, which may be years after it was put. */
+  /**
+ * Checks a tuple now, since a shard parses it only when a pattern needs that, perhaps years later.
+ */
   private static void checkTuple(ByteString tuple) {
     require(
         tuple.equals(NO_FIELDS) || Json.parse(tuple) instanceof Json.Fields,
