@@ -77,3 +77,4 @@ version was never committed, the one that stands was judged against the design a
 | `FullDiskTest`, `StorageTest` (`NO_CURRENT`), `DamageTest`; the simulation's `Models.judgeAnswer` | They follow the log's own files, and the new kind of failed call (`REJECTED`). | Not yet checked. |
 | `RunawayIT`, `ProgramLinterTest`, `ReplayTest` | They expect the new names of the source files that their messages cite. | Not yet checked. |
 | `SpaceModelTest` | It asks for a counter on every indexed channel, where it used to ask for one if a pattern had over one candidate. | Not yet checked. |
+| `ReplicasTest`, where most disks are lost | It expects the message to name the command `unsafe-trust-disk`, in place of the word "vouch". | Not yet checked. |

@@ -73,7 +73,7 @@ that A and D committed. A script showed it at the first try.
 | **It keeps where its log ended, and votes as if it still had it** | Chosen (`RETURNER_REMEMBERS`). |
 
 The same reading showed that a vouch lasted as long as its process. Weeks later, that replica would still have gone on
-with two wiped disks, without anyone's word. It now ends with the group's next commit (`VOUCH_IS_SPENT`).
+with two wiped disks, without anyone's word. It now ends with the group's next commit (`TRUST_IS_SPENT`).
 
 ## Five that one member takes for three
 

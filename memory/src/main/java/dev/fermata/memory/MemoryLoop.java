@@ -10,18 +10,16 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A loop in virtual time, which can be paused and killed like the process that it simulates.
- */
+/** A loop in virtual time, which can be paused and killed like the process that it simulates. */
 public final class MemoryLoop implements Loop {
   private static final long FIRST_WALL_MILLIS =
       Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
 
-  private final class Turn implements Timer, Runnable {
+  private final class Task implements Timer, Runnable {
     private final Runnable task;
     private boolean cancelled;
 
-    Turn(Runnable task) {
+    Task(Runnable task) {
       this.task = task;
     }
 
@@ -61,7 +59,7 @@ public final class MemoryLoop implements Loop {
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final Queue<Turn> overdue = new ArrayDeque<>();
+  private final Queue<Task> overdue = new ArrayDeque<>();
   private @Nullable Processor processor;
   private long wallOffsetMillis = FIRST_WALL_MILLIS;
   private long originMillis;
@@ -77,17 +75,13 @@ public final class MemoryLoop implements Loop {
     this.random = scheduler.newRandom();
   }
 
-  /**
- * Stops running tasks for good.
- */
+  /** Stops running tasks for good. */
   public void stop() {
     stopped = true;
     overdue.clear();
   }
 
-  /**
- * Holds back tasks, while time goes on.
- */
+  /** Holds back tasks, while time goes on. */
   public void pause() {
     paused = true;
   }
@@ -99,16 +93,12 @@ public final class MemoryLoop implements Loop {
     }
   }
 
-  /**
- * Sets the origin of monotonic time, which differs between processes. Call it before any use.
- */
+  /** Sets the origin of monotonic time, which differs between processes. Call it before any use. */
   public void setOrigin(long millis) {
     originMillis = millis;
   }
 
-  /**
- * Makes the loop report this lag, though its tasks are not delayed.
- */
+  /** Makes the loop report this lag, though its tasks are not delayed. */
   public void setLagMillis(long millis) {
     lagMillis = millis;
   }
@@ -130,9 +120,7 @@ public final class MemoryLoop implements Loop {
     return inTask ? tasksBegun : 0;
   }
 
-  /**
- * Sets how long work on another thread takes from now on.
- */
+  /** Sets how long work on another thread takes from now on. */
   public void setOffloadMillis(long millis) {
     offloadMillis = millis;
   }
@@ -166,17 +154,17 @@ public final class MemoryLoop implements Loop {
     if (processor == null) {
       after(0, task);
     } else {
-      new Turn(task).run();
+      new Task(task).run();
     }
   }
 
   @Override
   public Timer after(long millis, Runnable task) {
-    var turn = new Turn(task);
-    var timer = scheduler.after(millis, turn);
+    var scheduled = new Task(task);
+    var timer = scheduler.after(millis, scheduled);
     return () -> {
       timer.cancel();
-      turn.cancel();
+      scheduled.cancel();
     };
   }
 

@@ -115,15 +115,15 @@ public final class MemoryNetwork {
     this.scheduler = scheduler;
   }
 
-  public void setWeather(Conditions conditions) {
+  public void setConditions(Conditions conditions) {
     this.conditions = conditions;
   }
 
   /**
- * Connects a new process of a node.
- * 
- * @param cluster gives the id of the node's current cluster, or an empty string for none
- */
+   * Connects a new process of a node.
+   *
+   * @param cluster gives the id of the node's current cluster, or an empty string for none
+   */
   public Socket plugIn(String node, String address, Lanes lanes, Supplier<String> cluster) {
     var socket = new Socket(node, lanes, cluster);
     sockets.computeIfAbsent(node, _ -> new ArrayList<>()).add(socket);

@@ -25,17 +25,15 @@ public final class MemoryNode {
   private final List<Lane> lanes = new ArrayList<>();
   private @Nullable String refusal;
 
-  /**
- * Starts the node. Each function is called once for each lane.
- */
+  /** Starts the node. Each function is called once for each lane. */
   public MemoryNode(
       Scheduler scheduler,
       MemoryNetwork network,
       Settings settings,
       NodeRecords records,
       Function<? super MemoryLoop, Logs> logs,
-      Function<Loop, CallTransport> outside) {
-    this(scheduler, network, settings, records, logs, outside, _ -> Isolation.NONE);
+      Function<Loop, CallTransport> callTransport) {
+    this(scheduler, network, settings, records, logs, callTransport, _ -> Isolation.NONE);
   }
 
   /** The same, with a guard and a sandbox for its programs. */
@@ -45,7 +43,7 @@ public final class MemoryNode {
       Settings settings,
       NodeRecords records,
       Function<? super MemoryLoop, Logs> logs,
-      Function<Loop, CallTransport> outside,
+      Function<Loop, CallTransport> callTransport,
       Function<Loop, Isolation> isolation) {
     var self = settings.self();
     nodeState = new NodeState(settings, scheduler.newRandom().nextLong(), records, new Listener());
@@ -60,7 +58,7 @@ public final class MemoryNode {
               loop,
               socket,
               logs.apply(loop),
-              outside.apply(loop),
+              callTransport.apply(loop),
               isolation.apply(loop));
       socket.listen(index, loop, lane);
       loops.add(loop);
@@ -111,9 +109,7 @@ public final class MemoryNode {
     return nodeState.programs();
   }
 
-  /**
- * Why the node stopped itself, if it did.
- */
+  /** Why the node stopped itself, if it did. */
   public @Nullable String refusal() {
     return refusal;
   }
@@ -124,9 +120,7 @@ public final class MemoryNode {
     socket.close();
   }
 
-  /**
- * The machine stops, and its peers are not told.
- */
+  /** The machine stops, and its peers are not told. */
   public void vanish() {
     loops.forEach(MemoryLoop::stop);
     socket.unplug();

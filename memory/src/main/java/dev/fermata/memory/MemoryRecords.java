@@ -19,9 +19,7 @@ public final class MemoryRecords implements NodeRecords {
     records.put(name, value);
   }
 
-  /**
- * A copy of the records as they are now.
- */
+  /** A copy of the records as they are now. */
   public MemoryRecords copy() {
     var copy = new MemoryRecords();
     copy.records.putAll(records);

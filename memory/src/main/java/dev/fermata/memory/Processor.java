@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Simulates a CPU, so that a test can overload a loop. Each task takes time, and more for the steps and bytes that it is charged. Like a real lane, it alternates between all tasks that have arrived and one turn of the tasks that those have scheduled.
+ * Simulates a CPU, so that a test can overload a loop. Each task takes time, and more for the steps
+ * and bytes that it is charged. Like a real lane, it alternates between all tasks that have arrived
+ * and one turn of the tasks that those have scheduled.
  */
 final class Processor {
   private static final long TURN_MICROS = 8_000;

@@ -51,9 +51,7 @@ public final class Scheduler {
     return micros;
   }
 
-  /**
- * An independent random generator, so that one user's draws do not shift another's.
- */
+  /** An independent random generator, so that one user's draws do not shift another's. */
   public RandomGenerator newRandom() {
     return random.split();
   }

@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/**
- * A bootstrapped cluster of one node and any number of shards: the real core, in virtual time.
- */
+/** A bootstrapped cluster of one node and any number of shards: the real core, in virtual time. */
 public final class SoloCluster {
   private static final String NODE = "n1";
   private static final long TIMEOUT_MILLIS = 120_000;
@@ -23,18 +21,20 @@ public final class SoloCluster {
   private final List<SoloLogs> logs = new ArrayList<>();
   private final MemoryNode node;
 
-  public SoloCluster(long seed, int shards, Function<Loop, CallTransport> outside) {
-    this(seed, shards, Shard.Settings.DEFAULT, outside);
+  public SoloCluster(long seed, int shards, Function<Loop, CallTransport> callTransport) {
+    this(seed, shards, Shard.Settings.DEFAULT, callTransport);
   }
 
   public SoloCluster(
-      long seed, int shards, Shard.Settings shard, Function<Loop, CallTransport> outside) {
+      long seed, int shards, Shard.Settings shard, Function<Loop, CallTransport> callTransport) {
     var self = MemoryNode.info(NODE);
     var settings = Settings.of(self, List.of(), Lanes.ONE).withShard(shard);
     scheduler = new Scheduler(seed);
     var network = new MemoryNetwork(scheduler);
-    node = new MemoryNode(scheduler, network, settings, new MemoryRecords(), this::logs, outside);
-    this.<String>done(then -> lane().admin().found(List.of(self.getPeer()), shards, 1, then));
+    node =
+        new MemoryNode(
+            scheduler, network, settings, new MemoryRecords(), this::logs, callTransport);
+    this.<String>done(then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, then));
   }
 
   private SoloLogs logs(Loop loop) {

@@ -128,7 +128,7 @@ final class SoloLog<C, R> implements Log<C, R> {
   public void handOver(String to) {}
 
   @Override
-  public void vouch() {}
+  public void trustDisk() {}
 
   @Override
   public void retire() {

@@ -31,8 +31,9 @@ public final class SoloLogs implements Logs {
   }
 
   /**
- * Simulates a failover: every state machine is rebuilt from its store, and open proposals are lost.
- */
+   * Simulates a failover: every state machine is rebuilt from its store, and open proposals are
+   * lost.
+   */
   public void failOver() {
     groups.values().forEach(SoloLog::failOver);
   }
@@ -43,8 +44,8 @@ public final class SoloLogs implements Logs {
   @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
-      List<String> founders,
-      boolean founding,
+      List<String> initialMembers,
+      boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     var log = new SoloLog<>(node, loop, machines, command -> observer.accept(command));

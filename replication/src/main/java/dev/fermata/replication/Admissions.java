@@ -91,7 +91,7 @@ final class Admissions {
     admission.incarnation = guard.incarnations.next(follower.name, current, leadership.term);
     // Catching up may have taken long, so the other members must answer again. The fence stops any
     // other machine with this node id, which the group may still need for a quorum.
-    admission.round = guard.post.round();
+    admission.round = guard.envelopes.round();
     leadership.ping(follower);
   }
 
@@ -99,7 +99,7 @@ final class Admissions {
     log.raiseFence(follower.name, admission.incarnation);
     admission.step = Step.FENCED;
     admission.index = log.last();
-    admission.round = guard.post.round();
+    admission.round = guard.envelopes.round();
   }
 
   private void admit(FollowerProgress follower, Admission admission) {
@@ -121,7 +121,7 @@ final class Admissions {
       return allHaveAnswered(guard.elections.electorate(), round, newcomer);
     }
     // A member whose removal is not yet committed could still win with a forgotten vote.
-    boolean settled = engine.members().getIndex() <= engine.commit();
+    boolean membersCommitted = engine.members().getIndex() <= engine.commit();
     List<String> learners = engine.members().getLearnersList();
     boolean everyone =
         allHaveAnswered(
@@ -130,7 +130,7 @@ final class Admissions {
         leadership.reachedByMajority(
             Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.storedRound : 0);
     return provenRound > round
-        && ((settled && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
+        && ((membersCommitted && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
   }
 
   private boolean allHaveAnswered(Stream<String> names, long round, FollowerProgress newcomer) {

@@ -49,8 +49,8 @@ final class AppendSender {
     follower.flow = flow;
     if (!request.getLogEntries().isEmpty()) {
       int count = request.getLogEntries().size();
-      feed(follower, request.getPreviousLogIndex(), count, flow);
-    } else if (flow != 0 || host.now() - follower.fedAt >= HEARTBEAT_GAP_MILLIS) {
+      sendAbove(follower, request.getPreviousLogIndex(), count, flow);
+    } else if (flow != 0 || host.now() - follower.appendSentAt >= HEARTBEAT_GAP_MILLIS) {
       send(follower, after(request.getPreviousLogIndex(), request.getPreviousLogTerm(), flow));
     }
   }
@@ -63,7 +63,7 @@ final class AppendSender {
   void onOffer(FollowerProgress follower, InstallSnapshotRequest offer) {
     int count = (int) Math.min(guard.engine.commit() - follower.matchIndex, MAX_ENTRIES);
     follower.flow = offer.getFlowControlSequenceNumber();
-    feed(follower, follower.matchIndex, count, follower.flow);
+    sendAbove(follower, follower.matchIndex, count, follower.flow);
   }
 
   /**
@@ -83,26 +83,26 @@ final class AppendSender {
       var entries = log.recent().from(sent + 1, host.settings.batchBytes(), MAX_AHEAD);
       sendEntries(follower, sent, entries, follower.flow);
       if (!isAhead(follower)) {
-        trustAhead(follower);
+        restartPipelineTimeout(follower);
       }
     }
   }
 
   boolean isAhead(FollowerProgress follower) {
-    return host.now() < follower.aheadUntil;
+    return host.now() < follower.pipelineDeadline;
   }
 
   /**
    * Restarts the pipeline's timeout. If it expires without progress, the entries are sent again.
    */
-  void trustAhead(FollowerProgress follower) {
-    follower.aheadUntil = host.now() + Host.TIMEOUT_MILLIS / 2;
+  void restartPipelineTimeout(FollowerProgress follower) {
+    follower.pipelineDeadline = host.now() + Host.TIMEOUT_MILLIS / 2;
   }
 
   /**
    * Sends the entries above an index, which is 0 if the follower's match index is not known yet.
    */
-  private void feed(FollowerProgress follower, long index, int count, long flow) {
+  private void sendAbove(FollowerProgress follower, long index, int count, long flow) {
     if (follower.loading || follower.silentMillis(host.now()) >= Host.TIMEOUT_MILLIS) {
       return;
     }
@@ -164,7 +164,7 @@ final class AppendSender {
   private void send(FollowerProgress follower, Append.Builder builder) {
     Append append = builder.build();
     int bytes = append.getSerializedSize();
-    follower.fedAt = host.now();
+    follower.appendSentAt = host.now();
     var envelope = leadership.envelopeFor(follower).setAppend(append);
     if (append.getEntriesCount() > 0 && bytes > host.settings.batchBytes() / LARGE_SHARE) {
       follower.inFlightAppend =

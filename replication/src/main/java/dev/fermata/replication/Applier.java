@@ -35,7 +35,7 @@ final class Applier<C, R> {
   /** Null after a diff was written, until the state machine is needed and rebuilt. */
   private @Nullable StateMachine<C, R> machine;
 
-  private LogPosition place;
+  private LogPosition position;
   private long bytesSinceSave;
   private long saveAt;
 
@@ -49,7 +49,7 @@ final class Applier<C, R> {
     this.commands = commands;
     this.machines = machines;
     store = new StateStore(host, group, head);
-    place = LogPosition.of(head.getApplied());
+    position = LogPosition.of(head.getApplied());
     savesAlike = buildFirstMachine();
   }
 
@@ -72,12 +72,12 @@ final class Applier<C, R> {
     return machine;
   }
 
-  LogPosition place() {
-    return place;
+  LogPosition position() {
+    return position;
   }
 
   long index() {
-    return place.index();
+    return position.index();
   }
 
   void apply(Entry entry) {
@@ -102,7 +102,7 @@ final class Applier<C, R> {
       saveAt = host.now() + host.loop.random().nextLong(period * 3 / 4, period * 5 / 4);
     }
     bytesSinceSave += entry.getSerializedSize();
-    place = place.after(entry);
+    position = position.after(entry);
     return machine();
   }
 
@@ -126,13 +126,13 @@ final class Applier<C, R> {
   void save(DurableLog log, StateStore.@Nullable SaveListener saveListener, Runnable saved) {
     bytesSinceSave = 0;
     machine().save();
-    store.save(place.point(), log, savesAlike ? saveListener : null, saved);
+    store.save(position.point(), log, savesAlike ? saveListener : null, saved);
   }
 
   /** Writes a diff on top of a fully saved state. Drops the state machine, which is now stale. */
   void take(Diffs.Unpacked diff, LogPosition end, DurableLog log, Runnable saved) {
     machine = null;
-    place = end;
+    position = end;
     store.take(diff, end.point(), log, saved);
   }
 

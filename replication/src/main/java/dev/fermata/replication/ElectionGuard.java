@@ -48,13 +48,13 @@ final class ElectionGuard {
   /**
    * The start id of the candidate that last got this replica's vote. No other start gets it again.
    */
-  private long askerOfVote;
+  private long votedForStart;
 
   /** The commit index at which an operator declared this disk trusted, or 0. */
-  private long vouchedAt;
+  private long trustedAtCommit;
 
   private long campaignRound;
-  private long standsFrom;
+  private long campaignsFrom;
   private boolean refused;
   private boolean yielding;
 
@@ -66,15 +66,16 @@ final class ElectionGuard {
   }
 
   void holdBack(long millis) {
-    standsFrom = host.now() + millis;
+    campaignsFrom = host.now() + millis;
   }
 
-  void vouch() {
-    vouchedAt = engine.commit();
+  void trustDisk() {
+    trustedAtCommit = engine.commit();
   }
 
-  private boolean isVouchedFor() {
-    return vouchedAt == engine.commit() || (vouchedAt > 0 && !host.enforces(Rule.VOUCH_IS_SPENT));
+  private boolean isTrusted() {
+    return trustedAtCommit == engine.commit()
+        || (trustedAtCommit > 0 && !host.enforces(Rule.TRUST_IS_SPENT));
   }
 
   /** Sends MicroRaft's request for a vote or a pre-vote. All voters get the same request object. */
@@ -83,22 +84,23 @@ final class ElectionGuard {
       begin(request);
       nonVotersToHear().forEach(other -> ask(other, request));
     }
-    if (host.now() < standsFrom || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
+    if (host.now() < campaignsFrom
+        || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
       return;
     }
     var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
-    if (predatesFarewell(candidacy.build())) {
+    if (predatesTombstone(candidacy.build())) {
       return;
     }
     unanswered.add(voter);
     askedAt = host.now();
-    var envelope = guard.post.envelope(request.getTerm()).setFences(log.fences());
+    var envelope = guard.envelopes.envelope(request.getTerm()).setFences(log.fences());
     if (request instanceof VoteRequest vote) {
       envelope.setVoteRequest(candidacy.setSticky(vote.isSticky()));
     } else {
       envelope.setPreVoteRequest(candidacy);
     }
-    guard.post.sendWhenDurable(voter, envelope);
+    guard.envelopes.sendWhenDurable(voter, envelope);
   }
 
   /**
@@ -110,7 +112,8 @@ final class ElectionGuard {
         request instanceof PreVoteRequest
             && campaign instanceof PreVoteRequest last
             && last.getTerm() == request.getTerm();
-    campaignRound = again ? Math.min(campaignRound, guard.post.round()) : guard.post.round();
+    campaignRound =
+        again ? Math.min(campaignRound, guard.envelopes.round()) : guard.envelopes.round();
     campaign = request;
     granted.clear();
     grantingNonVoters.clear();
@@ -159,7 +162,7 @@ final class ElectionGuard {
    * this replica, a quorum of the larger group may overlap this one only in damaged disks.
    */
   private boolean mayMissAQuorum() {
-    return engine.voters().size() % 2 == 0 && !isVouchedFor();
+    return engine.voters().size() % 2 == 0 && !isTrusted();
   }
 
   void tick() {
@@ -179,15 +182,15 @@ final class ElectionGuard {
     boolean binding = request.hasVoteRequest();
     int term = request.getTerm();
     boolean voted = binding && term == log.term() && !log.vote().isEmpty();
-    if (voted && request.getStart() != askerOfVote && host.enforces(Rule.VOTE_ONCE)) {
+    if (voted && request.getStart() != votedForStart && host.enforces(Rule.VOTE_ONCE)) {
       return;
     }
     Candidacy candidacy = binding ? request.getVoteRequest() : request.getPreVoteRequest();
-    if (predatesFarewell(candidacy)) {
+    if (predatesTombstone(candidacy)) {
       return;
     }
     if (!binding && campaign instanceof PreVoteRequest && engine.leader() == null) {
-      meetRival(candidate, candidacy);
+      avoidSplitVote(candidate, candidacy);
     }
     yielding = yieldsTo(candidacy);
     if (yielding) {
@@ -200,15 +203,15 @@ final class ElectionGuard {
     yielding = false;
   }
 
-  private boolean predatesFarewell(Candidacy candidate) {
-    return Tombstones.forbid(log.farewell(), candidate) && host.enforces(Rule.RETURNER_REMEMBERS);
+  private boolean predatesTombstone(Candidacy candidate) {
+    return Tombstones.forbid(log.tombstone(), candidate) && host.enforces(Rule.RETURNER_REMEMBERS);
   }
 
   /**
    * Avoids a split vote between two pre-candidates, which is likely since followers detect a dead
    * leader at nearly the same time. The better log goes first, and then the lower node name.
    */
-  private void meetRival(String rival, Candidacy candidacy) {
+  private void avoidSplitVote(String rival, Candidacy candidacy) {
     if (LogEnds.isBehind(candidacy, log.lastTerm(), log.last())) {
       if (refused) {
         engine.retryElection();
@@ -233,17 +236,17 @@ final class ElectionGuard {
 
   /** Sends MicroRaft's answer to a request for a vote or a pre-vote. */
   void answer(String candidate, Envelope request, RaftMessage answer) {
-    var envelope = guard.post.answer(request, answer.getTerm()).setFences(log.fences());
+    var envelope = guard.envelopes.answer(request, answer.getTerm()).setFences(log.fences());
     if (yielding && log.isProven()) {
       envelope.setStanding(Standing.UNPROVEN);
     }
     if (answer instanceof VoteResponse vote) {
-      askerOfVote = vote.isGranted() ? request.getStart() : askerOfVote;
+      votedForStart = vote.isGranted() ? request.getStart() : votedForStart;
       envelope.setVote(Vote.newBuilder().setGranted(vote.isGranted()));
     } else {
       envelope.setPreVote(Vote.newBuilder().setGranted(((PreVoteResponse) answer).isGranted()));
     }
-    guard.post.sendWhenDurable(candidate, envelope);
+    guard.envelopes.sendWhenDurable(candidate, envelope);
   }
 
   void onVote(String voter, Envelope vote) {
@@ -265,7 +268,7 @@ final class ElectionGuard {
   }
 
   private void onGranted(String voter, Envelope vote) {
-    if (vote.getAnswersStart() != guard.post.start
+    if (vote.getAnswersStart() != guard.envelopes.start
         || vote.getAnswersRound() <= campaignRound
         || engine.leader() != null
         || !(engine.isMember(voter) || leavers().contains(voter))) {
@@ -303,11 +306,12 @@ final class ElectionGuard {
    * never held anything; and a new group, whose bootstrap any replica may have missed.
    */
   boolean isMostlyLost() {
-    boolean founder = log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
+    boolean initialMember =
+        log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
     return count(Standing.LOST) >= engine.majority()
-        && !founder
+        && !initialMember
         && !guard.owner.isNewGroup()
-        && !isVouchedFor()
+        && !isTrusted()
         && host.enforces(Rule.LOST_MAJORITY_WAITS);
   }
 

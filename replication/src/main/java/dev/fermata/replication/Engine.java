@@ -134,7 +134,7 @@ final class Engine {
   /**
    * Runs MicroRaft's pending flush, and rethrows any failure. Call it after each use of the engine.
    */
-  void settle() {
+  void finishCall() {
     tasks.runFlushIfDurable();
     if (failure != null) {
       throw new IllegalStateException("replication failed inside MicroRaft", failure);
@@ -146,7 +146,7 @@ final class Engine {
    * Whether the engine should be replaced because its ring buffer, which cannot grow, is filling
    * up. That happens after many terms without a commit.
    */
-  boolean isCramped() {
+  boolean isNearlyFull() {
     return log.last() - commit() > uncommittedAtStart + MAX_UNCOMMITTED / 2;
   }
 

@@ -86,9 +86,9 @@ final class EngineTasks implements RaftNodeExecutor {
    */
   private long electionMillis() {
     long base = ELECTION_MILLIS / TIME_SCALE;
-    boolean standing = log.vote().equals(host.self) && !log.isTermDurable();
+    boolean campaigning = log.vote().equals(host.self) && !log.isTermDurable();
     long factor =
-        standing
+        campaigning
             ? 1L << Math.min(log.term() - termOfLastLeader, 4)
             : 1 + Math.min(attempts++ / 4, 4);
     return factor * host.loop.random().nextLong(base, 2 * base);

@@ -55,9 +55,9 @@ final class FollowerProgress {
   long flow;
 
   /** Until this time, pipelined entries are assumed to be still in flight. */
-  long aheadUntil;
+  long pipelineDeadline;
 
-  long fedAt;
+  long appendSentAt;
   long pingedAt;
   long sentAtRealMillis;
 

@@ -78,7 +78,7 @@ final class Guard implements Engine.Listener {
   final int group;
   final DurableLog log;
   final Owner owner;
-  final EnvelopeSender post;
+  final EnvelopeSender envelopes;
   final Engine engine;
   final ElectionGuard elections;
   final Incarnations incarnations;
@@ -101,8 +101,8 @@ final class Guard implements Engine.Listener {
     this.group = group;
     this.log = log;
     this.owner = owner;
-    post = new EnvelopeSender(host, group, log);
-    incarnations = new Incarnations(host, group, log, post);
+    envelopes = new EnvelopeSender(host, group, log);
+    incarnations = new Incarnations(host, group, log, envelopes);
     engine = new Engine(host, group, log, owner.applied(), this);
     elections = new ElectionGuard(this);
     stopTokens = new StopTokens(this);
@@ -205,8 +205,8 @@ final class Guard implements Engine.Listener {
   @Override
   public void onSend(String to, RaftMessage message) {
     switch (message) {
-      case AppendEntriesRequest append -> Objects.requireNonNull(leadership).feed(to, append);
-      case InstallSnapshotRequest offer -> Objects.requireNonNull(leadership).feed(to, offer);
+      case AppendEntriesRequest append -> Objects.requireNonNull(leadership).replicate(to, append);
+      case InstallSnapshotRequest offer -> Objects.requireNonNull(leadership).replicate(to, offer);
       case AppendEntriesSuccessResponse success -> accept(to, success);
       case AppendEntriesFailureResponse failure -> reject(to, failure);
       case PreVoteRequest _, VoteRequest _ -> elections.ask(to, message);
@@ -216,18 +216,18 @@ final class Guard implements Engine.Listener {
   }
 
   private void accept(String leader, AppendEntriesSuccessResponse success) {
-    Envelope.Builder answer = post.answer(handling, success.getTerm());
+    Envelope.Builder answer = envelopes.answer(handling, success.getTerm());
     answer.setRepairing(owner.isRepairing());
     if (handling.hasPing()) {
       answer.setStanding(log.durableStanding()).setPong(Signal.getDefaultInstance());
-      post.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);
+      envelopes.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);
       return;
     }
     answer.setAccepted(
         Accepted.newBuilder()
             .setIndex(success.getLastLogIndex())
             .setFlow(success.getFlowControlSequenceNumber()));
-    post.sendWhenDurable(leader, answer);
+    envelopes.sendWhenDurable(leader, answer);
   }
 
   private void reject(String leader, AppendEntriesFailureResponse failure) {
@@ -240,6 +240,7 @@ final class Guard implements Engine.Listener {
             .setPriorIndex(append.getPriorIndex())
             .setCommit(engine.commit())
             .setFlow(append.getFlow());
-    post.sendWhenDurable(leader, post.answer(handling, failure.getTerm()).setRejected(rejected));
+    envelopes.sendWhenDurable(
+        leader, envelopes.answer(handling, failure.getTerm()).setRejected(rejected));
   }
 }

@@ -75,7 +75,7 @@ final class Leadership {
   FollowerProgress follower(String name) {
     FollowerProgress known = followers.get(name);
     if (known == null) {
-      known = new FollowerProgress(name, guard.post.round(), host.now());
+      known = new FollowerProgress(name, guard.envelopes.round(), host.now());
       followers.put(name, known);
     }
     return known;
@@ -95,11 +95,11 @@ final class Leadership {
     follower(voter).admission = new Admission(firstIndex, 0, true);
   }
 
-  void feed(String to, AppendEntriesRequest append) {
+  void replicate(String to, AppendEntriesRequest append) {
     appendSender.onAppend(follower(to), append);
   }
 
-  void feed(String to, InstallSnapshotRequest offer) {
+  void replicate(String to, InstallSnapshotRequest offer) {
     appendSender.onOffer(follower(to), offer);
   }
 
@@ -109,7 +109,7 @@ final class Leadership {
   }
 
   Envelope.Builder envelopeFor(FollowerProgress follower) {
-    return admissions.attach(follower, guard.post.envelope(term));
+    return admissions.attach(follower, guard.envelopes.envelope(term));
   }
 
   /**
@@ -119,7 +119,7 @@ final class Leadership {
   void send(FollowerProgress follower, Envelope.Builder envelope, boolean bulk) {
     if (log.isTermDurable()) {
       follower.sentAtRealMillis = host.loop.millis();
-      guard.post.sendNow(follower.name, envelope, bulk);
+      guard.envelopes.sendNow(follower.name, envelope, bulk);
     }
   }
 
@@ -143,11 +143,11 @@ final class Leadership {
       }
     }
     guard.elections.leavers().forEach(leaver -> pingIfQuiet(follower(leaver)));
-    guard.wantedAbove = lowestPlaceKept();
-    boolean deserted =
+    guard.wantedAbove = lowestIndexNeeded();
+    boolean lostQuorum =
         reachedByMajority(Long.MAX_VALUE, f -> f.countedAt) < host.now() - Host.TIMEOUT_MILLIS
             && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
-    if (deserted || (log.stalledMillis() > MAX_STALL_MILLIS && !engine.isLoneVoter())) {
+    if (lostQuorum || (log.stalledMillis() > MAX_STALL_MILLIS && !engine.isLoneVoter())) {
       endTerm();
     }
   }
@@ -162,7 +162,7 @@ final class Leadership {
       if (engine.isMember(from)) {
         engine.deliver(RaftMessages.rejected(from, reply.getTerm()));
       }
-    } else if (reply.getTerm() == term && hear(follower, reply) && engine.isMember(from)) {
+    } else if (reply.getTerm() == term && recordAnswer(follower, reply) && engine.isMember(from)) {
       boolean proven = reply.getStanding() == Standing.PROVEN;
       if (!reply.hasPong()) {
         follower.onVerdict(reply.getAnswersRound());
@@ -172,11 +172,11 @@ final class Leadership {
         admissions.onAccepted(follower, reply);
         acknowledge(follower, proven, index, flowOf(follower, reply.getAccepted()));
       } else if (reply.hasRejected()) {
-        follower.aheadUntil = 0;
+        follower.pipelineDeadline = 0;
         follower.sentIndex = 0;
         onRejected(follower, proven, reply);
       } else {
-        tell(follower, 0, NO_FLOW);
+        reportMatch(follower, 0, NO_FLOW);
       }
     }
   }
@@ -190,18 +190,18 @@ final class Leadership {
       return accepted.getFlow();
     }
     if (accepted.getIndex() < follower.sentIndex) {
-      appendSender.trustAhead(follower);
+      appendSender.restartPipelineTimeout(follower);
     } else {
-      follower.aheadUntil = 0;
+      follower.pipelineDeadline = 0;
     }
     return follower.flow;
   }
 
   /** Records a follower's answer. Returns false if it is to or from an earlier start. */
-  private boolean hear(FollowerProgress follower, Envelope reply) {
+  private boolean recordAnswer(FollowerProgress follower, Envelope reply) {
     long round = reply.getAnswersRound();
     boolean latest = round > follower.answeredRound;
-    if (reply.getAnswersStart() != guard.post.start
+    if (reply.getAnswersStart() != guard.envelopes.start
         || round <= follower.firstRound
         || (reply.getStart() != follower.start && !latest)) {
       return false;
@@ -222,7 +222,7 @@ final class Leadership {
       follower.repairing = reply.getRepairing();
     }
     if (!proven && follower.admission == null) {
-      follower.admission = new Admission(log.last(), guard.post.round(), false);
+      follower.admission = new Admission(log.last(), guard.envelopes.round(), false);
     }
     if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_CONFIRM)) {
       follower.confirmedRound = Math.max(follower.confirmedRound, round);
@@ -246,7 +246,7 @@ final class Leadership {
       // What a follower knows to be committed matches every later leader's log.
       acknowledge(follower, proven, rejected.getCommit(), rejected.getFlow());
     } else {
-      tell(follower, 0, NO_FLOW);
+      reportMatch(follower, 0, NO_FLOW);
     }
   }
 
@@ -260,9 +260,9 @@ final class Leadership {
     follower.heldIndex = Math.max(follower.heldIndex, index);
     if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_COMMIT)) {
       follower.provenIndex = Math.max(follower.provenIndex, index);
-      tell(follower, commitsOnHalf() ? Math.min(index, heldByTrueMajority()) : index, flow);
+      reportMatch(follower, commitsOnHalf() ? Math.min(index, heldByTrueMajority()) : index, flow);
     } else {
-      tell(follower, Math.min(index, harmlessIndex()), flow);
+      reportMatch(follower, Math.min(index, harmlessIndex()), flow);
     }
   }
 
@@ -274,16 +274,16 @@ final class Leadership {
       for (FollowerProgress follower : List.copyOf(followers.values())) {
         long index = Math.min(follower.provenIndex, heldByTrueMajority());
         if (index > follower.matchIndex && engine.isMember(follower.name)) {
-          tell(follower, index, NO_FLOW);
+          reportMatch(follower, index, NO_FLOW);
         }
       }
     }
   }
 
-  private void tell(FollowerProgress follower, long index, long flow) {
+  private void reportMatch(FollowerProgress follower, long index, long flow) {
     if (index > follower.matchIndex) {
       follower.matchIndex = index;
-      follower.matchRound = guard.post.round();
+      follower.matchRound = guard.envelopes.round();
     }
     engine.deliver(RaftMessages.accepted(follower.name, term, index, flow));
   }
@@ -346,7 +346,7 @@ final class Leadership {
    * index may need all of it. So may a follower that is below the log's floor and answers, because
    * it is copying a state, perhaps from an earlier leader.
    */
-  private long lowestPlaceKept() {
+  private long lowestIndexNeeded() {
     long lowest = Long.MAX_VALUE;
     for (FollowerProgress follower : followers.values()) {
       boolean usesLog =

@@ -148,23 +148,23 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
 
   @Override
   public void moveTo(List<String> voters) {
-    reshape(membershipChanger -> membershipChanger.moveTo(voters));
+    changeMembers(membershipChanger -> membershipChanger.moveTo(voters));
   }
 
   @Override
   public void dropAbsent(String voter) {
-    reshape(membershipChanger -> membershipChanger.dropAbsent(voter));
+    changeMembers(membershipChanger -> membershipChanger.dropAbsent(voter));
   }
 
   @Override
   public void handOver(String node) {
-    reshape(membershipChanger -> membershipChanger.handOver(node));
+    changeMembers(membershipChanger -> membershipChanger.handOver(node));
   }
 
-  private void reshape(Consumer<MembershipChanger> request) {
+  private void changeMembers(Consumer<MembershipChanger> request) {
     ProposalBatcher<C, R> batcher = batcher();
     if (batcher != null) {
-      batcher.reshape(request);
+      batcher.changeMembers(request);
     }
   }
 
@@ -176,11 +176,11 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
-  public void vouch() {
+  public void trustDisk() {
     host.loop.soon(
         () -> {
           if (replica != null && !retired) {
-            replica.vouch();
+            replica.trustDisk();
           }
         });
   }

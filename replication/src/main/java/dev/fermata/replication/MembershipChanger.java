@@ -51,8 +51,8 @@ final class MembershipChanger {
   private List<String> target = List.of();
   private long plannedAt;
   private @Nullable String absent;
-  private @Nullable String heir;
-  private boolean heirTold;
+  private @Nullable String transferTarget;
+  private boolean targetTold;
   private long handOverUntil;
 
   MembershipChanger(Guard guard, Leadership leadership) {
@@ -78,19 +78,22 @@ final class MembershipChanger {
   }
 
   void handOver(String node) {
-    if (heir == null && !node.equals(host.self) && engine.voters().contains(node) && isFit(node)) {
-      heir = node;
-      heirTold = false;
+    if (transferTarget == null
+        && !node.equals(host.self)
+        && engine.voters().contains(node)
+        && isFit(node)) {
+      transferTarget = node;
+      targetTold = false;
       handOverUntil = host.now() + HAND_OVER_MILLIS;
     }
   }
 
   boolean isIdle() {
-    return heir == null && target.isEmpty();
+    return transferTarget == null && target.isEmpty();
   }
 
   boolean isHandingOver() {
-    return heir != null;
+    return transferTarget != null;
   }
 
   /**
@@ -98,8 +101,8 @@ final class MembershipChanger {
    * committed.
    */
   boolean act() {
-    if (heir != null) {
-      return continueHandOver(leadership.follower(heir));
+    if (transferTarget != null) {
+      return continueHandOver(leadership.follower(transferTarget));
     }
     if (target.isEmpty() || plannedAt == host.now()) {
       return false;
@@ -108,7 +111,7 @@ final class MembershipChanger {
     Optional<Step> step =
         dropLearner()
             .or(this::promote)
-            .or(this::recruit)
+            .or(this::addLearner)
             .or(this::dropVoter)
             .or(this::dropAbsentVoter);
     if (step.isPresent()) {
@@ -128,13 +131,13 @@ final class MembershipChanger {
   private boolean continueHandOver(FollowerProgress successor) {
     DurableLog log = guard.log;
     if (host.now() >= handOverUntil) {
-      heir = null;
-    } else if (!heirTold && successor.provenIndex == log.last()) {
-      heirTold = true;
+      transferTarget = null;
+    } else if (!targetTold && successor.provenIndex == log.last()) {
+      targetTold = true;
       var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
       leadership.send(successor, leadership.envelopeFor(successor).setTakeOver(candidacy), false);
     }
-    return heir != null;
+    return transferTarget != null;
   }
 
   private void take(Step step) {
@@ -185,14 +188,14 @@ final class MembershipChanger {
   }
 
   /** Adds a learner, but only a node that answers, since a silent member blocks all admissions. */
-  private Optional<Step> recruit() {
+  private Optional<Step> addLearner() {
     for (String node : target) {
       if (!engine.isMember(node) && learners().size() < MAX_LEARNERS) {
-        FollowerProgress recruit = leadership.follower(node);
-        if (recruit.isUp(host.now())) {
+        FollowerProgress candidate = leadership.follower(node);
+        if (candidate.isUp(host.now())) {
           return Optional.of(new Step(node, ADD_LEARNER));
         }
-        leadership.pingIfQuiet(recruit);
+        leadership.pingIfQuiet(candidate);
       }
     }
     return Optional.empty();

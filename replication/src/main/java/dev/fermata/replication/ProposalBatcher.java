@@ -30,7 +30,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
   private final Guard guard;
   private final Applier<C, R> applier;
   private final Proposals<C, R> proposals = new Proposals<>();
-  private boolean pumping;
+  private boolean sendScheduled;
   private boolean awaitingGap;
   private long appendedAtMillis;
 
@@ -46,18 +46,18 @@ final class ProposalBatcher<C extends MessageLite, R> {
   void propose(C command, Consumer<R> applied) {
     proposals.add(command, applied);
     if (isAllCommitted() || mayPipeline()) {
-      pumpSoon();
+      sendSoon();
     }
   }
 
   void confirm(Runnable confirmed) {
     leadership.readIndexQueue.add(confirmed);
-    pumpSoon();
+    sendSoon();
   }
 
-  void reshape(Consumer<MembershipChanger> request) {
+  void changeMembers(Consumer<MembershipChanger> request) {
     request.accept(leadership.membershipChanger);
-    pumpSoon();
+    sendSoon();
   }
 
   /** Sends a diff to the followers that hold the log up to the diff's start. */
@@ -85,29 +85,29 @@ final class ProposalBatcher<C extends MessageLite, R> {
   /**
    * Confirms reads and schedules the next batch. Call it once all committed entries are applied.
    */
-  void carryOn() {
+  void afterApply() {
     leadership.readIndexQueue.release();
     if (((proposals.hasWaiting() || leadership.membershipChanger.isHandingOver())
             && isAllCommitted())
         || (proposals.hasWaiting() && mayPipeline())
         || (leadership.readIndexQueue.isPingDue() && !proposals.hasWaiting())) {
-      pumpSoon();
+      sendSoon();
     }
   }
 
-  private void pumpSoon() {
-    if (!pumping) {
-      pumping = true;
+  private void sendSoon() {
+    if (!sendScheduled) {
+      sendScheduled = true;
       guard.host.loop.late(
           () -> {
-            pumping = false;
-            pump();
+            sendScheduled = false;
+            sendWaiting();
           });
     }
   }
 
   /** Sends the waiting commands, and then any ping for reads, so that no ping delays an entry. */
-  void pump() {
+  void sendWaiting() {
     if (guard.owner.leadership() != leadership) {
       return;
     }
@@ -143,7 +143,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
         waitMillis,
         () -> {
           awaitingGap = false;
-          pumpSoon();
+          sendSoon();
         });
   }
 

@@ -28,7 +28,7 @@ final class ReadIndexQueue {
   }
 
   void add(Runnable confirmed) {
-    waiters.add(new Waiter(guard.post.round(), confirmed));
+    waiters.add(new Waiter(guard.envelopes.round(), confirmed));
   }
 
   /** Runs the waiters that are confirmed. Waiters that they add are left for the next call. */
@@ -51,7 +51,7 @@ final class ReadIndexQueue {
 
   /** Notes that an entry is about to be sent. Its answers confirm leadership as a ping's do. */
   void onEntry() {
-    pingedAfterRound = guard.post.round();
+    pingedAfterRound = guard.envelopes.round();
     pingedAt = guard.host.now();
   }
 
@@ -66,7 +66,7 @@ final class ReadIndexQueue {
       return;
     }
     earlierPingAfterRound = pingedAfterRound;
-    pingedAfterRound = guard.post.round();
+    pingedAfterRound = guard.envelopes.round();
     pingedAt = now;
     for (String voter : guard.engine.voters()) {
       // A voter that is down is pinged on the tick.

@@ -40,7 +40,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    * long. It must campaign eventually, since it may have the best log while no peer has a state new
    * enough to copy. It then leads only until its log is committed, and thus on a majority.
    */
-  private static final long STAND_WITHOUT_STATE_MILLIS = 5 * Host.TIMEOUT_MILLIS;
+  private static final long CAMPAIGN_WITHOUT_STATE_MILLIS = 5 * Host.TIMEOUT_MILLIS;
 
   private static final long CONGESTED_BYTES = 32 << 20;
 
@@ -66,7 +66,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private boolean loadingEntries;
   private boolean newGroup;
   private boolean givesHeadStart;
-  private long standsWithoutStateAt;
+  private long campaignsWithoutStateAt;
 
   /**
    * True while a copy is being installed, and permanently after leaving a stop token or closing.
@@ -86,18 +86,18 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.applier = applier;
     this.appliers = appliers;
     startedAt = host.now();
-    standsWithoutStateAt = startedAt + STAND_WITHOUT_STATE_MILLIS;
+    campaignsWithoutStateAt = startedAt + CAMPAIGN_WITHOUT_STATE_MILLIS;
     sender = new CopySender(host, group);
     repair = new StateRepair(host, group);
     flushes = new FlushSchedule(host);
-    committed = applier.place();
+    committed = applier.position();
     log = recovery.replay(this::replay, this::onDurable);
     applier.store.onFailedRead(this::resume);
     unapplied = new UnappliedEntries(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
-    if (recovery.founds() && !guard.engine.voters().getFirst().equals(host.self)) {
+    if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {
       guard.elections.holdBack(HEAD_START_MILLIS);
       givesHeadStart = true;
     }
@@ -117,7 +117,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void start() {
     guard.engine.start();
-    settle();
+    catchUp();
   }
 
   void receive(String from, Envelope envelope) {
@@ -131,7 +131,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       // Ignored. The leader's transfer times out, and it goes on leading.
     } else if (!stopped && (envelope.getAppend().getEntriesCount() == 0 || !isCongested())) {
       guard.receive(from, envelope);
-      settle();
+      catchUp();
     }
   }
 
@@ -143,20 +143,20 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       receiver.tick();
     }
     if (!stopped) {
-      if (guard.engine.isCramped()
+      if (guard.engine.isNearlyFull()
           && leadership() == null
           && host.enforces(Rule.ROOM_FOR_NEW_TERMS)) {
         restartEngine();
       }
       trustDiskIfDue();
-      foundAloneIfNew();
+      bootstrapAloneIfNew();
       log.tick();
-      attendToDamage();
+      handleDamage();
       withState(this::saveAndFlushIfDue);
       guard.tick();
-      settle();
+      catchUp();
       if (batcher != null) {
-        withState(batcher::pump);
+        withState(batcher::sendWaiting);
       }
     }
   }
@@ -200,16 +200,16 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  private void attendToDamage() {
+  private void handleDamage() {
     if (host.disk.takeLogLoss(group)) {
       log.rewriteRecent();
       flushes.hurry();
     }
     repair.check(applier.store);
     if (leader() != null || canLead()) {
-      standsWithoutStateAt = host.now() + STAND_WITHOUT_STATE_MILLIS;
+      campaignsWithoutStateAt = host.now() + CAMPAIGN_WITHOUT_STATE_MILLIS;
     }
-    if (!canLead() && host.now() < standsWithoutStateAt) {
+    if (!canLead() && host.now() < campaignsWithoutStateAt) {
       guard.elections.holdBack(2 * Host.TICK_MILLIS);
     }
     if (!repair.isNeeded()) {
@@ -217,7 +217,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     var others = guard.engine.voters().stream().filter(not(host.self::equals)).toList();
     if (batcher != null) {
-      batcher.reshape(membershipChanger -> others.forEach(membershipChanger::handOver));
+      batcher.changeMembers(membershipChanger -> others.forEach(membershipChanger::handOver));
     }
     if (receiver == null && !others.isEmpty() && host.copies.tryStartReceiving()) {
       long atLeast = repair.lowestUsefulIndex(log.floor());
@@ -266,10 +266,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    * Bootstraps a new group of one voter, which holds no election that {@link ElectionGuard} could
    * allow.
    */
-  private void foundAloneIfNew() {
+  private void bootstrapAloneIfNew() {
     boolean blank = log.standing() == Standing.LOST && log.last() == StateStore.GENESIS;
     if (newGroup && blank && guard.engine.isLoneVoter()) {
-      vouch();
+      trustDisk();
     }
   }
 
@@ -299,7 +299,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   void suspect(String node) {
     if (node.equals(leader())) {
       guard.engine.timeOutLeader();
-      settle();
+      catchUp();
     }
   }
 
@@ -307,23 +307,23 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     Leadership leadership = leadership();
     if (leadership != null) {
       leadership.onDurable();
-      settle();
+      catchUp();
     }
   }
 
   private void resume() {
     if (!stopped) {
-      settle();
+      catchUp();
     }
   }
 
   /** Brings the state up to date with MicroRaft's commit index and role. */
-  private void settle() {
+  private void catchUp() {
     withState(this::advance);
   }
 
   private void advance() {
-    guard.engine.settle();
+    guard.engine.finishCall();
     if (givesHeadStart && leader() != null) {
       givesHeadStart = false;
       guard.elections.holdBack(
@@ -351,7 +351,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       // about as long as applying does.
       unapplied.work(behind || leadership != null || leader() == null);
       if (behind) {
-        loadArrears();
+        loadUnapplied();
       }
     }
     if (leadership != null && !stopped) {
@@ -381,7 +381,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   /** Gives a repaired state the next batch of the committed entries that it lacks. */
-  private void loadArrears() {
+  private void loadUnapplied() {
     if (loadingEntries || unapplied.bytes() > host.settings.batchBytes() || isCongested()) {
       return;
     }
@@ -413,9 +413,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private void lead(Leadership leadership) {
     if (batcher != null) {
-      batcher.carryOn();
+      batcher.afterApply();
     } else if (applier.index() >= leadership.firstIndex
-        && unapplied.isPaid()
+        && unapplied.isCaughtUp()
         && log.isTermDurable()) {
       batcher = new ProposalBatcher<>(guard, leadership, applier);
       applier.machine().lead(leadership.term);
@@ -477,8 +477,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return log.remains();
   }
 
-  void vouch() {
-    guard.elections.vouch();
+  void trustDisk() {
+    guard.elections.trustDisk();
     if (log.incarnation() < log.fenceOf(host.self)) {
       guard.incarnations.renew(log.term());
     }

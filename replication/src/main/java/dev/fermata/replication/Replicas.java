@@ -64,8 +64,8 @@ public final class Replicas implements Logs {
   @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
-      List<String> founders,
-      boolean founding,
+      List<String> initialMembers,
+      boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     invariant(!groups.containsKey(group), "group %s is open already", group);
@@ -74,10 +74,10 @@ public final class Replicas implements Logs {
     byte[] key = Keys.head(group);
     LogHead log = erased ? remains : Checksummed.open(host.disk.log().get(key), LogHead.parser());
     StateHead saved = erased ? null : StateStore.headIn(host.disk.state(), group);
-    StateHead state = saved == null ? StateStore.genesis(host, founders) : saved;
-    boolean founder = founding && !erased && founders.contains(host.self);
+    StateHead state = saved == null ? StateStore.genesis(host, initialMembers) : saved;
+    boolean initialMember = bootstrap && !erased && initialMembers.contains(host.self);
 
-    var recovery = new Recovery(host, group, state, log, founder);
+    var recovery = new Recovery(host, group, state, log, initialMember);
     var handle =
         new LogHandle<>(host, group, commands, machines, state, recovery, it -> erase(group, it));
     groups.put(group, handle);
@@ -136,8 +136,8 @@ public final class Replicas implements Logs {
   private void erase(int group, LogHead remains) {
     groups.remove(group);
     retired.put(group, remains);
-    var farewell = new Change.Put(Keys.head(group), Checksummed.seal(remains));
-    host.disk.syncLog(List.of(Keys.deleteGroup(group), farewell), () -> {});
+    var tombstone = new Change.Put(Keys.head(group), Checksummed.seal(remains));
+    host.disk.syncLog(List.of(Keys.deleteGroup(group), tombstone), () -> {});
     host.disk.writeState(
         List.of(Keys.deleteGroup(group)), () -> host.disk.flushState(group, () -> {}));
   }

@@ -32,10 +32,10 @@ final class StopTokens {
   private static final long REPEAT_MILLIS = 75;
 
   /** A voter that is silent for this long is taken to be down. */
-  private static final long ROLL_CALL_MILLIS = Host.TIMEOUT_MILLIS;
+  private static final long PROBE_MILLIS = Host.TIMEOUT_MILLIS;
 
   /** After this long the replica stops without a token. */
-  private static final long MAX_STOP_MILLIS = 3 * ROLL_CALL_MILLIS;
+  private static final long MAX_STOP_MILLIS = 3 * PROBE_MILLIS;
 
   /** A stop that is under way. */
   private static final class Stop {
@@ -110,8 +110,8 @@ final class StopTokens {
 
   private void continueStop(Stop current) {
     long millis = host.now() - current.since;
-    if (millis < ROLL_CALL_MILLIS) {
-      current.silent.forEach(voter -> send(voter, Kind.ROLL_CALL, 0));
+    if (millis < PROBE_MILLIS) {
+      current.silent.forEach(voter -> send(voter, Kind.PROBE, 0));
     } else if (current.candidate == null || millis >= MAX_STOP_MILLIS) {
       stop = null;
       current.done.run();
@@ -120,17 +120,17 @@ final class StopTokens {
         current.token = token(current.candidate, host.uniqueNumber());
       }
       var deposit = TokenStep.newBuilder().setKind(Kind.DEPOSIT).setValue(current.token.getValue());
-      var envelope = guard.post.answer(current.offer, log.term()).setTokenStep(deposit);
-      guard.post.sendNow(current.token.getNode(), envelope, false);
+      var envelope = guard.envelopes.answer(current.offer, log.term()).setTokenStep(deposit);
+      guard.envelopes.sendNow(current.token.getNode(), envelope, false);
     }
   }
 
   void receive(String from, Envelope envelope) {
     long value = envelope.getTokenStep().getValue();
-    boolean toThisStart = envelope.getAnswersStart() == guard.post.start;
+    boolean toThisStart = envelope.getAnswersStart() == guard.envelopes.start;
     switch (envelope.getTokenStep().getKind()) {
-      case ROLL_CALL ->
-          guard.post.sendNow(
+      case PROBE ->
+          guard.envelopes.sendNow(
               from, answer(envelope, canHold() ? Kind.CAN_HOLD : Kind.CANNOT_HOLD), false);
       case CAN_HOLD, CANNOT_HOLD -> {
         if (toThisStart) {
@@ -178,14 +178,14 @@ final class StopTokens {
    */
   private void onDeposit(String from, Envelope request) {
     boolean fresh =
-        request.getAnswersStart() == guard.post.start
+        request.getAnswersStart() == guard.envelopes.start
             && request.getAnswersRound() >= depositFloors.getOrDefault(from, 0L);
     if (canHold()
         && guard.engine.isMember(from)
         && (fresh || !host.enforces(Rule.DEPOSIT_IS_FRESH))) {
       depositFloors.put(from, request.getAnswersRound());
       log.hold(token(from, request.getTokenStep().getValue()));
-      guard.post.sendWhenDurable(from, answer(request, Kind.DEPOSITED));
+      guard.envelopes.sendWhenDurable(from, answer(request, Kind.DEPOSITED));
     }
   }
 
@@ -212,13 +212,13 @@ final class StopTokens {
     }
     if (log.holds(token(from, redemption.value))) {
       redeemed.put(from, redemption);
-      depositFloors.put(from, guard.post.round() + 1);
+      depositFloors.put(from, guard.envelopes.round() + 1);
       if (host.enforces(Rule.TOKEN_IS_SPENT)) {
         log.dropTokenOf(from);
       }
     }
     if (redemption.equals(redeemed.get(from))) {
-      guard.post.sendWhenDurable(from, answer(request, Kind.REDEEMED));
+      guard.envelopes.sendWhenDurable(from, answer(request, Kind.REDEEMED));
     }
   }
 
@@ -234,11 +234,11 @@ final class StopTokens {
 
   private void send(String to, Kind kind, long value) {
     var step = TokenStep.newBuilder().setKind(kind).setValue(value);
-    guard.post.sendNow(to, guard.post.envelope(log.term()).setTokenStep(step), false);
+    guard.envelopes.sendNow(to, guard.envelopes.envelope(log.term()).setTokenStep(step), false);
   }
 
   private Envelope.Builder answer(Envelope request, Kind kind) {
     var step = request.getTokenStep().toBuilder().setKind(kind);
-    return guard.post.answer(request, log.term()).setTokenStep(step);
+    return guard.envelopes.answer(request, log.term()).setTokenStep(step);
   }
 }

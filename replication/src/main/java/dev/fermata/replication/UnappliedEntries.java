@@ -26,7 +26,7 @@ final class UnappliedEntries {
    * Entries wait this many save periods for a diff. The wait is long because an overloaded leader
    * saves late, and applying would then add to the load.
    */
-  private static final int SAVES_OF_TIMEOUT = 12;
+  private static final int TIMEOUT_IN_SAVES = 12;
 
   private static final int MAX_DIFFS = 6;
 
@@ -45,7 +45,7 @@ final class UnappliedEntries {
   private long bytes;
   private long waitingSince;
   private long overdueIndex;
-  private boolean resting;
+  private boolean betweenSlices;
 
   /** {@code resume} must call {@link #work} again, unless the replica has stopped. */
   UnappliedEntries(Host host, Applier<?, ?> applier, DurableLog log, Runnable resume) {
@@ -65,7 +65,7 @@ final class UnappliedEntries {
   }
 
   /** Whether the machine can be given the next entry at once. */
-  boolean isPaid() {
+  boolean isCaughtUp() {
     return entries.isEmpty() && !applier.isTaking();
   }
 
@@ -84,7 +84,7 @@ final class UnappliedEntries {
   void onDiff(ByteString sealed) {
     if (applier.savesAlike && unpacking < MAX_DIFFS) {
       unpacking++;
-      host.loop.offload(() -> Diffs.unpack(sealed, applier.store::placeOf), this::onUnpacked);
+      host.loop.offload(() -> Diffs.unpack(sealed, applier.store::diskKeyOf), this::onUnpacked);
     }
   }
 
@@ -113,7 +113,7 @@ final class UnappliedEntries {
     while (bytes > MAX_BYTES) {
       applier.apply(remove());
     }
-    if (host.now() - waitingSince > SAVES_OF_TIMEOUT * host.settings.saveMillis()) {
+    if (host.now() - waitingSince > TIMEOUT_IN_SAVES * host.settings.saveMillis()) {
       waitingSince = host.now();
       overdueIndex = last();
     }
@@ -151,7 +151,7 @@ final class UnappliedEntries {
     }
     diffsByFrom.remove(diff.from());
     long count = diff.to() - applier.index();
-    LogPosition end = placeAfter(count);
+    LogPosition end = positionAfter(count);
     // The terms can differ only if an operator has trusted the wrong disk.
     if (end.term() == diff.toTerm()) {
       for (long i = 0; i < count; i++) {
@@ -162,17 +162,17 @@ final class UnappliedEntries {
     }
   }
 
-  private LogPosition placeAfter(long count) {
-    LogPosition place = applier.place();
+  private LogPosition positionAfter(long count) {
+    LogPosition position = applier.position();
     var next = entries.iterator();
     for (long i = 0; i < count; i++) {
-      place = place.after(next.next());
+      position = position.after(next.next());
     }
-    return place;
+    return position;
   }
 
   private void applyUpTo(long index) {
-    if (resting) {
+    if (betweenSlices) {
       return;
     }
     long enough = bytes - host.settings.batchBytes() / SLICES_IN_A_BATCH;
@@ -180,13 +180,13 @@ final class UnappliedEntries {
       applier.apply(remove());
     }
     if (applier.index() < index) {
-      resting = true;
-      host.loop.after(0, this::carryOn);
+      betweenSlices = true;
+      host.loop.after(0, this::nextSlice);
     }
   }
 
-  private void carryOn() {
-    resting = false;
+  private void nextSlice() {
+    betweenSlices = false;
     resume.run();
   }
 

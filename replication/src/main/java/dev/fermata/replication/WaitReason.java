@@ -34,7 +34,7 @@ final class WaitReason {
     }
     if (engine.isLoneVoter() && guard.log.standing() == Standing.LOST) {
       return doubt
-          + ", and there is no other replica; restore its data folder, or vouch for it to go on with what it has";
+          + ", and there is no other replica; restore its data folder, or run 'fermata unsafe-trust-disk' to go on with what it has";
     }
     return doubt + "; " + election(guard);
   }
@@ -53,7 +53,7 @@ final class WaitReason {
       return "waiting to hear from a leader";
     }
     if (guard.elections.isMostlyLost()) {
-      return "most replicas have lost data; restore their disks, or vouch for the best one left";
+      return "most replicas have lost data; restore their disks, or run 'fermata unsafe-trust-disk' on the best one left";
     }
     if (guard.engine.voters().size() == 2 && !guard.elections.missingVoters().isEmpty()) {
       return "the group has dropped a voter that stayed away, and needs both of %s. If one is gone for good, start a blank node under its id"

@@ -105,7 +105,7 @@ final class MachineWalk extends World {
 
   private void request(Server leader) {
     if (leader.leads()) {
-      leader.hashMachine.log.moveTo(founders);
+      leader.hashMachine.log.moveTo(initialMembers);
       if (dropsAbsent && cutOff != null) {
         leader.hashMachine.log.dropAbsent(cutOff.name);
       }

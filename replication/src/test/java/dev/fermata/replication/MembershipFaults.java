@@ -24,9 +24,9 @@ final class MembershipFaults extends World {
   private final Set<Server> asleep = new HashSet<>();
   private final Set<Server> damaged = new HashSet<>();
   private final Map<Server, List<Image>> images = new HashMap<>();
-  private List<String> wanted = founders;
+  private List<String> wanted = initialMembers;
   private Log.Report latest =
-      new Log.Report(0, null, founders, List.of(), true, 0, "", "", Map.of());
+      new Log.Report(0, null, initialMembers, List.of(), true, 0, "", "", Map.of());
 
   /** How many more changes pass before somebody falls asleep. */
   private int changesUntilAmbush = -1;
@@ -41,7 +41,7 @@ final class MembershipFaults extends World {
   Set<String> run() {
     for (Server server : servers) {
       images.put(server, new ArrayList<>(List.of(Image.EMPTY)));
-      server.holdsGroup = founders.contains(server.name);
+      server.holdsGroup = initialMembers.contains(server.name);
       server.start(true);
     }
     steer();
@@ -92,7 +92,7 @@ final class MembershipFaults extends World {
     awake.stream()
         .filter(server -> newcomersAway ? !before.contains(server.name) : random.nextInt(3) == 0)
         .forEach(asleep::add);
-    while (damaged.size() < founders.size() / 2) {
+    while (damaged.size() < initialMembers.size() / 2) {
       damage(pick(awake));
     }
     servers.stream()
@@ -178,7 +178,7 @@ final class MembershipFaults extends World {
     if (last > lastChange && append.getEntriesList().stream().anyMatch(Entry::hasMembers)) {
       lastChange = last;
       if (changesUntilAmbush-- == 0) {
-        for (int i = random.nextInt(founders.size() / 2); i >= 0; i--) {
+        for (int i = random.nextInt(initialMembers.size() / 2); i >= 0; i--) {
           asleep.add(server(pick(latest.voters())));
         }
         trace("ambush");

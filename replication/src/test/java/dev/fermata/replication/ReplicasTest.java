@@ -318,9 +318,9 @@ class ReplicasTest {
     s.a.restart(MemoryDisk::wipe);
     s.b.restart(MemoryDisk::wipe);
     assertThat(s.writeOn("ABC")).isFalse();
-    s.runUntil(() -> s.c.report().waitingFor().contains("vouch"), 1000);
+    s.runUntil(() -> s.c.report().waitingFor().contains("unsafe-trust-disk"), 1000);
     assertThat(s.c.report().waitingFor()).contains("most replicas have lost data");
-    s.c.hashMachine.log.vouch();
+    s.c.hashMachine.log.trustDisk();
     s.expectWhole("ABC");
   }
 
@@ -332,8 +332,8 @@ class ReplicasTest {
     s.c.restart(MemoryDisk::cutPower);
     assertThat(s.writeOn("BC")).isFalse();
     assertThat(s.b.report().waitingFor()).contains("no vote yet from A");
-    s.b.hashMachine.log.vouch();
-    s.c.hashMachine.log.vouch();
+    s.b.hashMachine.log.trustDisk();
+    s.c.hashMachine.log.trustDisk();
     assertThat(s.writeOn("BC")).isTrue();
   }
 }

@@ -57,7 +57,7 @@ class RulesTest {
       case FIFTH_VOTER_WAITS_FOR_ALL ->
           new Story(3, RulesTest::sleeperMeetsTwoOldDisks, "lost write");
       case RETURNER_REMEMBERS -> new Story(3, RulesTest::laggardMeetsReturner, "lost write");
-      case VOUCH_IS_SPENT -> new Story(3, RulesTest::bothAreWipedLongAfterAVouch, "lost write");
+      case TRUST_IS_SPENT -> new Story(3, RulesTest::bothAreWipedLongAfterAVouch, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->
           new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
       case UNPROVEN_DOES_NOT_CONFIRM ->
@@ -318,7 +318,7 @@ class RulesTest {
   }
 
   private static void bothAreWipedLongAfterAVouch(Script s) {
-    s.c.hashMachine.log.vouch();
+    s.c.hashMachine.log.trustDisk();
     s.write(s.a);
     s.runFor(1000);
     bothCopiesAreWiped(s);

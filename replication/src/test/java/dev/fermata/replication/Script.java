@@ -31,7 +31,7 @@ final class Script extends World {
     super(1, size, 6 - size, settings);
     this.savesAlike = savesAlike;
     for (Server server : servers) {
-      server.holdsGroup = founders.contains(server.name);
+      server.holdsGroup = initialMembers.contains(server.name);
       server.start(true);
     }
     runFor(2000);
@@ -61,7 +61,7 @@ final class Script extends World {
   /** Has the leader drop a voter that is down, and waits until the other voter knows. */
   void dropAbsent(Server leader, Server absent) {
     runFor(2000);
-    leader.hashMachine.log.moveTo(founders);
+    leader.hashMachine.log.moveTo(initialMembers);
     leader.hashMachine.log.dropAbsent(absent.name);
     runFor(500);
   }

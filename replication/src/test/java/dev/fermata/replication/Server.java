@@ -43,7 +43,7 @@ final class Server {
     disk = new MemoryDisk(world.scheduler.newRandom());
   }
 
-  void start(boolean founding) {
+  void start(boolean bootstrap) {
     MemoryLoop own = loop = world.scheduler.newLoop();
     replicas = new Replicas(name, new SkewedLoop(own), disk.mount(own), world.settings);
     replicas.countWith(event -> world.count(event.name()));
@@ -55,16 +55,16 @@ final class Server {
           world.transmit(this, world.route(this, to), message);
         });
     if (holdsGroup) {
-      open(founding);
+      open(bootstrap);
     }
   }
 
-  void open(boolean founding) {
+  void open(boolean bootstrap) {
     holdsGroup = true;
     replicas.open(
         GROUP,
-        world.founders,
-        founding,
+        world.initialMembers,
+        bootstrap,
         BytesValue.parser(),
         (Log<BytesValue, Long> log, Store store) ->
             hashMachine = new HashMachine(world, log, store));

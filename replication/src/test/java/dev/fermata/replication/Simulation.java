@@ -45,10 +45,10 @@ final class Simulation extends World {
   private final Set<String> cutLinks = new HashSet<>();
   private final Set<Server> damaged = new HashSet<>();
   private final Map<Server, List<Image>> images = new HashMap<>();
-  private List<String> wanted = founders;
-  private List<String> settled = founders;
+  private List<String> wanted = initialMembers;
+  private List<String> settled = initialMembers;
   private Log.Report latest =
-      new Log.Report(0, null, founders, List.of(), true, 0, "", "", Map.of());
+      new Log.Report(0, null, initialMembers, List.of(), true, 0, "", "", Map.of());
   private boolean healed;
 
   /** Machines that a node has left, switched on and with their marks. */
@@ -71,7 +71,7 @@ final class Simulation extends World {
   Outcome run() {
     for (Server server : servers) {
       images.put(server, new ArrayList<>(List.of(Image.EMPTY)));
-      server.holdsGroup = founders.contains(server.name);
+      server.holdsGroup = initialMembers.contains(server.name);
       server.start(true);
     }
     scheduler.after(0, this::client);
@@ -340,7 +340,7 @@ final class Simulation extends World {
 
   /** At most a minority is damaged at once. A disk stays damaged until its replica is proven. */
   private boolean mayDamage(Server victim) {
-    int allowed = Math.min(founders.size(), latest.voters().size()) / 2;
+    int allowed = Math.min(initialMembers.size(), latest.voters().size()) / 2;
     return damaged.contains(victim) || damaged.size() < allowed;
   }
 

@@ -24,7 +24,7 @@ abstract class World {
   final RandomGenerator random;
   final Settings settings;
   final List<Server> servers = new ArrayList<>();
-  final List<String> founders;
+  final List<String> initialMembers;
   final Set<String> failures = new TreeSet<>();
   final Map<String, Long> figures = new TreeMap<>();
   long highestAcked;
@@ -49,7 +49,7 @@ abstract class World {
     for (int i = 0; i < size + spares; i++) {
       servers.add(new Server(this, Character.toString('A' + i)));
     }
-    founders = servers.stream().limit(size).map(server -> server.name).toList();
+    initialMembers = servers.stream().limit(size).map(server -> server.name).toList();
     LibraryErrors.HANDLER.set(this::onError);
   }
 

@@ -177,7 +177,7 @@ public final class Run {
   private String waits() {
     WorkflowExport workflowExport =
         cluster.done(then -> cluster.lane().inspector().inspect(id, then));
-    return Objects.requireNonNull(workflowExport.portray()).branches().stream()
+    return Objects.requireNonNull(workflowExport.summarize()).branches().stream()
         .flatMap(branch -> Stream.ofNullable(branch.waitingFor()))
         .map(need -> "\n  %s: %s %s".formatted(need.at(), need.verb(), need.subject()))
         .collect(joining());

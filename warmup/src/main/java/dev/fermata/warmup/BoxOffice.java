@@ -9,7 +9,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The warm-up's program, which sells tickets. It is deployed like any other, so it may use only the API.
+ * The warm-up's program, which sells tickets. It is deployed like any other, so it may use only the
+ * API.
  */
 final class BoxOffice {
   record Booking(String show, long seats, String patron, List<String> agents) {}
@@ -59,8 +60,9 @@ final class BoxOffice {
   }
 
   /**
- * Asks all agents for a price. The first gets a once call and the others keyed calls, to cover both.
- */
+   * Asks all agents for a price. The first gets a once call and the others keyed calls, to cover
+   * both.
+   */
   private static List<Price> askAround(Flow flow, List<String> agents, Enquiry enquiry) {
     var first = agents.getFirst();
     return flow.forkEach(

@@ -10,22 +10,23 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
- * The JIT warm-up's scenario: a burst of bookings for too few seats and then the loss of a node, three times over. The compiler omits branches that it has not seen taken, and profiles none in a method's first few hundred calls, so one run would do little more than load the classes. See journal/jvm.md.
+ * The JIT warm-up's scenario: a burst of bookings for too few seats and then the loss of a node,
+ * three times over. The compiler omits branches that it has not seen taken, and profiles none in a
+ * method's first few hundred calls, so one run would do little more than load the classes. See
+ * journal/jvm.md.
  */
 public final class Warmup {
   private static final long SEED = 1;
   private static final int SHARDS = 3;
   private static final int SHOWS = 8;
   private static final int PATRONS = 40;
-  private static final int CROWD = 150;
+  private static final int BURST = 150;
   private static final long PLENTY = 1_000_000_000;
 
-  /**
- * The gap between two bookings under load; and below, when nearly idle.
- */
-  private static final long BRISK_MILLIS = 35;
+  /** The gap between two bookings under load; and below, when nearly idle. */
+  private static final long BUSY_GAP_MILLIS = 35;
 
-  private static final long SLACK_MILLIS = 1_000;
+  private static final long IDLE_GAP_MILLIS = 1_000;
 
   /** Long enough for a worker to forget a parked workflow, and for a node to get its leads back. */
   private static final long INTERVAL_MILLIS = 33_000;
@@ -35,7 +36,7 @@ public final class Warmup {
   private final Scheduler time = new Scheduler(SEED);
   private final WarmupLoad load;
   private final WarmupCluster cluster;
-  private int turn;
+  private int bookings;
 
   private Warmup(BiFunction<Loop, Logs, Logs> watch) {
     load = new WarmupLoad(time, watch);
@@ -43,16 +44,15 @@ public final class Warmup {
   }
 
   /**
- * Runs the warm-up. It takes a few seconds of the caller's thread, is deterministic, and keeps nothing.
- */
-  public static void play() {
-    play((_, logs) -> logs);
+   * Runs the warm-up. It takes a few seconds of the caller's thread, is deterministic, and keeps
+   * nothing.
+   */
+  public static void run() {
+    run((_, logs) -> logs);
   }
 
-  /**
- * Runs the warm-up for a test, which wraps each lane's replicas to observe them.
- */
-  static void play(BiFunction<Loop, Logs, Logs> watch) {
+  /** Runs the warm-up for a test, which wraps each lane's replicas to observe them. */
+  static void run(BiFunction<Loop, Logs, Logs> watch) {
     var warmup = new Warmup(watch);
     warmup.open();
     warmup.sellOut("matinee");
@@ -65,8 +65,9 @@ public final class Warmup {
 
   private void open() {
     WarmupCluster.NODES.forEach(cluster::start);
-    cluster.<String>ask((lane, then) -> lane.admin().found(WarmupCluster.PEERS, SHARDS, 3, then));
-    settle();
+    cluster.<String>ask(
+        (lane, then) -> lane.admin().bootstrap(WarmupCluster.PEERS, SHARDS, 3, then));
+    awaitAnswers();
     load.deploy();
     for (int n = 0; n < SHOWS; n++) {
       load.supply("seats", show(n), PLENTY);
@@ -75,63 +76,61 @@ public final class Warmup {
     for (int n = 0; n < PATRONS - 1; n++) {
       load.supply("purses", patron(n), PLENTY);
     }
-    settle();
+    awaitAnswers();
   }
 
-  /**
- * Resumes a burst of bookings at once: half from disk, and half from their workers' memory.
- */
+  /** Resumes a burst of bookings at once: half from disk, and half from their workers' memory. */
   private void sellOut(String show) {
-    load.supply("seats", show, CROWD);
-    settle();
+    load.supply("seats", show, BURST);
+    awaitAnswers();
     gather(show);
-    trade(INTERVAL_MILLIS, SLACK_MILLIS);
+    bookFor(INTERVAL_MILLIS, IDLE_GAP_MILLIS);
     gather(show);
-    trade(3_000, SLACK_MILLIS);
-    trade(700, BRISK_MILLIS);
-    load.openDoors();
-    for (int looks = 0; looks < 20; looks++) {
-      load.look(show, patron(looks));
-      trade(BRISK_MILLIS, BRISK_MILLIS);
+    bookFor(3_000, IDLE_GAP_MILLIS);
+    bookFor(700, BUSY_GAP_MILLIS);
+    load.releaseConsents();
+    for (int reads = 0; reads < 20; reads++) {
+      load.read(show, patron(reads));
+      bookFor(BUSY_GAP_MILLIS, BUSY_GAP_MILLIS);
     }
     load.book(show, patron(0));
-    settle();
+    awaitAnswers();
   }
 
   private void gather(String show) {
-    for (int n = 0; n < CROWD / 2; n++) {
+    for (int n = 0; n < BURST / 2; n++) {
       load.queue(show, patron(n));
       time.runFor(1);
     }
   }
 
   private void lose(String node, Consumer<MemoryNode> how, boolean withItsData) {
-    trade(700, BRISK_MILLIS);
-    trade(60, 2);
+    bookFor(700, BUSY_GAP_MILLIS);
+    bookFor(60, 2);
     cluster.stopOldest(how);
-    trade(1_000, BRISK_MILLIS);
-    trade(3_000, SLACK_MILLIS);
+    bookFor(1_000, BUSY_GAP_MILLIS);
+    bookFor(3_000, IDLE_GAP_MILLIS);
     if (withItsData) {
       cluster.diskOf(node).wipe();
     } else {
       cluster.diskOf(node).cutPower();
     }
     cluster.start(node);
-    trade(500, BRISK_MILLIS);
-    settle();
+    bookFor(500, BUSY_GAP_MILLIS);
+    awaitAnswers();
   }
 
-  private void trade(long forMillis, long gapMillis) {
+  private void bookFor(long forMillis, long gapMillis) {
     for (long left = forMillis; left > 0; left -= gapMillis) {
-      load.book(show(++turn), patron(turn));
-      if (turn % 5 == 0) {
-        load.look(show(turn), patron(turn / 5));
+      load.book(show(++bookings), patron(bookings));
+      if (bookings % 5 == 0) {
+        load.read(show(bookings), patron(bookings / 5));
       }
       time.runFor(gapMillis);
     }
   }
 
-  private void settle() {
+  private void awaitAnswers() {
     boolean answered = time.runUntil(cluster::hasAnsweredAll, TIMEOUT_MILLIS);
     invariant(answered, "the warm-up's clients still wait at %s ms", time.millis());
   }

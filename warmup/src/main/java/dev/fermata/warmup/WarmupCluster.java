@@ -30,18 +30,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/**
- * Three nodes in memory, and a client that retries across them.
- */
+/** Three nodes in memory, and a client that retries across them. */
 final class WarmupCluster {
-  /**
- * A request to a lane. It must be idempotent.
- */
+  /** A request to a lane. It must be idempotent. */
   interface Request<T> extends BiConsumer<Lane, Consumer<Outcome<T>>> {}
 
-  /**
- * The data that outlives a node's process.
- */
+  /** The data that outlives a node's process. */
   private record Folder(MemoryDisk disk, MemoryRecords records) {}
 
   static final List<String> NODES = List.of("n1", "n2", "n3");
@@ -54,7 +48,7 @@ final class WarmupCluster {
   private final Scheduler time;
   private final RandomGenerator random;
   private final MemoryNetwork network;
-  private final Function<Loop, CallTransport> outside;
+  private final Function<Loop, CallTransport> callTransport;
   private final BiFunction<Loop, Logs, Logs> watch;
   private final Map<ByteString, LoadResult> programs = new HashMap<>();
   private final Map<String, Folder> folders = new HashMap<>();
@@ -62,13 +56,15 @@ final class WarmupCluster {
   private int unanswered;
 
   WarmupCluster(
-      Scheduler time, Function<Loop, CallTransport> outside, BiFunction<Loop, Logs, Logs> watch) {
+      Scheduler time,
+      Function<Loop, CallTransport> callTransport,
+      BiFunction<Loop, Logs, Logs> watch) {
     this.time = time;
     this.random = time.newRandom();
     this.network = new MemoryNetwork(time);
-    this.outside = outside;
+    this.callTransport = callTransport;
     this.watch = watch;
-    network.setWeather((_, _, packet) -> carry(packet));
+    network.setConditions((_, _, packet) -> carry(packet));
   }
 
   MemoryNode start(String id) {
@@ -80,7 +76,7 @@ final class WarmupCluster {
             .withLoader(jar -> programs.computeIfAbsent(jar, LoadResult::of));
     Function<Loop, Logs> logs =
         loop -> watch.apply(loop, new Replicas(id, loop, folder.disk.mount(loop)));
-    running.add(new MemoryNode(time, network, settings, folder.records, logs, outside));
+    running.add(new MemoryNode(time, network, settings, folder.records, logs, callTransport));
     return running.getLast();
   }
 
@@ -93,12 +89,10 @@ final class WarmupCluster {
     return Objects.requireNonNull(folders.get(id)).disk;
   }
 
-  /**
- * Retries a request on random nodes, until one has done it or answers that it is too late.
- */
+  /** Retries a request on random nodes, until one has done it or answers that it is too late. */
   <T> void ask(Request<T> request, Consumer<T> done) {
     unanswered++;
-    insist(request, done);
+    retry(request, done);
   }
 
   <T> void ask(Request<T> request) {
@@ -109,9 +103,9 @@ final class WarmupCluster {
     return unanswered == 0;
   }
 
-  private <T> void insist(Request<T> request, Consumer<T> done) {
+  private <T> void retry(Request<T> request, Consumer<T> done) {
     long givesUpAt = time.millis() + ASK_AGAIN_MILLIS;
-    var again = time.after(ASK_AGAIN_MILLIS, () -> insist(request, done));
+    var again = time.after(ASK_AGAIN_MILLIS, () -> retry(request, done));
     Consumer<Outcome<T>> then =
         outcome -> {
           if (time.millis() < givesUpAt && !(outcome instanceof Outcome.Unknown)) {
@@ -129,9 +123,7 @@ final class WarmupCluster {
     node.loops().get(lane).soon(() -> request.accept(node.lane(lane), then));
   }
 
-  /**
- * Serializes and parses each packet, only so that this code is compiled too.
- */
+  /** Serializes and parses each packet, only so that this code is compiled too. */
   private static long[] carry(Packet packet) {
     try {
       var _ = Packet.parseFrom(packet.toByteArray());

@@ -23,9 +23,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/**
- * The warm-up's clients, which book tickets, and the services that the bookings call.
- */
+/** The warm-up's clients, which book tickets, and the services that the bookings call. */
 final class WarmupLoad {
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
@@ -39,9 +37,7 @@ final class WarmupLoad {
   private final Scheduler time;
   private final RandomGenerator random;
 
-  /**
- * The consent calls that are held until {@link #openDoors}, by workflow.
- */
+  /** The consent calls that are held until {@link #releaseConsents}, by workflow. */
   private final Map<String, Post> queue = new LinkedHashMap<>();
 
   private int serial;
@@ -69,14 +65,12 @@ final class WarmupLoad {
     start("booking-" + ++serial, show, patron, status -> follow(status.getWorkflow()));
   }
 
-  /**
- * Starts a booking that gets no consent until {@link #openDoors}.
- */
+  /** Starts a booking that gets no consent until {@link #releaseConsents}. */
   void queue(String show, String patron) {
     start(QUEUEING + ++serial, show, patron, _ -> {});
   }
 
-  void openDoors() {
+  void releaseConsents() {
     for (var call : queue.values()) {
       follow(call.workflow());
       reply(call, new BoxOffice.Consent(true));
@@ -84,7 +78,7 @@ final class WarmupLoad {
     queue.clear();
   }
 
-  void look(String show, String patron) {
+  void read(String show, String patron) {
     var queries =
         Stream.of(Limits.channel("seats", show), Limits.channel("tickets", patron))
             .map(channel -> Query.newBuilder().setPattern(Patterns.any(channel)).build())
@@ -116,7 +110,9 @@ final class WarmupLoad {
   private CallTransport.Result quote() {
     return switch (random.nextInt(60)) {
       case 0 -> new CallTransport.Broken("the line is dead");
-      case 1 -> new CallTransport.Responded(ACCEPTED, ByteString.EMPTY); // Never answered, so it times out.
+      case 1 ->
+          new CallTransport.Responded(
+              ACCEPTED, ByteString.EMPTY); // Never answered, so it times out.
       default -> new CallTransport.Responded(OK, Encoder.encode(new BoxOffice.Price(900)));
     };
   }

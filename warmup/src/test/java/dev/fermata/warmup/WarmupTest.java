@@ -24,7 +24,7 @@ class WarmupTest {
 
   @BeforeAll
   static void play() {
-    Warmup.play((loop, logs) -> new EventRecorder(loop, logs, WarmupTest::note));
+    Warmup.run((loop, logs) -> new EventRecorder(loop, logs, WarmupTest::note));
   }
 
   private static void note(String what, long millis) {

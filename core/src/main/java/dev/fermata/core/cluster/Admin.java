@@ -27,9 +27,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Serves operators' requests on one node. Each request is safe to repeat, and has a deadline.
- */
+/** Serves operators' requests on one node. Each request is safe to repeat, and has a deadline. */
 public final class Admin {
   /** A program that every node can now run. */
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
@@ -41,7 +39,7 @@ public final class Admin {
   private static final long HAND_OVER_DEADLINE_MILLIS = 3_000;
   private static final long HAND_OVER_ROUND_MILLIS = 50;
   private static final String NOT_JOINED =
-      "this node is in no cluster yet. Found one, or check that its seeds are up.";
+      "this node is in no cluster yet. Run 'fermata init', or check that its seeds are up.";
 
   private final AdminJobs jobs;
   private final Sequencer positions;
@@ -54,16 +52,18 @@ public final class Admin {
   }
 
   /**
- * Bootstraps a cluster from the running nodes at these peer addresses, unless any of them is in one already, and returns the cluster's id.
- */
-  public void found(List<String> peers, int shards, int replicas, Consumer<Outcome<String>> then) {
-    found(peers, shards, replicas, null, then);
+   * Bootstraps a cluster from the running nodes at these peer addresses, unless any of them is in
+   * one already, and returns the cluster's id.
+   */
+  public void bootstrap(
+      List<String> peers, int shards, int replicas, Consumer<Outcome<String>> then) {
+    bootstrap(peers, shards, replicas, null, then);
   }
 
   /**
- * Bootstraps a cluster. Given an origin, the cluster serves nothing until that backup is loaded.
- */
-  public void found(
+   * Bootstraps a cluster. Given an origin, the cluster serves nothing until that backup is loaded.
+   */
+  public void bootstrap(
       List<String> peers,
       int shards,
       int replicas,
@@ -80,9 +80,7 @@ public final class Admin {
     }
   }
 
-  /**
- * Makes a JAR the program for its workflow types, and sets the addresses of its services.
- */
+  /** Makes a JAR the program for its workflow types, and sets the addresses of its services. */
   public void deploy(
       ByteString jar, Map<String, String> services, Consumer<Outcome<Deployed>> then) {
     deploy(jar, ServiceSettings.of(services), then);
@@ -141,8 +139,8 @@ public final class Admin {
   }
 
   /**
- * Sets the read-only mode. Once read-only is confirmed, a backup holds every acknowledged commit.
- */
+   * Sets the read-only mode. Once read-only is confirmed, a backup holds every acknowledged commit.
+   */
   public void setReadOnly(boolean readOnly, Consumer<Outcome<Boolean>> then) {
     if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
@@ -153,16 +151,12 @@ public final class Admin {
     }
   }
 
-  /**
- * Reports the state of the cluster within a second, even if some groups have no leader.
- */
+  /** Reports the state of the cluster within a second, even if some groups have no leader. */
   public void cluster(Consumer<ClusterOverview> then) {
     ReplicaSurvey.ofCluster(jobs, then);
   }
 
-  /**
- * Starts or cancels the draining of a node, and returns how many replicas the node still has.
- */
+  /** Starts or cancels the draining of a node, and returns how many replicas the node still has. */
   public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
     var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
@@ -173,9 +167,7 @@ public final class Admin {
             ::cancel);
   }
 
-  /**
- * Raises the cluster's number of shards, and returns how many shards serve so far.
- */
+  /** Raises the cluster's number of shards, and returns how many shards serve so far. */
   public void reshard(int shards, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
     var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
@@ -196,9 +188,10 @@ public final class Admin {
   }
 
   /**
- * Trusts this node's disk to hold all that it ever acknowledged, as an operator asks, and lists the groups concerned. If the disk does not, acknowledged commits can be lost.
- */
-  public void vouch(Consumer<Outcome<List<Integer>>> then) {
+   * Trusts this node's disk to hold all that it ever acknowledged, as an operator asks, and lists
+   * the groups concerned. If the disk does not, acknowledged commits can be lost.
+   */
+  public void trustDisk(Consumer<Outcome<List<Integer>>> then) {
     var probe = Probe.newBuilder().setVouchForStart(jobs.nodeState.self().getStart()).build();
     ReplicaSurvey.ofThisNode(
         jobs,
@@ -208,9 +201,7 @@ public final class Admin {
                 new Outcome.Done<>(reports.stream().map(ReplicaReport::getGroup).toList())));
   }
 
-  /**
- * Lists the reasons why this node is not ready. The list is empty if it is ready.
- */
+  /** Lists the reasons why this node is not ready. The list is empty if it is ready. */
   public void whyNotReady(Consumer<List<String>> then) {
     var reasons = new ArrayList<String>();
     if (!hasJoined()) {
@@ -218,7 +209,7 @@ public final class Admin {
     } else if (!jobs.nodeState.isInTouch()) {
       reasons.add(
           jobs.nodeState
-              .twinAddress()
+              .duplicateNodeAddress()
               .map(address -> "another machine is up under this node's id, at " + address)
               .orElse("the control group does not answer"));
     }
@@ -238,15 +229,15 @@ public final class Admin {
         jobs,
         Probe.getDefaultInstance(),
         reports -> {
-          reports.stream().filter(this::isMissed).map(Admin::describe).forEach(reasons::add);
+          reports.stream().filter(this::blocksReadiness).map(Admin::describe).forEach(reasons::add);
           then.accept(reasons);
         });
   }
 
   /**
- * Whether a replica makes the node unready: it cannot serve, and its group is not being moved.
- */
-  private boolean isMissed(ReplicaReport report) {
+   * Whether a replica makes the node unready: it cannot serve, and its group is not being moved.
+   */
+  private boolean blocksReadiness(ReplicaReport report) {
     return !report.getWaitingFor().isEmpty()
         && !jobs.router.view().getGroups(report.getGroup()).getMoving();
   }
@@ -256,8 +247,8 @@ public final class Admin {
   }
 
   /**
- * Hands over every lead that another node can take, so that stopping this node stalls no group.
- */
+   * Hands over every lead that another node can take, so that stopping this node stalls no group.
+   */
   public void handOverLeads(Runnable then) {
     jobs.nodeState.beginStopping();
     AdminJobs.Job<Boolean> job =
@@ -279,7 +270,7 @@ public final class Admin {
   }
 
   private boolean hasJoined() {
-    return Views.isFounded(jobs.router.view());
+    return Views.isBootstrapped(jobs.router.view());
   }
 
   private static <T> Outcome<T> invalid(String detail) {

@@ -16,9 +16,7 @@ import java.util.function.Supplier;
  * The jobs that one lane runs for operators. Each ends exactly once, at the latest at its deadline.
  */
 public final class AdminJobs {
-  /**
- * One job. Its timers and requests are cancelled when it ends.
- */
+  /** One job. Its timers and requests are cancelled when it ends. */
   final class Job<T> {
     final long id = loop.random().nextLong();
     private final Consumer<T> then;
@@ -37,17 +35,13 @@ public final class AdminJobs {
       cleanUps.add(cleanUp);
     }
 
-    /**
- * Registers a listener for the answers to packets that were sent with this job's id.
- */
+    /** Registers a listener for the answers to packets that were sent with this job's id. */
     void listen(BiConsumer<String, Packet> listener) {
       listeners.put(id, listener);
       atEnd(() -> listeners.remove(id));
     }
 
-    /**
- * Runs a task now, and then periodically until the job ends.
- */
+    /** Runs a task now, and then periodically until the job ends. */
     void repeat(long millis, Runnable task) {
       atEnd(loop.every(millis, task)::cancel);
       task.run();

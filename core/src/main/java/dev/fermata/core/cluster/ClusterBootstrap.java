@@ -22,7 +22,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bootstraps a cluster, or finds that the nodes are in one already. <ol> <li>Every listed node must say that it is blank. If any has a view, that is the cluster. <li>The initial view names the start of each process that said so. No other process may bootstrap a group. <li>The initial view goes only to the node with the lowest id, which keeps the first that it gets. That decides a race between two bootstraps. <li>The view that this node has kept goes to all the others. </ol>
+ * Bootstraps a cluster, or finds that the nodes are in one already.
+ *
+ * <ol>
+ *   <li>Every listed node must say that it is blank. If any has a view, that is the cluster.
+ *   <li>The initial view names the start of each process that said so. No other process may
+ *       bootstrap a group.
+ *   <li>The initial view goes only to the node with the lowest id, which keeps the first that it
+ *       gets. That decides a race between two bootstraps.
+ *   <li>The view that this node has kept goes to all the others.
+ * </ol>
  */
 final class ClusterBootstrap {
   private static final long DEADLINE_MILLIS = 20_000;
@@ -36,9 +45,9 @@ final class ClusterBootstrap {
   private final @Nullable Origin origin;
   private final AdminJobs.Job<Outcome<String>> job;
   private final Map<String, Gossip> answers = new HashMap<>();
-  private View charter = View.getDefaultInstance();
+  private View initialView = View.getDefaultInstance();
   private String arbiter = "";
-  private View founded;
+  private View clusterView;
   private int roundsSpread;
 
   ClusterBootstrap(
@@ -53,7 +62,7 @@ final class ClusterBootstrap {
     this.shards = shards;
     this.replicas = replicas;
     this.origin = origin;
-    this.founded = jobs.nodeState.view();
+    this.clusterView = jobs.nodeState.view();
     this.job = jobs.begin(DEADLINE_MILLIS, this::late, then);
   }
 
@@ -65,25 +74,25 @@ final class ClusterBootstrap {
   private Outcome<String> late() {
     var silent = addresses.stream().filter(address -> !answers.containsKey(address)).toList();
     return new Outcome.Unknown<>(
-        "founding needs every listed node, and %s did not answer. Start them and ask again."
+        "a new cluster needs every listed node, and %s did not answer. Start them and ask again."
             .formatted(silent.isEmpty() ? List.of(arbiter) : silent));
   }
 
   private void onAnswer(Gossip answer) {
     answers.put(answer.getAskedAs(), answer);
-    if (!Views.isFounded(founded)) {
+    if (!Views.isBootstrapped(clusterView)) {
       // A node in a cluster leaves out its view only if this one had a view when it asked.
-      founded = answer.hasView() ? answer.getView() : jobs.nodeState.view();
+      clusterView = answer.hasView() ? answer.getView() : jobs.nodeState.view();
     }
   }
 
   private void round() {
-    if (Views.isFounded(founded)) {
+    if (Views.isBootstrapped(clusterView)) {
       spread();
-    } else if (Views.isFounded(charter)) {
-      send(arbiter, charter);
+    } else if (Views.isBootstrapped(initialView)) {
+      send(arbiter, initialView);
     } else if (answers.size() == addresses.size()) {
-      draft();
+      proposeInitialView();
     } else {
       addresses.stream()
           .filter(address -> !answers.containsKey(address))
@@ -91,13 +100,13 @@ final class ClusterBootstrap {
     }
   }
 
-  private void draft() {
-    var founders =
+  private void proposeInitialView() {
+    var initialNodes =
         addresses.stream()
             .map(answers::get)
             .sorted(comparing(answer -> answer.getSender().getId()))
             .toList();
-    var nodes = founders.stream().map(ClusterBootstrap::founder).toList();
+    var nodes = initialNodes.stream().map(ClusterBootstrap::initialNode).toList();
     long stores = nodes.stream().filter(NodeInfo::getStorage).count();
     if (nodes.stream().map(NodeInfo::getId).distinct().count() < nodes.size()) {
       refuse(Why.INVALID, "two of the listed addresses answer with the same node id");
@@ -107,62 +116,65 @@ final class ClusterBootstrap {
           "%d replicas need as many nodes with storage, not %d".formatted(replicas, stores));
     } else {
       var cluster = HexFormat.of().toHexDigits(jobs.loop.random().nextLong());
-      charter = InitialView.of(cluster, nodes, shards, replicas);
+      initialView = InitialView.of(cluster, nodes, shards, replicas);
       if (origin != null) {
-        charter =
-            charter.toBuilder()
+        initialView =
+            initialView.toBuilder()
                 .setOrigin(origin)
                 .setTermOffset(termOffsetAfter(origin))
                 .setRestoring(true)
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
                 .build();
       }
-      arbiter = founders.getFirst().getAskedAs();
-      send(arbiter, charter);
+      arbiter = initialNodes.getFirst().getAskedAs();
+      send(arbiter, initialView);
     }
   }
 
   /**
- * The restore's term offset, or 0 if some node would ignore the field, since all must agree on it.
- */
+   * The restore's term offset, or 0 if some node would ignore the field, since all must agree on
+   * it.
+   */
   private long termOffsetAfter(Origin backup) {
-    return Formats.isOn(Formats.CHANGE_FEED, charter)
+    return Formats.isOn(Formats.CHANGE_FEED, initialView)
         ? RestoredPositions.newTermOffset(backup.getPosition(), jobs.loop.random())
         : 0;
   }
 
-  private static NodeInfo founder(Gossip answer) {
+  private static NodeInfo initialNode(Gossip answer) {
     return answer.getSender().toBuilder().setFoundingStart(answer.getStart()).build();
   }
 
   private void spread() {
-    if (origin != null && !origin.equals(founded.getOrigin())) {
+    if (origin != null && !origin.equals(clusterView.getOrigin())) {
       refuse(
           Why.CONFLICT,
           "these nodes are in cluster %s, which is not from this backup. A restore needs blank ones."
-              .formatted(founded.getCluster()));
+              .formatted(clusterView.getCluster()));
       return;
     }
-    if ((Groups.shardCount(founded) != shards && ShardMap.of(founded).initial() != shards)
-        || founded.getReplicasPerShard() != replicas) {
+    if ((Groups.shardCount(clusterView) != shards && ShardMap.of(clusterView).initial() != shards)
+        || clusterView.getReplicasPerShard() != replicas) {
       refuse(
           Why.CONFLICT,
-          "cluster %s is already founded, with %d shards of %d replicas"
+          "cluster %s exists already, with %d shards of %d replicas"
               .formatted(
-                  founded.getCluster(), Groups.shardCount(founded), founded.getReplicasPerShard()));
+                  clusterView.getCluster(),
+                  Groups.shardCount(clusterView),
+                  clusterView.getReplicasPerShard()));
       return;
     }
-    var strangers = addresses.stream().filter(this::isInAnotherCluster).toList();
-    if (!strangers.isEmpty()) {
-      refuse(Why.CONFLICT, strangers + " are in another cluster than " + founded.getCluster());
+    var foreign = addresses.stream().filter(this::isInAnotherCluster).toList();
+    if (!foreign.isEmpty()) {
+      refuse(Why.CONFLICT, foreign + " are in another cluster than " + clusterView.getCluster());
       return;
     }
     var lacking = addresses.stream().filter(address -> !hasJoined(address)).toList();
     // Nodes that stay silent will get the view from their seeds.
     if (lacking.isEmpty() || ++roundsSpread > ROUNDS_OF_SPREADING) {
-      job.end(new Outcome.Done<>(founded.getCluster()));
+      job.end(new Outcome.Done<>(clusterView.getCluster()));
     } else {
-      lacking.forEach(address -> send(address, founded));
+      lacking.forEach(address -> send(address, clusterView));
     }
   }
 
@@ -171,17 +183,17 @@ final class ClusterBootstrap {
   }
 
   private boolean isInAnotherCluster(String address) {
-    return hasJoined(address) && !clusterAt(address).equals(founded.getCluster());
+    return hasJoined(address) && !clusterAt(address).equals(clusterView.getCluster());
   }
 
   private String clusterAt(String address) {
     return answers.getOrDefault(address, Gossip.getDefaultInstance()).getCluster();
   }
 
-  private void send(String address, View gift) {
+  private void send(String address, View offered) {
     var nodeState = jobs.nodeState;
     var self = nodeState.settings().self();
-    var packet = GossipWriter.ask(nodeState, address, jobs.lane, job.id, gift);
+    var packet = GossipWriter.ask(nodeState, address, jobs.lane, job.id, offered);
     jobs.router.send(address.equals(self.getPeer()) ? self.getId() : address, packet);
   }
 

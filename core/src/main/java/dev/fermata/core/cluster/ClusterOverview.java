@@ -11,20 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterOverview(View view, Group sequencer, List<Group> shards) {
   /**
- * One group.
- * 
- * @param id the shard's number, or -1 for the control group
- * 
- * @param leader null if no replica says that it leads
- * 
- * @param census all zero without a leader
- * 
- * @param waiting for each replica that cannot serve, why not
- * 
- * @param damage for each replica whose state is damaged, what was found
- * 
- * @param lag for each replica that answered, how many entries it is behind the most advanced one
- */
+   * One group.
+   *
+   * @param id the shard's number, or -1 for the control group
+   * @param leader null if no replica says that it leads
+   * @param census all zero without a leader
+   * @param waiting for each replica that cannot serve, why not
+   * @param damage for each replica whose state is damaged, what was found
+   * @param lag for each replica that answered, how many entries it is behind the most advanced one
+   */
   public record Group(
       int id,
       @Nullable String leader,

@@ -23,15 +23,11 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/**
- * One deploy: checks a JAR, stores it, and only then has the view name it.
- */
+/** One deploy: checks a JAR, stores it, and only then has the view name it. */
 final class Deployment {
   private static final long DEADLINE_MILLIS = 60_000;
 
-  /**
- * How long to wait for earlier programs to load. They are needed only for warnings.
- */
+  /** How long to wait for earlier programs to load. They are needed only for warnings. */
   private static final long COMPARE_MILLIS = 5_000;
 
   private final AdminJobs jobs;
@@ -58,9 +54,7 @@ final class Deployment {
         "the control group or the shards that keep this program did not answer. Deploy again.");
   }
 
-  /**
- * Loads the JAR in a sandbox first, because loading runs the program's static initializers.
- */
+  /** Loads the JAR in a sandbox first, because loading runs the program's static initializers. */
   void start() {
     jobs.supervisor.tryLoading(
         jar, problem -> problem.ifPresentOrElse(why -> refuse(List.of(why)), this::load));
@@ -82,44 +76,41 @@ final class Deployment {
 
   private void store(Program program) {
     var router = jobs.router;
-    Runnable stored =
-        () -> job.atEnd(ControlRequests.refresh(router, () -> proofread(program))::cancel);
+    Runnable stored = () -> job.atEnd(ControlRequests.refresh(router, () -> lint(program))::cancel);
     job.atEnd(new Upload(router, jobs.loop, program.hash(), jar, stored)::cancel);
   }
 
   /**
- * Runs the linter. It comes after a view refresh, since it needs the services' current addresses.
- */
-  private void proofread(Program program) {
+   * Runs the linter. It comes after a view refresh, since it needs the services' current addresses.
+   */
+  private void lint(Program program) {
     var known = jobs.router.view().getServicesMap().keySet();
-    var reading = new ProgramLinter(program, services.addresses().keySet(), known);
+    var linter = new ProgramLinter(program, services.addresses().keySet(), known);
     if (program.types().stream().anyMatch(program::isReadOnly)
         && !Formats.isOn(Formats.CHANGE_FEED, jobs.router.view())) {
       refuse(
           List.of(
               "Read-only workflows need format %d. Upgrade every node first."
                   .formatted(Formats.CHANGE_FEED)));
-    } else if (reading.errors().isEmpty()) {
-      compare(program, reading);
+    } else if (linter.errors().isEmpty()) {
+      compare(program, linter);
     } else {
-      refuse(reading.errors());
+      refuse(linter.errors());
     }
   }
 
-  /**
- * Compares the program with those that are deployed now, as far as they load in time.
- */
-  private void compare(Program program, ProgramLinter reading) {
+  /** Compares the program with those that are deployed now, as far as they load in time. */
+  private void compare(Program program, ProgramLinter linter) {
     var others = new LinkedHashSet<>(new TreeMap<>(jobs.router.view().getTypesMap()).values());
     others.remove(program.hash());
     var missing = new HashSet<>(others);
     AdminJobs.Job<Boolean> comparing =
-        jobs.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, reading));
+        jobs.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, linter));
     for (var hash : others) {
       programLoader.load(
           hash,
           other -> {
-            reading.compareWith(other);
+            linter.compareWith(other);
             missing.remove(hash);
             if (missing.isEmpty()) {
               comparing.end(true);
@@ -131,7 +122,7 @@ final class Deployment {
     }
   }
 
-  private void announce(Program program, ProgramLinter reading) {
+  private void announce(Program program, ProgramLinter linter) {
     if (job.hasEnded()) {
       return;
     }
@@ -143,7 +134,7 @@ final class Deployment {
       job.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));
       return;
     }
-    var warnings = new ArrayList<>(reading.warnings());
+    var warnings = new ArrayList<>(linter.warnings());
     warnings.addAll(services.warnings(Groups.shardCount(view)));
     var types = program.types().stream().sorted().toList();
     var deployed = new Admin.Deployed(Jars.name(program.hash()), types, warnings);
@@ -153,7 +144,7 @@ final class Deployment {
             .addAllTypes(types)
             .putAllServices(services.addresses())
             .putAllServiceLimits(services.limits())
-            .putAllServiceUsers(services.users(view, program.types(), reading.called()))
+            .putAllServiceUsers(services.users(view, program.types(), linter.called()))
             .setAfter(view.getVersion());
     var request = ControlRequest.newBuilder().setDeploy(deploy);
     job.atEnd(

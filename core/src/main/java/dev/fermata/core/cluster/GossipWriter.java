@@ -6,21 +6,19 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import java.util.List;
 
-/**
- * Builds gossip packets, which say who this node is and which view it has. Lane 0 answers them.
- */
+/** Builds gossip packets, which say who this node is and which view it has. Lane 0 answers them. */
 final class GossipWriter {
   private GossipWriter() {}
 
   /**
- * A gossip request, whose answer goes to {@code replyLane} under the given id.
- * 
- * @param gift a view for the receiver to adopt, or an empty one
- */
-  static Packet ask(NodeState nodeState, String name, int replyLane, long id, View gift) {
+   * A gossip request, whose answer goes to {@code replyLane} under the given id.
+   *
+   * @param offered a view for the receiver to adopt, or an empty one
+   */
+  static Packet ask(NodeState nodeState, String name, int replyLane, long id, View offered) {
     var gossip = about(nodeState, nodeState.view()).setAskedAs(name);
-    if (Views.isFounded(gift)) {
-      gossip.setView(gift);
+    if (Views.isBootstrapped(offered)) {
+      gossip.setView(offered);
     }
     var packet = Packet.newBuilder().setLane(0).setReplyLane(replyLane).setId(id);
     return packet.setGossip(gossip).build();

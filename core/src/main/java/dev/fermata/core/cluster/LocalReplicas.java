@@ -30,9 +30,7 @@ import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The replicas that run on one lane. They are opened and deleted according to the saved view.
- */
+/** The replicas that run on one lane. They are opened and deleted according to the saved view. */
 public final class LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
@@ -74,19 +72,23 @@ public final class LocalReplicas {
     var self = nodeState.self().getNode();
     var mine = Views.groupsOn(view, self);
     List.copyOf(localReplicas.keySet()).stream().filter(not(mine::contains)).forEach(this::retire);
-    boolean founding = !hasSeenAView && isFounder(view);
+    boolean bootstrap = !hasSeenAView && isBootstrapProcess(view);
     if (!hasSeenAView) {
       hasSeenAView = true;
-      nodeState.groupsLeft().stream().filter(not(mine::contains)).forEach(g -> clearOut(g, view));
+      nodeState.groupsLeft().stream()
+          .filter(not(mine::contains))
+          .forEach(g -> deleteLeftovers(g, view));
     }
     for (int group : mine) {
       if (belongsHere(group) && !localReplicas.containsKey(group)) {
         var info = view.getGroups(group);
-        boolean foundsNewShard =
+        boolean bootstrapsNewShard =
             info.containsFoundingStarts(self)
                 && info.getFoundingStartsOrThrow(self) == nodeState.self().getStart();
         open(
-            group, info.getFoundersList(), foundsNewShard || (founding && Views.isAsFounded(info)));
+            group,
+            info.getFoundersList(),
+            bootstrapsNewShard || (bootstrap && Views.hasInitialMembers(info)));
       }
     }
   }
@@ -95,10 +97,8 @@ public final class LocalReplicas {
     return nodeState.settings().lanes().ofGroup(group) == lane;
   }
 
-  /**
- * Deletes a replica again, in case the previous process ended before it finished doing so.
- */
-  private void clearOut(int group, View view) {
+  /** Deletes a replica again, in case the previous process ended before it finished doing so. */
+  private void deleteLeftovers(int group, View view) {
     if (belongsHere(group)) {
       open(group, view.getGroups(group).getFoundersList(), false);
       retire(group);
@@ -106,22 +106,27 @@ public final class LocalReplicas {
   }
 
   /**
- * Whether this is the very process that the bootstrap found blank. A later process of this node has another start id, and so never bootstraps a group, whatever its disk holds.
- */
-  private boolean isFounder(View view) {
+   * Whether this is the very process that the bootstrap found blank. A later process of this node
+   * has another start id, and so never bootstraps a group, whatever its disk holds.
+   */
+  private boolean isBootstrapProcess(View view) {
     var self = nodeState.self();
     return Views.node(view, self.getNode())
         .filter(node -> node.hasFoundingStart() && node.getFoundingStart() == self.getStart())
         .isPresent();
   }
 
-  private void open(int group, List<String> founders, boolean founding) {
+  private void open(int group, List<String> initialMembers, boolean bootstrap) {
     if (group == Groups.CONTROL) {
-      open(group, founders, founding, ControlCommand.parser(), this::control);
+      open(group, initialMembers, bootstrap, ControlCommand.parser(), this::control);
     } else {
       int shard = Groups.shardOfGroup(group);
       this.<Command, Object>open(
-          group, founders, founding, Command.parser(), (log, store) -> shard(shard, log, store));
+          group,
+          initialMembers,
+          bootstrap,
+          Command.parser(),
+          (log, store) -> shard(shard, log, store));
     }
   }
 
@@ -144,14 +149,15 @@ public final class LocalReplicas {
 
   private <C extends MessageLite, R> void open(
       int group,
-      List<String> founders,
-      boolean founding,
+      List<String> initialMembers,
+      boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     var reconciler =
-        new GroupReconciler(group, router, founding, nodeState.settings().dropAbsentAfterMillis());
+        new GroupReconciler(group, router, bootstrap, nodeState.settings().dropAbsentAfterMillis());
     var log =
-        logs.open(group, founders, founding, commands, machines.andThen(reconciler::watching));
+        logs.open(
+            group, initialMembers, bootstrap, commands, machines.andThen(reconciler::watching));
     localReplicas.put(group, new LocalReplica(log, reconciler));
     router.replicaOpened(group, log);
   }
@@ -198,7 +204,7 @@ public final class LocalReplicas {
     } else {
       var probe = packet.getProbe();
       if (probe.hasVouchForStart() && probe.getVouchForStart() == nodeState.self().getStart()) {
-        localReplica.log().vouch();
+        localReplica.log().trustDisk();
       }
       var state = localReplica.log().report();
       report.setTerm(state.term()).setWaitingFor(state.waitingFor());

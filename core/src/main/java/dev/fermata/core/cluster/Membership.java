@@ -19,7 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the node's view current, on lane 0. Views arrive in the answers to heartbeats. While heartbeats go unanswered, the node asks seeds and peers for the view, since the control group may have moved, or may be waiting for this very node.
+ * Keeps the node's view current, on lane 0. Views arrive in the answers to heartbeats. While
+ * heartbeats go unanswered, the node asks seeds and peers for the view, since the control group may
+ * have moved, or may be waiting for this very node.
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -31,7 +33,7 @@ public final class Membership {
   /** Twice what the control group takes to declare a node down. */
   private static final int TICKS_UNTIL_VIEW_IS_CURRENT = 20;
 
-  private static final int TICKS_BETWEEN_TWIN_WARNINGS = 40;
+  private static final int TICKS_BETWEEN_DUPLICATE_WARNINGS = 40;
   private static final long REFUSED_PAUSE_MILLIS = 1_000;
 
   private final NodeState nodeState;
@@ -40,14 +42,15 @@ public final class Membership {
   private final SeedDiscovery seeds;
 
   /**
- * The newest view that has arrived. It is ahead of {@link NodeState#view} while it is being saved.
- */
+   * The newest view that has arrived. It is ahead of {@link NodeState#view} while it is being
+   * saved.
+   */
   private View newest;
 
   private long ticksInTouch;
   private long unbrokenTicks;
   private boolean saving;
-  private boolean beating;
+  private boolean heartbeatInFlight;
   private boolean reporting;
   private boolean refused;
   private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
@@ -66,9 +69,9 @@ public final class Membership {
     nodeState.setInTouch(++silentTicks < TICKS_UNTIL_OUT_OF_TOUCH);
     unbrokenTicks = nodeState.isInTouch() ? unbrokenTicks + 1 : 0;
     nodeState.setViewCurrent(unbrokenTicks >= TICKS_UNTIL_VIEW_IS_CURRENT);
-    if (silentTicks % TICKS_BETWEEN_TWIN_WARNINGS == 0) {
+    if (silentTicks % TICKS_BETWEEN_DUPLICATE_WARNINGS == 0) {
       nodeState
-          .twinAddress()
+          .duplicateNodeAddress()
           .ifPresent(
               address ->
                   LOG.warn(
@@ -80,9 +83,9 @@ public final class Membership {
     if (silentTicks >= TICKS_UNTIL_GOSSIP) {
       askAnyPeer();
     } else {
-      askAfterTheMissing();
+      contactDownNodes();
     }
-    beat();
+    sendHeartbeat();
     reportWhileSaving();
   }
 
@@ -95,9 +98,11 @@ public final class Membership {
   }
 
   /**
- * Sends gossip to a node that is down, which then asks the sender for the view. Such a node may be running, but unable to reach any node that it knows. The nodes share this work in rotation, at about one packet a second in all.
- */
-  private void askAfterTheMissing() {
+   * Sends gossip to a node that is down, which then asks the sender for the view. Such a node may
+   * be running, but unable to reach any node that it knows. The nodes share this work in rotation,
+   * at about one packet a second in all.
+   */
+  private void contactDownNodes() {
     var nodes = nodeState.view().getNodesList();
     if (++ticksInTouch % TICKS_BETWEEN_CALLS != 0 || nodes.isEmpty()) {
       return;
@@ -116,19 +121,21 @@ public final class Membership {
     router.send(name, GossipWriter.ask(nodeState, name, 0, 0, View.getDefaultInstance()));
   }
 
-  private void beat() {
-    if (beating || saving || refused || !Views.isFounded(router.view())) {
+  private void sendHeartbeat() {
+    if (heartbeatInFlight || saving || refused || !Views.isBootstrapped(router.view())) {
       return;
     }
-    beating = true;
-    send(this::onBeaten);
+    heartbeatInFlight = true;
+    send(this::onHeartbeatAnswer);
   }
 
   /**
- * Reports measurements while a view is being saved, so that operators see why the node is silent. It sends no real heartbeats meanwhile, so that nothing waits forever for a node that cannot save.
- */
+   * Reports measurements while a view is being saved, so that operators see why the node is silent.
+   * It sends no real heartbeats meanwhile, so that nothing waits forever for a node that cannot
+   * save.
+   */
   private void reportWhileSaving() {
-    if (saving && !reporting && !refused && Views.isFounded(router.view())) {
+    if (saving && !reporting && !refused && Views.isBootstrapped(router.view())) {
       reporting = true;
       send(
           response -> {
@@ -160,17 +167,17 @@ public final class Membership {
     ControlRequests.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
   }
 
-  private void onBeaten(ControlResponse response) {
+  private void onHeartbeatAnswer(ControlResponse response) {
     if (response.hasRefusal()) {
       LOG.warn("The cluster does not admit this node yet: {}", response.getRefusal());
-      loop.after(REFUSED_PAUSE_MILLIS, () -> beating = false);
+      loop.after(REFUSED_PAUSE_MILLIS, () -> heartbeatInFlight = false);
       return;
     }
-    beating = false;
+    heartbeatInFlight = false;
     silentTicks = 0;
     nodeState.setInTouch(true);
     offer(response.getView());
-    beat();
+    sendHeartbeat();
   }
 
   public void onGossip(String node, Packet packet) {
@@ -182,7 +189,7 @@ public final class Membership {
         router.send(node, GossipWriter.ask(nodeState, gossip.getAskedAs(), 0, 0, nodeState.view()));
       }
     } else {
-      var sought = Views.isFounded(newest) ? List.<String>of() : nodeState.settings().seeds();
+      var sought = Views.isBootstrapped(newest) ? List.<String>of() : nodeState.settings().seeds();
       router.send(node, GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought));
       if (gossip.getCluster().equals(newest.getCluster())
           && gossip.getVersion() > newest.getVersion()) {
@@ -192,8 +199,10 @@ public final class Membership {
   }
 
   /**
- * Whether a blank node has a live member of this cluster as a seed, and so would join if it could reach that seed. Its own address or a stale view is no evidence, since other clusters reuse addresses.
- */
+   * Whether a blank node has a live member of this cluster as a seed, and so would join if it could
+   * reach that seed. Its own address or a stale view is no evidence, since other clusters reuse
+   * addresses.
+   */
   private boolean seeksThisCluster(Gossip answer) {
     return nodeState.isInTouch()
         && nodeState.view().getNodesList().stream()
@@ -211,8 +220,8 @@ public final class Membership {
   }
 
   /**
- * Accepts a newer view of this cluster. The first view decides permanently which cluster that is.
- */
+   * Accepts a newer view of this cluster. The first view decides permanently which cluster that is.
+   */
   private void offer(View view) {
     if (view.getVersion() > newest.getVersion() && isCompatible(newest.getCluster(), view)) {
       var tooOld = Formats.whyTooOld(nodeState.settings().self().getMaxFormat(), view);
@@ -228,8 +237,9 @@ public final class Membership {
   }
 
   /**
- * Saves the newest view. Replicas follow only saved views, so a restart opens every possible voter.
- */
+   * Saves the newest view. Replicas follow only saved views, so a restart opens every possible
+   * voter.
+   */
   private void save() {
     if (saving || newest.getVersion() == nodeState.view().getVersion()) {
       return;
@@ -240,7 +250,7 @@ public final class Membership {
   }
 
   private void adopt(NodeRecord saved) {
-    if (!Views.isFounded(nodeState.view())) {
+    if (!Views.isBootstrapped(nodeState.view())) {
       LOG.info("Joined cluster {}", saved.getView().getCluster());
     }
     if (saved.getView().getFormat() != nodeState.view().getFormat()) {
@@ -253,6 +263,6 @@ public final class Membership {
       router.send(nodeState.self().getNode(), news);
     }
     save();
-    loop.soon(this::beat);
+    loop.soon(this::sendHeartbeat);
   }
 }

@@ -20,28 +20,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The state that all lanes of one process share. It is thread-safe.
- */
+/** The state that all lanes of one process share. It is thread-safe. */
 public final class NodeState {
-  /**
- * Receives the events that concern the whole process.
- */
+  /** Receives the events that concern the whole process. */
   public interface Listener {
-    /**
- * Announces a new view, and so its nodes' addresses, before this node acts on it.
- */
+    /** Announces a new view, and so its nodes' addresses, before this node acts on it. */
     void viewChanged(View view);
 
-    /**
- * This node must stop. The reason is worded for an operator.
- */
+    /** This node must stop. The reason is worded for an operator. */
     void refused(String why);
   }
 
-  /**
- * The data folder belongs to another node.
- */
+  /** The data folder belongs to another node. */
   public static final class ForeignData extends IllegalStateException {
     ForeignData(String message) {
       super(message);
@@ -77,17 +67,18 @@ public final class NodeState {
     this.programs = new ProgramCache(settings.loader());
     this.listener = listener;
     this.routing = new Router.Shared(settings.shard().monitor());
-    this.saved = recall(records::read, self.getNode());
+    this.saved = readRecord(records::read, self.getNode());
     if (saved.hasView()) {
       listener.viewChanged(saved.getView());
     }
   }
 
   /**
- * Throws if this build must not use a data folder. It reads only the folder's records, and so can be called before any database is opened.
- */
+   * Throws if this build must not use a data folder. It reads only the folder's records, and so can
+   * be called before any database is opened.
+   */
   public static void checkFormat(NodeInfo self, Function<String, byte @Nullable []> records) {
-    var view = recall(records, self.getId()).getView();
+    var view = readRecord(records, self.getId()).getView();
     Formats.whyTooNew(view)
         .or(() -> Formats.whyTooOld(self.getMaxFormat(), view))
         .ifPresent(
@@ -96,7 +87,7 @@ public final class NodeState {
             });
   }
 
-  private static NodeRecord recall(Function<String, byte @Nullable []> records, String node) {
+  private static NodeRecord readRecord(Function<String, byte @Nullable []> records, String node) {
     var stored = records.apply(RECORD);
     if (stored == null) {
       return NodeRecord.getDefaultInstance();
@@ -122,17 +113,16 @@ public final class NodeState {
   }
 
   /**
- * The saved view, or a newer one that is still being saved. Routers may use the newer one, so that a node with a slow disk learns without delay that it must give up its leads.
- */
+   * The saved view, or a newer one that is still being saved. Routers may use the newer one, so
+   * that a node with a slow disk learns without delay that it must give up its leads.
+   */
   public View newestView() {
     var view = view();
     var newer = unsaved;
-    return Views.isFounded(view) && newer.getVersion() > view.getVersion() ? newer : view;
+    return Views.isBootstrapped(view) && newer.getVersion() > view.getVersion() ? newer : view;
   }
 
-  /**
- * Why this node is set aside as slow, or the default instance if it is not.
- */
+  /** Why this node is set aside as slow, or the default instance if it is not. */
   public Slowness slowness() {
     return Views.node(newestView(), self.getNode()).orElse(NodeInfo.getDefaultInstance()).getSlow();
   }
@@ -196,8 +186,8 @@ public final class NodeState {
   }
 
   /**
- * Whether heartbeats have been answered for so long that the view would show any node's failure.
- */
+   * Whether heartbeats have been answered for so long that the view would show any node's failure.
+   */
   public boolean isViewCurrent() {
     return viewCurrent;
   }
@@ -206,10 +196,8 @@ public final class NodeState {
     this.viewCurrent = viewCurrent;
   }
 
-  /**
- * The address of another machine that the view shows as up under this node's id.
- */
-  Optional<String> twinAddress() {
+  /** The address of another machine that the view shows as up under this node's id. */
+  Optional<String> duplicateNodeAddress() {
     return Views.node(view(), self.getNode())
         .filter(node -> node.getUp() && !node.getPeer().equals(settings.self().getPeer()))
         .map(NodeInfo::getPeer);
@@ -220,8 +208,8 @@ public final class NodeState {
   }
 
   /**
- * Marks the JIT warm-up, during which the node answers, but is not ready and is handed no leads.
- */
+   * Marks the JIT warm-up, during which the node answers, but is not ready and is handed no leads.
+   */
   public void setWarming(boolean warming) {
     this.warming = warming;
   }

@@ -21,9 +21,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Collects status reports from replicas. It needs no leader, and has a short deadline.
- */
+/** Collects status reports from replicas. It needs no leader, and has a short deadline. */
 final class ReplicaSurvey {
   private static final long DEADLINE_MILLIS = 600;
   private static final long ROUND_MILLIS = 250;
@@ -89,16 +87,16 @@ final class ReplicaSurvey {
         askCensus(report.getGroup());
       }
       if (withCensus) {
-        askAgainIfUnled(report.getGroup());
+        askAgainIfLeaderless(report.getGroup());
       }
       endIfComplete();
     }
   }
 
   /**
- * Asks again if no replica reported leading, since the lead may have moved between two reports.
- */
-  private void askAgainIfUnled(int group) {
+   * Asks again if no replica reported leading, since the lead may have moved between two reports.
+   */
+  private void askAgainIfLeaderless(int group) {
     var replicas =
         view.getGroups(group).getReplicasList().stream()
             .map(node -> new Replica(group, node))
@@ -130,8 +128,8 @@ final class ReplicaSurvey {
   }
 
   /**
- * The view may be wrong about who is down, so a down replica is awaited until a leader is found.
- */
+   * The view may be wrong about who is down, so a down replica is awaited until a leader is found.
+   */
   private boolean isWorthWaitingFor(Replica replica) {
     return !withCensus || Views.isUp(view, replica.node()) || leader(replica.group()) == null;
   }
@@ -151,7 +149,7 @@ final class ReplicaSurvey {
   }
 
   private ClusterOverview overview() {
-    if (!Views.isFounded(view)) {
+    if (!Views.isBootstrapped(view)) {
       var nobody =
           new ClusterOverview.Group(
               -1, null, List.of(), Census.getDefaultInstance(), Map.of(), Map.of(), Map.of());
@@ -170,9 +168,7 @@ final class ReplicaSurvey {
         Groups.shardOfGroup(group), leader(group), replicas, census, waiting, damage, lag(group));
   }
 
-  /**
- * Maps each node to one text field of its replica's report, leaving out empty texts.
- */
+  /** Maps each node to one text field of its replica's report, leaving out empty texts. */
   private Map<String, String> byNode(int group, Function<ReplicaReport, String> text) {
     var texts = new LinkedHashMap<String, String>();
     for (var node : view.getGroups(group).getReplicasList()) {

@@ -12,18 +12,15 @@ import java.util.function.Function;
 
 /**
  * A node's settings.
- * 
+ *
  * @param self its id, addresses, zone and roles
- * 
  * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
- * 
  * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
- * 
- * @param dropAbsentAfterMillis how long one voter of three may be down before the others go on as two
- * 
+ * @param dropAbsentAfterMillis how long one voter of three may be down before the others go on as
+ *     two
  * @param loader turns a JAR into a program
- * 
- * @param hunchAfter how many reads in a row must have found enough before a worker speculates on the next
+ * @param speculateAfter how many reads in a row must have found enough before a worker speculates
+ *     on the next
  */
 public record Settings(
     NodeInfo self,
@@ -33,17 +30,15 @@ public record Settings(
     long dropAbsentAfterMillis,
     Shard.Settings shard,
     Function<ByteString, LoadResult> loader,
-    int hunchAfter,
+    int speculateAfter,
     Budgets budgets) {
   public static final long REBUILD_AFTER_MILLIS = 20_000;
 
   /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
   public static final long DROP_ABSENT_AFTER_MILLIS = 20_000;
 
-  /**
- * A wrong speculative read costs about as much as ten right ones save.
- */
-  public static final int HUNCH_AFTER = 32;
+  /** A wrong speculative read costs about as much as ten right ones save. */
+  public static final int SPECULATE_AFTER = 32;
 
   public Settings {
     if (self.getId().isEmpty() || self.getId().contains(":")) {
@@ -66,18 +61,18 @@ public record Settings(
         DROP_ABSENT_AFTER_MILLIS,
         Shard.Settings.DEFAULT,
         LoadResult::of,
-        HUNCH_AFTER,
+        SPECULATE_AFTER,
         Budgets.DEFAULT);
   }
 
   public Settings withRebuildAfterMillis(long millis) {
     return new Settings(
-        self, seeds, lanes, millis, dropAbsentAfterMillis, shard, loader, hunchAfter, budgets);
+        self, seeds, lanes, millis, dropAbsentAfterMillis, shard, loader, speculateAfter, budgets);
   }
 
   public Settings withDropAbsentAfterMillis(long millis) {
     return new Settings(
-        self, seeds, lanes, rebuildAfterMillis, millis, shard, loader, hunchAfter, budgets);
+        self, seeds, lanes, rebuildAfterMillis, millis, shard, loader, speculateAfter, budgets);
   }
 
   public Settings withShard(Shard.Settings other) {
@@ -89,7 +84,7 @@ public record Settings(
         dropAbsentAfterMillis,
         other,
         loader,
-        hunchAfter,
+        speculateAfter,
         budgets);
   }
 
@@ -102,11 +97,11 @@ public record Settings(
         dropAbsentAfterMillis,
         shard,
         other,
-        hunchAfter,
+        speculateAfter,
         budgets);
   }
 
-  public Settings withHunchAfter(int looks) {
+  public Settings withSpeculateAfter(int reads) {
     return new Settings(
         self,
         seeds,
@@ -115,7 +110,7 @@ public record Settings(
         dropAbsentAfterMillis,
         shard,
         loader,
-        looks,
+        reads,
         budgets);
   }
 
@@ -128,7 +123,7 @@ public record Settings(
         dropAbsentAfterMillis,
         shard,
         loader,
-        hunchAfter,
+        speculateAfter,
         other);
   }
 }

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Sets the cluster's write mode. For read-only, it then waits until every shard's last commit has ended.
+ * Sets the cluster's write mode. For read-only, it then waits until every shard's last commit has
+ * ended.
  */
 final class WriteModeChange {
   private static final long DEADLINE_MILLIS = 10_000;

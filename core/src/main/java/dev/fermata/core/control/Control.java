@@ -14,7 +14,8 @@ import dev.fermata.core.schema.View;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of the control group. Its whole state is the view, and each command is the next view, so followers decide nothing and the planner can change without changing the log's meaning.
+ * The state machine of the control group. Its whole state is the view, and each command is the next
+ * view, so followers decide nothing and the planner can change without changing the log's meaning.
  */
 public final class Control implements StateMachine<ControlCommand, View> {
   private static final byte[] VIEW = {0};
@@ -53,7 +54,7 @@ public final class Control implements StateMachine<ControlCommand, View> {
     }
     var next = command.getNext();
     invariant(
-        next.getVersion() == Math.max(view.getVersion(), Views.FOUNDING_VERSION) + 1,
+        next.getVersion() == Math.max(view.getVersion(), Views.INITIAL_VERSION) + 1,
         "view %s cannot follow view %s",
         next.getVersion(),
         view.getVersion());
@@ -68,7 +69,7 @@ public final class Control implements StateMachine<ControlCommand, View> {
   @Override
   public void lead(long term) {
     // Until the first entry, the view is the initial one, which every node was given at bootstrap.
-    var current = Views.isFounded(view) ? view : router.view();
+    var current = Views.isBootstrapped(view) ? view : router.view();
     leader = new ControlLeader(log, current, loop, rebuildAfterMillis);
     router.host(Groups.CONTROL, leader);
   }

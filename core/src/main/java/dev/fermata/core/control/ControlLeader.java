@@ -15,7 +15,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The control group's leader for one term. It commits one new view at a time, and each includes all requests and observations since the last.
+ * The control group's leader for one term. It commits one new view at a time, and each includes all
+ * requests and observations since the last.
  */
 final class ControlLeader implements Server {
   private record OpenRequest(ControlRequest request, Consumer<ControlResponse> reply) {}
@@ -92,11 +93,12 @@ final class ControlLeader implements Server {
       reply.accept(viewUnless(0)); // The view makes that node stop.
       return;
     }
-    var twin = heartbeats.twinOf(heartbeat.getNode());
-    if (twin != null) {
+    var duplicate = heartbeats.duplicateOf(heartbeat.getNode());
+    if (duplicate != null) {
       reply.accept(
           refusal(
-              "a node with id %s is already up, at %s".formatted(twin.getId(), twin.getPeer())));
+              "a node with id %s is already up, at %s"
+                  .formatted(duplicate.getId(), duplicate.getPeer())));
       return;
     }
     Runnable answer = () -> reply.accept(viewUnless(heartbeat.getVersion()));
@@ -105,7 +107,7 @@ final class ControlLeader implements Server {
       answer.run();
       return;
     }
-    heartbeats.hear(heartbeat, answer);
+    heartbeats.onHeartbeat(heartbeat, answer);
     if (view.getVersion() > heartbeat.getVersion()) {
       answer.run();
     }
@@ -118,8 +120,10 @@ final class ControlLeader implements Server {
   }
 
   /**
- * Runs outlier detection and load tracking when a round is due. Rounds follow the clock and not the ticks, because the slow node may be this one. After a late tick it asks for new reports at once.
- */
+   * Runs outlier detection and load tracking when a round is due. Rounds follow the clock and not
+   * the ticks, because the slow node may be this one. After a late tick it asks for new reports at
+   * once.
+   */
   private void judgeIfDue() {
     long now = loop.millis();
     if (now - tickedAtMillis > 2 * HeartbeatTable.TICK_MILLIS) {
@@ -177,13 +181,11 @@ final class ControlLeader implements Server {
         });
   }
 
-  /**
- * Applies one request to the draft, and returns the task that answers it after the commit.
- */
+  /** Applies one request to the draft, and returns the task that answers it after the commit. */
   private Runnable edit(ViewBuilder draft, OpenRequest asked) {
     var request = asked.request();
     if (request.hasMoved()) {
-      draft.settle(request.getMoved());
+      draft.finishMove(request.getMoved());
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
     }
     if (request.hasServingShards()) {

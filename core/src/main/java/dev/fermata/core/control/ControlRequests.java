@@ -12,9 +12,7 @@ import java.util.function.Consumer;
 public final class ControlRequests {
   private ControlRequests() {}
 
-  /**
- * Sends a request until it is answered. A newer view in the answer reaches the router first.
- */
+  /** Sends a request until it is answered. A newer view in the answer reaches the router first. */
   public static PendingRequest control(
       Router router, ControlRequest.Builder request, Consumer<ControlResponse> answered) {
     long holdMillis = request.hasHeartbeat() ? HeartbeatTable.HOLD_MILLIS : 0;

@@ -9,9 +9,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the offers that the counter's replicas of one membership make for one request. Each replica takes ticks for that request alone, so its counter and its voter number form a unique value.
- * 
- * <p>This follows the register of Attiya, Bar-Noy and Dolev (ABD). A value is above all that were chosen earlier if it is the highest of some majority's offers, and below all that will be chosen later once a majority has reached it. When all replicas answer, the median meets both conditions, so one round trip is enough. Otherwise the replicas that are behind are first raised: the write-back.
+ * Collects the offers that the counter's replicas of one membership make for one request. Each
+ * replica takes ticks for that request alone, so its counter and its voter number form a unique
+ * value.
+ *
+ * <p>This follows the register of Attiya, Bar-Noy and Dolev (ABD). A value is above all that were
+ * chosen earlier if it is the highest of some majority's offers, and below all that will be chosen
+ * later once a majority has reached it. When all replicas answer, the median meets both conditions,
+ * so one round trip is enough. Otherwise the replicas that are behind are first raised: the
+ * write-back.
  */
 public final class CounterQuorum {
   public static final int MAX_VOTERS = 16;
@@ -21,8 +27,8 @@ public final class CounterQuorum {
           .thenComparingInt(Offer::getVoter);
 
   /**
- * A replica's first offer, and the highest value that its counter is known to have reached since.
- */
+   * A replica's first offer, and the highest value that its counter is known to have reached since.
+   */
   private static final class Voter {
     final String node;
     final Offer offer;

@@ -10,9 +10,14 @@ import dev.fermata.core.schema.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's replica of the counter from which {@link Positions} come: an epoch and a tick, in memory, which only rise. It answers only as a proven voter of the control group, and names the membership at the end of its log. Raft's own rules thus keep an outdated majority from answering, and the counter needs no membership protocol and no disk of its own.
- * 
- * <p>Invariant: a voter's counter is above all that its node has offered before. A restart loses the counter, so a process first <em>enrols</em>: it has a new entry of the control log committed, and takes that as its epoch. The model is described in journal/leaderless-counter.md.
+ * This node's replica of the counter from which {@link Positions} come: an epoch and a tick, in
+ * memory, which only rise. It answers only as a proven voter of the control group, and names the
+ * membership at the end of its log. Raft's own rules thus keep an outdated majority from answering,
+ * and the counter needs no membership protocol and no disk of its own.
+ *
+ * <p>Invariant: a voter's counter is above all that its node has offered before. A restart loses
+ * the counter, so a process first <em>enrols</em>: it has a new entry of the control log committed,
+ * and takes that as its epoch. The model is described in journal/leaderless-counter.md.
  */
 public final class CounterReplica {
   private static final long NEVER = -1;
@@ -28,9 +33,7 @@ public final class CounterReplica {
     this.router = router;
   }
 
-  /**
- * Enrols this replica if it has not yet, so that it is available when another replica fails.
- */
+  /** Enrols this replica if it has not yet, so that it is available when another replica fails. */
   public void enrolIfNeeded() {
     var entry = lastEntry();
     if (entry == null || entry.incarnation() == enrolledIncarnation || enrolling) {

@@ -7,7 +7,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Measures how long the view has shown each replica of one group as down. Followers measure too, so a change of leader does not reset the time.
+ * Measures how long the view has shown each replica of one group as down. Followers measure too, so
+ * a change of leader does not reset the time.
  */
 final class DowntimeTracker {
   private final long limitMillis;
@@ -28,9 +29,7 @@ final class DowntimeTracker {
     }
   }
 
-  /**
- * One of these voters that has been down for at least the limit, if any has.
- */
+  /** One of these voters that has been down for at least the limit, if any has. */
   Optional<String> overdue(List<String> voters) {
     return voters.stream()
         .filter(node -> downMillis.getOrDefault(node, 0L) >= limitMillis)

@@ -6,17 +6,25 @@ import java.util.Collection;
 import java.util.Optional;
 
 /**
- * Numbers the formats of all that nodes store and send, so that a cluster can be upgraded one node at a time. It follows CockroachDB's cluster version, in two steps: <ol> <li>Once every node reports that it can read a format, the view <i>requires</i> it. A node that has saved such a view no longer starts under a build that cannot read it. <li>Once every node has saved that view, the format is <i>switched on</i>. </ol>
- * 
- * <p>Invariant: nothing is written in a format that is not switched on. To change a format, add a constant here, go on reading the old form, and write the new one only where {@link #isOn}. A shard's replicas see the view at different times, so only a leader may call that. What a command does must depend on the command alone.
+ * Numbers the formats of all that nodes store and send, so that a cluster can be upgraded one node
+ * at a time. It follows CockroachDB's cluster version, in two steps:
+ *
+ * <ol>
+ *   <li>Once every node reports that it can read a format, the view <i>requires</i> it. A node that
+ *       has saved such a view no longer starts under a build that cannot read it.
+ *   <li>Once every node has saved that view, the format is <i>switched on</i>.
+ * </ol>
+ *
+ * <p>Invariant: nothing is written in a format that is not switched on. To change a format, add a
+ * constant here, go on reading the old form, and write the new one only where {@link #isOn}. A
+ * shard's replicas see the view at different times, so only a leader may call that. What a command
+ * does must depend on the command alone.
  */
 public final class Formats {
   /** The name of this build, as nodes report it. */
   public static final String VERSION = "0.1.0";
 
-  /**
- * The oldest format that can be upgraded in place. Earlier ones need a backup and a restore.
- */
+  /** The oldest format that can be upgraded in place. Earlier ones need a backup and a restore. */
   public static final int OLDEST = 3;
 
   /** Shards log and store whether they are read-only, and say so in their answers. */
@@ -59,7 +67,7 @@ public final class Formats {
 
   /** Why this build cannot take over a data folder that holds this view. */
   public static Optional<String> whyTooNew(View view) {
-    if (!Views.isFounded(view) || view.getFormat() >= OLDEST) {
+    if (!Views.isBootstrapped(view) || view.getFormat() >= OLDEST) {
       return Optional.empty();
     }
     return Optional.of(

@@ -13,22 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reconciles a group's members and leader with the view, while the local replica leads.
- * 
- * <p>Invariant: a leader with an old view never brings back a replica that the view has dropped, and that is therefore deleted. It changes members only by a view fetched after its election, and it reports a move as done only after confirming that it still leads.
+ *
+ * <p>Invariant: a leader with an old view never brings back a replica that the view has dropped,
+ * and that is therefore deleted. It changes members only by a view fetched after its election, and
+ * it reports a move as done only after confirming that it still leads.
  */
 public final class GroupReconciler {
   public static final long TICK_MILLIS = 100;
 
   private static final int TICKS_BETWEEN_OFFERS = 5;
 
-  /**
- * For this long after bootstrap, leads go to the preferred nodes without a slow start.
- */
+  /** For this long after bootstrap, leads go to the preferred nodes without a slow start. */
   private static final int EAGER_TICKS = 50;
 
-  /**
- * The reconciler's state for one term as leader.
- */
+  /** The reconciler's state for one term as leader. */
   private final class Term {
     final SlowStart slowStart = new SlowStart(group, router.self().getNode());
     @Nullable PendingRequest pending;
@@ -47,16 +45,14 @@ public final class GroupReconciler {
   private @Nullable Term term;
 
   public GroupReconciler(
-      int group, Router router, boolean newlyFounded, long dropAbsentAfterMillis) {
+      int group, Router router, boolean newlyBootstrapped, long dropAbsentAfterMillis) {
     this.downtime = new DowntimeTracker(dropAbsentAfterMillis);
     this.group = group;
     this.router = router;
-    this.eagerTicks = newlyFounded ? EAGER_TICKS : 0;
+    this.eagerTicks = newlyBootstrapped ? EAGER_TICKS : 0;
   }
 
-  /**
- * Wraps a state machine, so that this reconciler learns when the replica leads.
- */
+  /** Wraps a state machine, so that this reconciler learns when the replica leads. */
   public <C, R> StateMachine<C, R> watching(StateMachine<C, R> machine) {
     return new StateMachine<>() {
       @Override
@@ -117,16 +113,14 @@ public final class GroupReconciler {
     if (stopping) {
       return;
     }
-    steerMembers(log, now, info);
+    reconcileMembers(log, now, info);
     if (!info.getMoving()) {
       offerToPreferred(log, now, info.getPreferredLeader());
     }
   }
 
-  /**
- * Carries out a move, drops a voter that stays down, or adds such a voter again.
- */
-  private void steerMembers(Log<?, ?> log, Term now, GroupInfo info) {
+  /** Carries out a move, drops a voter that stays down, or adds such a voter again. */
+  private void reconcileMembers(Log<?, ?> log, Term now, GroupInfo info) {
     var absent = downtime.overdue(log.report().voters());
     if (!info.getMoving() && absent.isEmpty() && hasArrived(log, info)) {
       return;
@@ -164,7 +158,7 @@ public final class GroupReconciler {
   private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
     long millis = now.ticks * TICK_MILLIS;
     now.slowStart.see(router.view(), millis);
-    if (!isWell(preferred)) {
+    if (!isHealthy(preferred)) {
       now.slowStart.restart(millis);
     } else if (now.ticks >= now.nextOfferAt && (now.eager || now.slowStart.isLeadDue(millis))) {
       now.nextOfferAt = now.ticks + TICKS_BETWEEN_OFFERS;
@@ -173,19 +167,20 @@ public final class GroupReconciler {
   }
 
   /**
- * Offers the lead to each voter in rotation, since only the log knows which have caught up. Each of this node's groups starts with a different voter, which spreads the load.
- */
+   * Offers the lead to each voter in rotation, since only the log knows which have caught up. Each
+   * of this node's groups starts with a different voter, which spreads the load.
+   */
   private void giveUpLead(Log<?, ?> log, Term now, GroupInfo info, boolean stopping) {
     var voters = log.report().voters();
     // A voter that is being moved away would have to hand the lead back to be removed.
-    var heirs =
-        voters.stream().filter(info.getWantedList()::contains).filter(this::isWell).toList();
-    if (heirs.isEmpty() && stopping) {
-      heirs = voters.stream().filter(this::answers).toList();
+    var successors =
+        voters.stream().filter(info.getWantedList()::contains).filter(this::isHealthy).toList();
+    if (successors.isEmpty() && stopping) {
+      successors = voters.stream().filter(this::answers).toList();
     }
-    if (!heirs.isEmpty()) {
+    if (!successors.isEmpty()) {
       int first = Views.leadsFrom(router.view(), router.self().getNode(), group + 1);
-      log.handOver(heirs.get((first + now.offers++) % heirs.size()));
+      log.handOver(successors.get((first + now.offers++) % successors.size()));
     }
   }
 
@@ -195,7 +190,7 @@ public final class GroupReconciler {
         .isPresent();
   }
 
-  private boolean isWell(String other) {
+  private boolean isHealthy(String other) {
     return answers(other)
         && Views.node(router.view(), other).filter(Views::isInService).isPresent();
   }

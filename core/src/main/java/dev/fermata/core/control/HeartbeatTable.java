@@ -12,14 +12,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The control leader's record of each node's last heartbeat and view version. It is in memory, so heartbeats cost no log entries. Silence is counted in the leader's own ticks since its election, so a leader that is new or was paused does not declare every node down.
+ * The control leader's record of each node's last heartbeat and view version. It is in memory, so
+ * heartbeats cost no log entries. Silence is counted in the leader's own ticks since its election,
+ * so a leader that is new or was paused does not declare every node down.
  */
-final class HeartbeatTable implements RebalancePlanner.Reach {
+final class HeartbeatTable implements RebalancePlanner.SavedViews {
   static final long TICK_MILLIS = 100;
 
-  /**
- * A heartbeat is a long poll: it is answered when the view changes, or else after this long.
- */
+  /** A heartbeat is a long poll: it is answered when the view changes, or else after this long. */
   static final long HOLD_MILLIS = 500;
 
   private static final int TICKS_OF_HOLD = (int) (HOLD_MILLIS / TICK_MILLIS);
@@ -27,9 +27,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
   private static final int TICKS_BETWEEN_ARRIVALS = 30;
 
   private static final class Entry {
-    /**
- * The node's description of itself, or null until it has sent a heartbeat in this term.
- */
+    /** The node's description of itself, or null until it has sent a heartbeat in this term. */
     @Nullable NodeInfo node;
 
     @Nullable Runnable answer;
@@ -39,9 +37,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     long version;
     long silentTicks;
 
-    /**
- * For how many more ticks the node's measurements count.
- */
+    /** For how many more ticks the node's measurements count. */
     int freshTicks;
 
     boolean isUp() {
@@ -73,18 +69,14 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     }
   }
 
-  /**
- * Another machine that is up under this node's id, or null.
- */
-  @Nullable NodeInfo twinOf(NodeInfo node) {
+  /** Another machine that is up under this node's id, or null. */
+  @Nullable NodeInfo duplicateOf(NodeInfo node) {
     var entry = entries.get(node.getId());
     var known = entry != null && entry.isUp() ? entry.node : null;
     return known != null && !known.getPeer().equals(node.getPeer()) ? known : null;
   }
 
-  /**
- * The start id of each node that has been heard from within two heartbeat periods.
- */
+  /** The start id of each node that has been heard from within two heartbeat periods. */
   Map<String, Long> starts() {
     var starts = new HashMap<String, Long>();
     entries.forEach(
@@ -96,10 +88,8 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     return starts;
   }
 
-  /**
- * Records a heartbeat, and keeps its answer for later. Answering twice does no harm.
- */
-  void hear(Heartbeat heartbeat, Runnable answer) {
+  /** Records a heartbeat, and keeps its answer for later. Answering twice does no harm. */
+  void onHeartbeat(Heartbeat heartbeat, Runnable answer) {
     var known = entries.get(heartbeat.getNode().getId());
     if (known == null || known.silentTicks >= ticksUntilLost) {
       ticksToAwaitArrivals = TICKS_BETWEEN_ARRIVALS;
@@ -128,15 +118,16 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
   }
 
   /**
- * Whether a new or lost node has just arrived, so that rebalancing should wait. If a whole zone is starting, planning now would give that one node the zone's share of every group.
- */
+   * Whether a new or lost node has just arrived, so that rebalancing should wait. If a whole zone
+   * is starting, planning now would give that one node the zone's share of every group.
+   */
   boolean expectsMoreNodes() {
     return ticksToAwaitArrivals > 0;
   }
 
   /**
- * The last measurements of each node that has warmed up, and has reported recently in this term.
- */
+   * The last measurements of each node that has warmed up, and has reported recently in this term.
+   */
   Map<String, List<Measurement>> measurements() {
     var reports = new LinkedHashMap<String, List<Measurement>>();
     entries.forEach(
@@ -148,9 +139,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     return reports;
   }
 
-  /**
- * The request rate of each group below {@code groups}, as its leader last reported it.
- */
+  /** The request rate of each group below {@code groups}, as its leader last reported it. */
   Map<Integer, Integer> requestRates(int groups) {
     var rates = new HashMap<Integer, Integer>();
     for (var entry : entries.values()) {
@@ -171,9 +160,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
     spreading.add(new Spreading(version, then));
   }
 
-  /**
- * Advances the timers, and returns whether any input of the planner has changed.
- */
+  /** Advances the timers, and returns whether any input of the planner has changed. */
   boolean tick() {
     boolean changed = hasNews || ticksToAwaitArrivals == 1;
     ticksToAwaitArrivals = Math.max(0, ticksToAwaitArrivals - 1);
@@ -207,7 +194,7 @@ final class HeartbeatTable implements RebalancePlanner.Reach {
             .filter(entry -> entry.getValue().silentTicks >= ticksUntilLost)
             .map(Map.Entry::getKey)
             .toList();
-    lost.forEach(draft::giveUpOn);
+    lost.forEach(draft::markLost);
     lost.stream().filter(draft::forgetIfDrained).forEach(entries::remove);
   }
 

@@ -8,9 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/**
- * Builds a cluster's first view.
- */
+/** Builds a cluster's first view. */
 public final class InitialView {
   private InitialView() {}
 
@@ -29,11 +27,11 @@ public final class InitialView {
     place(layout, Groups.CONTROL);
     LeaderBalancer.spread(draft);
 
-    var charter = draft.build().toBuilder();
-    for (var group : charter.getGroupsBuilderList()) {
+    var initial = draft.build().toBuilder();
+    for (var group : initial.getGroupsBuilderList()) {
       group.addAllFounders(List.copyOf(group.getWantedList())).setMoving(false);
     }
-    return charter.build();
+    return initial.build();
   }
 
   private static void place(ReplicaLayout layout, int group) {

@@ -12,9 +12,13 @@ import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
- * Chooses the preferred leaders so that the groups' weights are even over lanes, then over nodes, and then over zones. It moves leads along augmenting paths, as in Harvey, Ladner, Lovász and Tamir's optimal semi-matchings.
- * 
- * <p>Each move lowers the sum of the squared loads of lanes, or keeps that sum and lowers the sum for nodes. So balancing terminates, and a balanced view stays as it is. A node that is down keeps its leads until its replicas are rebuilt, so that a restart does not reshuffle the others.
+ * Chooses the preferred leaders so that the groups' weights are even over lanes, then over nodes,
+ * and then over zones. It moves leads along augmenting paths, as in Harvey, Ladner, Lovász and
+ * Tamir's optimal semi-matchings.
+ *
+ * <p>Each move lowers the sum of the squared loads of lanes, or keeps that sum and lowers the sum
+ * for nodes. So balancing terminates, and a balanced view stays as it is. A node that is down keeps
+ * its leads until its replicas are rebuilt, so that a restart does not reshuffle the others.
  */
 final class LeaderBalancer {
   /** A lane or a whole node, with the groups that it is to lead. */
@@ -115,8 +119,9 @@ final class LeaderBalancer {
   }
 
   /**
- * Breaks a tie. The control group is less work than a shard, so its leader takes a full share of shards if they divide evenly. Otherwise it is one of the nodes that lead fewer.
- */
+   * Breaks a tie. The control group is less work than a shard, so its leader takes a full share of
+   * shards if they divide evenly. Otherwise it is one of the nodes that lead fewer.
+   */
   private boolean isLastAmongEquals(String node) {
     boolean even = (draft.groups().size() - 1) % Math.max(1, draft.nodesThatTakeReplicas()) == 0;
     return node(node).groups.contains(Groups.CONTROL) != even;

@@ -17,35 +17,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside a node that is far slower than its peers, and returns it to service once it has been healthy for a while. It follows TiKV's slow-store eviction and Envoy's outlier detection.
- * 
- * <p>Nodes are only compared with each other, so if all are slow, none is set aside. Invariant: a node is set aside only if those that are set aside or down remain a minority. Each relapse doubles the time for which a node must be healthy. Verdicts and relapses are in the view; a new control leader resets all other counts.
+ * Sets aside a node that is far slower than its peers, and returns it to service once it has been
+ * healthy for a while. It follows TiKV's slow-store eviction and Envoy's outlier detection.
+ *
+ * <p>Nodes are only compared with each other, so if all are slow, none is set aside. Invariant: a
+ * node is set aside only if those that are set aside or down remain a minority. Each relapse
+ * doubles the time for which a node must be healthy. Verdicts and relapses are in the view; a new
+ * control leader resets all other counts.
  */
 final class OutlierDetector {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
 
-  /**
- * The length of a round, which equals the nodes' reporting period.
- */
+  /** The length of a round, which equals the nodes' reporting period. */
   static final long ROUND_MILLIS = HeartbeatTable.HOLD_MILLIS;
 
-  /**
- * An outlier exceeds this many times the usual value, plus the indicator's tolerance.
- */
+  /** An outlier exceeds this many times the usual value, plus the indicator's tolerance. */
   private static final int FACTOR = 3;
 
   /**
- * A bad round adds two points, or four if the value is over twice its limit. A good round removes one. So a single pause has no effect, and the slowest nodes are set aside soonest.
- */
+   * A bad round adds two points, or four if the value is over twice its limit. A good round removes
+   * one. So a single pause has no effect, and the slowest nodes are set aside soonest.
+   */
   private static final int POINTS_FOR_A_BAD_ROUND = 2;
 
   private static final int POINTS_TO_SET_ASIDE = 4 * POINTS_FOR_A_BAD_ROUND;
   private static final long FIRST_COOL_DOWN_MILLIS = 5_000;
   private static final int MAX_DOUBLINGS = 6;
 
-  /**
- * One relapse is forgotten for each period of this length in which the node is healthy.
- */
+  /** One relapse is forgotten for each period of this length in which the node is healthy. */
   private static final long FORGET_MILLIS = 120_000;
 
   private static final class NodeStatus {
@@ -53,18 +52,16 @@ final class OutlierDetector {
     int points;
     int relapses;
 
-    /**
- * How long the node has been healthy, since the verdict last changed.
- */
-    long wellMillis;
+    /** How long the node has been healthy, since the verdict last changed. */
+    long healthyMillis;
   }
 
-  private final Map<String, NodeStatus> standings = new HashMap<>();
+  private final Map<String, NodeStatus> statuses = new HashMap<>();
 
   OutlierDetector(View view) {
     for (var node : view.getNodesList()) {
-      standingOf(node.getId()).verdict = node.hasSlow() ? node.getSlow() : null;
-      standingOf(node.getId()).relapses = node.getRelapses();
+      statusOf(node.getId()).verdict = node.hasSlow() ? node.getSlow() : null;
+      statusOf(node.getId()).relapses = node.getRelapses();
     }
   }
 
@@ -90,42 +87,40 @@ final class OutlierDetector {
     return severe ? 2 * POINTS_FOR_A_BAD_ROUND : POINTS_FOR_A_BAD_ROUND;
   }
 
-  /**
- * Returns the node's description with the current verdict added.
- */
+  /** Returns the node's description with the current verdict added. */
   NodeInfo judged(NodeInfo node) {
-    var status = standingOf(node.getId());
+    var status = statusOf(node.getId());
     var judged = node.toBuilder().setRelapses(status.relapses);
     return (status.verdict == null ? judged.clearSlow() : judged.setSlow(status.verdict)).build();
   }
 
   /**
- * Evaluates one round, and returns whether a verdict has changed.
- * 
- * @param reports the measurements of the nodes that have reported recently
- */
+   * Evaluates one round, and returns whether a verdict has changed.
+   *
+   * @param reports the measurements of the nodes that have reported recently
+   */
   boolean judge(Map<String, List<Measurement>> reports, View view) {
-    standings
+    statuses
         .keySet()
         .retainAll(view.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toSet()));
     var sorted = sortByIndicator(reports);
     boolean changed = false;
     for (var report : reports.entrySet()) {
       var node = report.getKey();
-      var status = standingOf(node);
+      var status = statusOf(node);
       var worst = worstOutlier(report.getValue(), sorted);
       int points = status.points + pointsFor(worst);
       status.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
-      boolean well = status.points <= POINTS_FOR_A_BAD_ROUND;
-      status.wellMillis = well ? status.wellMillis + ROUND_MILLIS : 0;
+      boolean healthy = status.points <= POINTS_FOR_A_BAD_ROUND;
+      status.healthyMillis = healthy ? status.healthyMillis + ROUND_MILLIS : 0;
       if (status.verdict != null) {
-        changed |= releaseIfWell(node, status);
+        changed |= releaseIfHealthy(node, status);
       } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
         LOG.warn("{} is set aside as slow: {}", node, Views.describe(worst));
         status.verdict = worst;
         changed = true;
-      } else if (status.wellMillis >= FORGET_MILLIS) {
-        status.wellMillis = 0;
+      } else if (status.healthyMillis >= FORGET_MILLIS) {
+        status.healthyMillis = 0;
         changed |= status.relapses > 0;
         status.relapses = Math.max(0, status.relapses - 1);
       }
@@ -133,20 +128,21 @@ final class OutlierDetector {
     return changed;
   }
 
-  private static boolean releaseIfWell(String node, NodeStatus status) {
-    if (status.wellMillis < FIRST_COOL_DOWN_MILLIS << status.relapses) {
+  private static boolean releaseIfHealthy(String node, NodeStatus status) {
+    if (status.healthyMillis < FIRST_COOL_DOWN_MILLIS << status.relapses) {
       return false;
     }
-    LOG.info("{} is back in service, after being well for {} ms", node, status.wellMillis);
+    LOG.info("{} is back in service, after being well for {} ms", node, status.healthyMillis);
     status.verdict = null;
-    status.wellMillis = 0;
+    status.healthyMillis = 0;
     status.relapses = Math.min(status.relapses + 1, MAX_DOUBLINGS);
     return true;
   }
 
   /**
- * Whether only a minority would be out of service. Nodes with storage and those without are counted separately, as neither kind can replace the other.
- */
+   * Whether only a minority would be out of service. Nodes with storage and those without are
+   * counted separately, as neither kind can replace the other.
+   */
   private boolean maySetAside(String id, View view) {
     boolean storage = Views.node(view, id).filter(NodeInfo::getStorage).isPresent();
     var nodes = view.getNodesList().stream().filter(node -> node.getStorage() == storage).toList();
@@ -197,7 +193,7 @@ final class OutlierDetector {
     return worst;
   }
 
-  private NodeStatus standingOf(String node) {
-    return standings.computeIfAbsent(node, _ -> new NodeStatus());
+  private NodeStatus statusOf(String node) {
+    return statuses.computeIfAbsent(node, _ -> new NodeStatus());
   }
 }

@@ -19,19 +19,23 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's source of positions: a linearizable counter without a leader. A request goes to every {@link CounterReplica}, and any majority of one membership is enough ({@link CounterQuorum}), so no single node is on a commit's path.
- * 
- * <p>Callers in the same turn of the loop share a request. Invariant: no caller joins a request that was already sent, since its answer may be older than the call.
+ * One lane's source of positions: a linearizable counter without a leader. A request goes to every
+ * {@link CounterReplica}, and any majority of one membership is enough ({@link CounterQuorum}), so
+ * no single node is on a commit's path.
+ *
+ * <p>Callers in the same turn of the loop share a request. Invariant: no caller joins a request
+ * that was already sent, since its answer may be older than the call.
  */
 public final class Positions implements Sequencer {
   /**
- * Several requests may be in flight, so that a caller need not wait for an earlier round trip.
- */
+   * Several requests may be in flight, so that a caller need not wait for an earlier round trip.
+   */
   static final int MAX_IN_FLIGHT = 16;
 
   /**
- * How long to wait for the remaining answers, which usually make a second round unnecessary. It is the shortest possible timer, and doubles for each further round.
- */
+   * How long to wait for the remaining answers, which usually make a second round unnecessary. It
+   * is the shortest possible timer, and doubles for each further round.
+   */
   private static final long SECOND_ROUND_MILLIS = 1;
 
   /** After this long without a position, a request is sent again and the view is refreshed. */
@@ -44,8 +48,9 @@ public final class Positions implements Sequencer {
   private long nextId;
 
   /**
- * The highest counter that this lane has chosen. Requests carry it, to raise replicas that are behind.
- */
+   * The highest counter that this lane has chosen. Requests carry it, to raise replicas that are
+   * behind.
+   */
   private Position highest = Position.getDefaultInstance();
 
   private boolean sendIsDue;
@@ -66,8 +71,9 @@ public final class Positions implements Sequencer {
   }
 
   /**
- * Waits for a request in flight to end, so the request rate follows the round trip and not the load.
- */
+   * Waits for a request in flight to end, so the request rate follows the round trip and not the
+   * load.
+   */
   @Override
   public void nextBatched(Consumer<Position> then) {
     gathering.add(then);
@@ -105,10 +111,10 @@ public final class Positions implements Sequencer {
   }
 
   /**
- * Refreshes the view, as the members may have changed. The router also learns if it is cut off.
- */
+   * Refreshes the view, as the members may have changed. The router also learns if it is cut off.
+   */
   private void refreshView() {
-    if (!refreshing && Views.isFounded(router.view())) {
+    if (!refreshing && Views.isBootstrapped(router.view())) {
       refreshing = true;
       ControlRequests.refresh(router, () -> refreshing = false);
     }
@@ -116,12 +122,12 @@ public final class Positions implements Sequencer {
 
   private List<String> replicas() {
     var view = router.view();
-    return Views.isFounded(view) ? view.getGroups(Groups.CONTROL).getReplicasList() : List.of();
+    return Views.isBootstrapped(view)
+        ? view.getGroups(Groups.CONTROL).getReplicasList()
+        : List.of();
   }
 
-  /**
- * One request, and the callers that share it.
- */
+  /** One request, and the callers that share it. */
   private final class Batch {
     final long id;
     private final List<Consumer<Position>> askers;
@@ -172,8 +178,8 @@ public final class Positions implements Sequencer {
     }
 
     /**
- * Resends the request. Earlier offers remain valid, so this also serves as their write-back.
- */
+     * Resends the request. Earlier offers remain valid, so this also serves as their write-back.
+     */
     private void onTimeout() {
       refreshView();
       start();

@@ -9,13 +9,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Plans moves of replicas: first off nodes that are lost or draining, then towards distinct zones and an even load. Each move copies a shard, so only a few run at a time.
+ * Plans moves of replicas: first off nodes that are lost or draining, then towards distinct zones
+ * and an even load. Each move copies a shard, so only a few run at a time.
  */
 final class RebalancePlanner {
-  /**
- * Tells which nodes have saved which versions of the view.
- */
-  interface Reach {
+  /** Tells which nodes have saved which versions of the view. */
+  interface SavedViews {
     boolean hasSaved(String node, long version);
   }
 
@@ -23,14 +22,14 @@ final class RebalancePlanner {
   private static final int NODES_FOR_EACH_FURTHER_MOVE = 10;
 
   private final ViewBuilder draft;
-  private final Reach reach;
+  private final SavedViews savedViews;
   private final ReplicaLayout layout;
   private final List<GroupInfo> beforePlanning;
   private final int maxMoves;
 
-  RebalancePlanner(ViewBuilder draft, Reach reach) {
+  RebalancePlanner(ViewBuilder draft, SavedViews savedViews) {
     this.draft = draft;
-    this.reach = reach;
+    this.savedViews = savedViews;
     this.layout = new ReplicaLayout(draft);
     this.beforePlanning = List.copyOf(draft.groups());
     this.maxMoves = MOVES_AT_ONCE + draft.nodesThatTakeReplicas() / NODES_FOR_EACH_FURTHER_MOVE;
@@ -50,9 +49,7 @@ final class RebalancePlanner {
     LeaderBalancer.spread(draft);
   }
 
-  /**
- * Plans only what cannot wait: it replaces lost replicas, and reassigns leads.
- */
+  /** Plans only what cannot wait: it replaces lost replicas, and reassigns leads. */
   void repair() {
     rebuildAll();
     LeaderBalancer.spread(draft);
@@ -65,8 +62,9 @@ final class RebalancePlanner {
   }
 
   /**
- * Whether another move may start. A move that waits for a dead node copies nothing, and is not counted.
- */
+   * Whether another move may start. A move that waits for a dead node copies nothing, and is not
+   * counted.
+   */
   private boolean mayMove() {
     return draft.groups().stream().filter(this::isCopying).count() < maxMoves;
   }
@@ -79,17 +77,13 @@ final class RebalancePlanner {
     return nodes.stream().allMatch(node -> draft.node(node).getUp());
   }
 
-  /**
- * Without a majority a group cannot change, and its lost replicas may hold the only copies.
- */
+  /** Without a majority a group cannot change, and its lost replicas may hold the only copies. */
   private boolean hasMajority(GroupInfo group) {
     long up = group.getReplicasList().stream().filter(node -> draft.node(node).getUp()).count();
     return 2 * up > group.getWantedCount();
   }
 
-  /**
- * Replaces a lost voter, even during a move, since the lost node may be the move's target.
- */
+  /** Replaces a lost voter, even during a move, since the lost node may be the move's target. */
   private void rebuild(int group) {
     var info = draft.group(group);
     if (!hasMajority(info)) {
@@ -142,9 +136,7 @@ final class RebalancePlanner {
     return ViewBuilder.takesReplicas(node) && node.getUp() ? layout.load(voter) : Integer.MAX_VALUE;
   }
 
-  /**
- * Adds all missing voters or none, since an even number of voters is no safer than one fewer.
- */
+  /** Adds all missing voters or none, since an even number of voters is no safer than one fewer. */
   private void grow(int group) {
     var voters = new ArrayList<>(draft.group(group).getWantedList());
     while (voters.size() < layout.size(group)) {
@@ -177,11 +169,12 @@ final class RebalancePlanner {
   }
 
   /**
- * A node that left the group must first have saved the view that says so. Otherwise its old replica could be made a voter again, and then be deleted when that view arrives late.
- */
+   * A node that left the group must first have saved the view that says so. Otherwise its old
+   * replica could be made a voter again, and then be deleted when that view arrives late.
+   */
   private boolean mayJoin(int group, String node) {
     var info = beforePlanning.get(group);
-    return info.getReplicasList().contains(node) || reach.hasSaved(node, info.getSince());
+    return info.getReplicasList().contains(node) || savedViews.hasSaved(node, info.getSince());
   }
 
   private void replace(int group, String voter, String spare) {

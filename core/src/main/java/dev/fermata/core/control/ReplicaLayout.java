@@ -13,9 +13,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/**
- * How a draft view's replicas are spread over nodes and zones, and where to place another.
- */
+/** How a draft view's replicas are spread over nodes and zones, and where to place another. */
 final class ReplicaLayout {
   /** How many equally light nodes of a zone are compared by their lanes. */
   private static final int MAX_TIES = 16;
@@ -60,9 +58,7 @@ final class ReplicaLayout {
     return loads.getOrDefault(node, 0);
   }
 
-  /**
- * How many of the other nodes are in this node's zone.
- */
+  /** How many of the other nodes are in this node's zone. */
   int crowding(String node, List<String> others) {
     var zone = draft.node(node).getZone();
     if (zone.isEmpty()) {
@@ -72,8 +68,10 @@ final class ReplicaLayout {
   }
 
   /**
- * The best node to join the others in a group: distinct zones come first, then an even load on nodes, and then on their lanes. To keep planning quick, it considers only each zone's lightest nodes.
- */
+   * The best node to join the others in a group: distinct zones come first, then an even load on
+   * nodes, and then on their lanes. To keep planning quick, it considers only each zone's lightest
+   * nodes.
+   */
   Optional<String> bestBeside(int group, List<String> others, Predicate<String> eligible) {
     return candidatesByZone.values().stream()
         .flatMap(zone -> lightest(zone, eligible.and(not(others::contains))))

@@ -15,10 +15,10 @@ final class Resharding {
   private Resharding() {}
 
   /**
- * Adds the new shards to the draft. Returns the reason for a refusal, or null.
- * 
- * @param starts the start id of each node's current process, as far as the leader has heard
- */
+   * Adds the new shards to the draft. Returns the reason for a refusal, or null.
+   *
+   * @param starts the start id of each node's current process, as far as the leader has heard
+   */
   static @Nullable String begin(ViewBuilder draft, int shards, Map<String, Long> starts) {
     int present = draft.groups().size() - 1;
     if (shards < present || shards > ShardMap.MAX_SHARDS) {
@@ -30,24 +30,24 @@ final class Resharding {
       return obstacle;
     }
     while (draft.groups().size() - 1 < shards) {
-      var founders = founders(draft, starts);
-      if (founders.size() < draft.replicasPerShard()) {
+      var initialMembers = initialMembers(draft, starts);
+      if (initialMembers.size() < draft.replicasPerShard()) {
         return "A new shard needs %d nodes that are up and take replicas, and there are %d."
-            .formatted(draft.replicasPerShard(), founders.size());
+            .formatted(draft.replicasPerShard(), initialMembers.size());
       }
-      draft.addShard(founders);
+      draft.addShard(initialMembers);
     }
     return null;
   }
 
-  private static Map<String, Long> founders(ViewBuilder draft, Map<String, Long> starts) {
+  private static Map<String, Long> initialMembers(ViewBuilder draft, Map<String, Long> starts) {
     var layout = new ReplicaLayout(draft);
     List<String> nodes = new ArrayList<>();
     for (int i = 0; i < draft.replicasPerShard(); i++) {
       layout.bestBeside(draft.groups().size(), nodes, starts::containsKey).ifPresent(nodes::add);
     }
-    var founders = new LinkedHashMap<String, Long>();
-    nodes.forEach(node -> founders.put(node, starts.getOrDefault(node, 0L)));
-    return founders;
+    var initialMembers = new LinkedHashMap<String, Long>();
+    nodes.forEach(node -> initialMembers.put(node, starts.getOrDefault(node, 0L)));
+    return initialMembers;
   }
 }

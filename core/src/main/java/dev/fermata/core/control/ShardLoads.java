@@ -17,8 +17,9 @@ final class ShardLoads {
   static final double MIN_UNIT_REQUESTS_PER_SECOND = 500;
 
   /**
- * How far a shard's share must be from its weight to change it. The excess over 0.5 is hysteresis.
- */
+   * How far a shard's share must be from its weight to change it. The excess over 0.5 is
+   * hysteresis.
+   */
   private static final double MIN_DIFFERENCE = 0.75;
 
   private final Map<Integer, Double> averages = new HashMap<>();
@@ -37,8 +38,9 @@ final class ShardLoads {
   }
 
   /**
- * Updates the weights that no longer fit. A nearly idle cluster keeps those from its last busy time.
- */
+   * Updates the weights that no longer fit. A nearly idle cluster keeps those from its last busy
+   * time.
+   */
   void enterInto(ViewBuilder draft) {
     averages.keySet().removeIf(group -> group == Groups.CONTROL || draft.isPending(group));
     double[] rates = averages.values().stream().mapToDouble(rate -> rate).sorted().toArray();

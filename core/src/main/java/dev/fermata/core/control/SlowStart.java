@@ -5,12 +5,15 @@ import dev.fermata.core.schema.View;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a group's preferred leader back into service gradually, as load balancers do with a new server. The warm-up cannot run the user's programs, and a JVM that has never run them is too slow for a whole shard's load. So the node first runs a growing share of the shard's workflows, and only then gets its leads, one after another.
+ * Brings a group's preferred leader back into service gradually, as load balancers do with a new
+ * server. The warm-up cannot run the user's programs, and a JVM that has never run them is too slow
+ * for a whole shard's load. So the node first runs a growing share of the shard's workflows, and
+ * only then gets its leads, one after another.
  */
 public final class SlowStart {
   /**
- * The share grows for this long. The leads then return over a second period of the same length.
- */
+   * The share grows for this long. The leads then return over a second period of the same length.
+   */
   private static final long RAMP_MILLIS = 8_000;
 
   private static final int MAX_PERCENT = 50;
@@ -55,9 +58,7 @@ public final class SlowStart {
     return hash % 100 < percent ? node.getId() : null;
   }
 
-  /**
- * Whether the time has come to hand this group's lead over.
- */
+  /** Whether the time has come to hand this group's lead over. */
   boolean isLeadDue(long nowMillis) {
     if (node == null) {
       return false;

@@ -20,9 +20,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Builds the next view. A method that can refuse a request returns the reason, or else null.
- */
+/** Builds the next view. A method that can refuse a request returns the reason, or else null. */
 final class ViewBuilder {
   private final View before;
   private final long version;
@@ -91,21 +89,21 @@ final class ViewBuilder {
   }
 
   /**
- * Records a node's description of itself, if there is one, and keeps the decisions made about it.
- */
-  void enter(String id, @Nullable NodeInfo itsWord, boolean up) {
+   * Records a node's description of itself, if there is one, and keeps the decisions made about it.
+   */
+  void enter(String id, @Nullable NodeInfo reported, boolean up) {
     var known = nodes.getOrDefault(id, NodeInfo.getDefaultInstance());
     var node = known.toBuilder().setId(id).setUp(up).setLost(known.getLost() && !up);
-    if (itsWord != null) {
-      node.setHttp(itsWord.getHttp())
-          .setPeer(itsWord.getPeer())
-          .setVersion(itsWord.getVersion())
-          .setMaxFormat(itsWord.getMaxFormat())
-          .setZone(itsWord.getZone())
-          .setLanes(itsWord.getLanes())
-          .setWarming(itsWord.getWarming())
-          .setStorage(itsWord.getStorage())
-          .setWorker(itsWord.getWorker() && !known.getDraining());
+    if (reported != null) {
+      node.setHttp(reported.getHttp())
+          .setPeer(reported.getPeer())
+          .setVersion(reported.getVersion())
+          .setMaxFormat(reported.getMaxFormat())
+          .setZone(reported.getZone())
+          .setLanes(reported.getLanes())
+          .setWarming(reported.getWarming())
+          .setStorage(reported.getStorage())
+          .setWorker(reported.getWorker() && !known.getDraining());
     }
     nodes.put(id, node.build());
   }
@@ -115,9 +113,10 @@ final class ViewBuilder {
   }
 
   /** Takes the next step of an upgrade, if it can be taken: see {@link Formats}. */
-  void upgrade(RebalancePlanner.Reach reach) {
+  void upgrade(RebalancePlanner.SavedViews savedViews) {
     if (next.getFormat() < next.getRequiredFormat()) {
-      if (nodes.keySet().stream().allMatch(id -> reach.hasSaved(id, next.getRequiredSince()))) {
+      if (nodes.keySet().stream()
+          .allMatch(id -> savedViews.hasSaved(id, next.getRequiredSince()))) {
         next.setFormat(next.getRequiredFormat());
       }
     } else if (Formats.readByAll(nodes()) > next.getFormat()
@@ -126,7 +125,7 @@ final class ViewBuilder {
     }
   }
 
-  void giveUpOn(String id) {
+  void markLost(String id) {
     nodes.put(id, node(id).toBuilder().setUp(false).setLost(true).build());
   }
 
@@ -140,9 +139,7 @@ final class ViewBuilder {
     return drained;
   }
 
-  /**
- * Starts or cancels a drain. Returns the reason for a refusal, or null.
- */
+  /** Starts or cancels a drain. Returns the reason for a refusal, or null. */
   @Nullable String drain(Drain drain) {
     var node = nodes.get(drain.getNode());
     if (node == null) {
@@ -158,9 +155,7 @@ final class ViewBuilder {
     return null;
   }
 
-  /**
- * Applies a deploy. Returns the reason for a refusal, or null.
- */
+  /** Applies a deploy. Returns the reason for a refusal, or null. */
   @Nullable String deploy(Deploy deploy) {
     boolean inForce =
         deploy.getTypesList().stream()
@@ -187,9 +182,7 @@ final class ViewBuilder {
     return null;
   }
 
-  /**
- * Ends a restore. Returns the reason for a refusal, or null.
- */
+  /** Ends a restore. Returns the reason for a refusal, or null. */
   @Nullable String endRestore(Restored restored) {
     if (next.getRestoring()) {
       next.setRestoring(false).setDeployedIn(version);
@@ -197,12 +190,10 @@ final class ViewBuilder {
       next.putAllServiceLimits(restored.getServiceLimitsMap());
       next.putAllServiceUsers(restored.getServiceUsersMap());
     }
-    return next.hasOrigin() ? null : "this cluster was not founded from a backup";
+    return next.hasOrigin() ? null : "this cluster was not restored from a backup";
   }
 
-  /**
- * Sets or clears the read-only mode. Returns the reason for a refusal, or null.
- */
+  /** Sets or clears the read-only mode. Returns the reason for a refusal, or null. */
   @Nullable String setWriteMode(WriteMode asked) {
     if (asked.getReadOnly() == next.getWriteMode().getReadOnly()) {
       return null;
@@ -221,23 +212,19 @@ final class ViewBuilder {
     return null;
   }
 
-  /**
- * Adds a shard without keys, which these processes will bootstrap.
- */
-  void addShard(Map<String, Long> founders) {
+  /** Adds a shard without keys, which these processes will bootstrap. */
+  void addShard(Map<String, Long> initialMembers) {
     next.setInitialShards(ShardMap.of(before).initial());
     next.setPendingShards(next.getPendingShards() + 1);
     next.addGroupsBuilder()
-        .addAllFounders(founders.keySet())
-        .addAllReplicas(founders.keySet())
-        .addAllWanted(founders.keySet())
-        .putAllFoundingStarts(founders)
+        .addAllFounders(initialMembers.keySet())
+        .addAllReplicas(initialMembers.keySet())
+        .addAllWanted(initialMembers.keySet())
+        .putAllFoundingStarts(initialMembers)
         .setSince(version);
   }
 
-  /**
- * Whether the group is a shard that has no keys yet.
- */
+  /** Whether the group is a shard that has no keys yet. */
   boolean isPending(int group) {
     return group >= groups().size() - next.getPendingShards();
   }
@@ -258,8 +245,8 @@ final class ViewBuilder {
   }
 
   /**
- * Starts a move to these voters. Nodes that are leaving keep their replicas until it is finished.
- */
+   * Starts a move to these voters. Nodes that are leaving keep their replicas until it is finished.
+   */
   void want(int group, List<String> voters) {
     var replicas = new LinkedHashSet<>(group(group).getReplicasList());
     replicas.addAll(voters);
@@ -275,7 +262,7 @@ final class ViewBuilder {
             .setSince(version));
   }
 
-  void settle(Moved moved) {
+  void finishMove(Moved moved) {
     var group = group(moved.getGroup());
     if (group.getMoving() && group.getSince() == moved.getSince()) {
       next.setGroups(

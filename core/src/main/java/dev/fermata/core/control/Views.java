@@ -8,23 +8,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/**
- * Queries on a view.
- */
+/** Queries on a view. */
 public final class Views {
-  static final long FOUNDING_VERSION = 1;
+  static final long INITIAL_VERSION = 1;
 
   private Views() {}
 
-  public static boolean isFounded(View view) {
-    return view.getVersion() >= FOUNDING_VERSION;
+  public static boolean isBootstrapped(View view) {
+    return view.getVersion() >= INITIAL_VERSION;
   }
 
-  /**
- * Whether the group's members have never changed since bootstrap.
- */
-  public static boolean isAsFounded(GroupInfo group) {
-    return group.getSince() == FOUNDING_VERSION;
+  /** Whether the group's members have never changed since bootstrap. */
+  public static boolean hasInitialMembers(GroupInfo group) {
+    return group.getSince() == INITIAL_VERSION;
   }
 
   public static Optional<NodeInfo> node(View view, String id) {

@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's activity in the last five to ten seconds, as the shards' leaders report it.
- * 
+ *
  * @param answerToAckMillis null if no commit followed an answer
- * 
  * @param silent the shards that did not answer, and are left out
  */
 public record Activity(
@@ -29,9 +28,7 @@ public record Activity(
 
   private static final int HOTTEST = 10;
 
-  /**
- * Rates are computed over at least this long, since a new leader has seen too little.
- */
+  /** Rates are computed over at least this long, since a new leader has seen too little. */
   private static final long MIN_SPAN_MILLIS = 1_000;
 
   public record Latency(long p50, long p99, long max) {}
@@ -83,8 +80,9 @@ public record Activity(
   private static List<HotChannel> hottest(List<Pulse> pulses) {
     var rates = new LinkedHashMap<ChannelId, Double>();
     for (var pulse : pulses) {
-      for (var heat : pulse.getHottestList()) {
-        rates.merge(heat.getChannel(), heat.getAttempts() / seconds(pulse), Double::sum);
+      for (var hotChannel : pulse.getHottestList()) {
+        rates.merge(
+            hotChannel.getChannel(), hotChannel.getAttempts() / seconds(pulse), Double::sum);
       }
     }
     return rates.entrySet().stream()

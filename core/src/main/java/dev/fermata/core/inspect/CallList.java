@@ -9,19 +9,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the undelivered calls of all shards: failed ones first, then by service. It is not a snapshot, so a call that is retried between two pages may be on both or on neither.
- * 
+ * One page of the undelivered calls of all shards: failed ones first, then by service. It is not a
+ * snapshot, so a call that is retried between two pages may be on both or on neither.
+ *
  * @param next the cursor for the next page; null after the last
- * 
  * @param silent the shards whose calls are missing
  */
 public record CallList(List<CallReport> calls, @Nullable ByteString next, List<Integer> silent) {
   private static final Comparator<ListedCalls.Row> BY_KEY =
       Comparator.comparing(ListedCalls.Row::getKey, ByteString.unsignedLexicographicalComparator());
 
-  /**
- * Merges the shards' pages. Each has its shard's first {@code limit} rows, so none is missed.
- */
+  /** Merges the shards' pages. Each has its shard's first {@code limit} rows, so none is missed. */
   static CallList of(ScatterGather.Result result, int limit) {
     var pages = result.answers().values().stream().map(InspectResponse::getCalls).toList();
     var all = pages.stream().flatMap(page -> page.getRowsList().stream()).sorted(BY_KEY).toList();

@@ -11,9 +11,7 @@ import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
 
-/**
- * Fetches one workflow's history page by page, while the workflow may still be running.
- */
+/** Fetches one workflow's history page by page, while the workflow may still be running. */
 public final class HistoryExporter<T> {
   private static final long TIMEOUT_MILLIS = 20_000;
   private static final long MAX_BYTES = 128 << 20;
@@ -41,9 +39,7 @@ public final class HistoryExporter<T> {
     ask(first, fetched);
   }
 
-  /**
- * Sets the task that cancels the current request if the deadline passes.
- */
+  /** Sets the task that cancels the current request if the deadline passes. */
   void waitFor(Runnable cancel) {
     stopWaiting = cancel;
   }
@@ -96,8 +92,8 @@ public final class HistoryExporter<T> {
   }
 
   /**
- * Whether a page continues the earlier ones. Only a rewind or a purge changes existing events.
- */
+   * Whether a page continues the earlier ones. Only a rewind or a purge changes existing events.
+   */
   private boolean continues(Extracted piece) {
     return piece.hasHistory() && piece.getStatus().getRewinds() == whole.getStatus().getRewinds();
   }

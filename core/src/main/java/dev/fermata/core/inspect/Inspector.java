@@ -16,17 +16,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/**
- * Serves operators' inspection requests, with a limit on how many run at once.
- */
+/** Serves operators' inspection requests, with a limit on how many run at once. */
 public final class Inspector {
   private static final long LIST_TIMEOUT_MILLIS = 3_000;
   private static final long PULSE_TIMEOUT_MILLIS = 600;
   private static final int MAX_QUESTIONS = 8;
 
-  /**
- * The limit is low because each extraction may hold 128 MiB.
- */
+  /** The limit is low because each extraction may hold 128 MiB. */
   private static final int MAX_EXTRACTIONS = 2;
 
   /** A longer journal is shown from its newest checkpoint on, or else only in part. */
@@ -51,28 +47,26 @@ public final class Inspector {
       return;
     }
     var question = InspectRequest.newBuilder().setBrowse(browse);
-    canvass(question, LIST_TIMEOUT_MILLIS, result -> Page.of(result, browse), then);
+    askAllShards(question, LIST_TIMEOUT_MILLIS, result -> Page.of(result, browse), then);
   }
 
-  /**
- * Lists the after-commit calls and cancellation notices that are not delivered.
- */
+  /** Lists the after-commit calls and cancellation notices that are not delivered. */
   public void calls(ListCalls list, Consumer<Outcome<CallList>> then) {
     var question = InspectRequest.newBuilder().setCalls(list);
-    canvass(question, LIST_TIMEOUT_MILLIS, result -> CallList.of(result, list.getLimit()), then);
+    askAllShards(
+        question, LIST_TIMEOUT_MILLIS, result -> CallList.of(result, list.getLimit()), then);
   }
 
   public void activity(Consumer<Outcome<Activity>> then) {
-    canvass(InspectRequest.newBuilder().setPulse(true), PULSE_TIMEOUT_MILLIS, Activity::of, then);
+    askAllShards(
+        InspectRequest.newBuilder().setPulse(true), PULSE_TIMEOUT_MILLIS, Activity::of, then);
   }
 
   public void inspect(String id, Consumer<Outcome<WorkflowExport>> then) {
     extract(id, MAX_INSPECTED_EVENTS, then, this::addProgram);
   }
 
-  /**
- * Exports all that is needed to run the workflow again. Whoever has it can answer its calls.
- */
+  /** Exports all that is needed to run the workflow again. Whoever has it can answer its calls. */
   public void export(String id, Consumer<Outcome<Export>> then) {
     extract(id, 0, then, this::addJar);
   }
@@ -110,7 +104,7 @@ public final class Inspector {
     }
   }
 
-  private <T> void canvass(
+  private <T> void askAllShards(
       InspectRequest.Builder question,
       long timeoutMillis,
       Function<ScatterGather.Result, T> summary,
@@ -171,6 +165,6 @@ public final class Inspector {
 
   private static <T> Outcome<T> tooMany() {
     return new Outcome.Refused<>(
-        Why.OVERLOADED, "Too many are looking at once. Ask again shortly.");
+        Why.OVERLOADED, "Too many inspections are running. Ask again shortly.");
   }
 }

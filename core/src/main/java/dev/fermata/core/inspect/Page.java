@@ -13,17 +13,19 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of workflows, newest first or by id. It is not a snapshot, but paging to the end returns exactly once each workflow that matched throughout.
- * 
- * @param next the cursor for the next page, which may be set even after an empty page; null after the last
- * 
+ * One page of workflows, newest first or by id. It is not a snapshot, but paging to the end returns
+ * exactly once each workflow that matched throughout.
+ *
+ * @param next the cursor for the next page, which may be set even after an empty page; null after
+ *     the last
  * @param silent the shards whose workflows are missing
  */
 public record Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
 
   /**
- * Merges the shards' pages, only as far as every shard has scanned, so that no workflow is skipped.
- */
+   * Merges the shards' pages, only as far as every shard has scanned, so that no workflow is
+   * skipped.
+   */
   static Page of(ScatterGather.Result result, Browse browse) {
     int limit = browse.getLimit();
     Function<Status, String> place = status -> WorkflowListing.placeOf(status, browse);

@@ -21,22 +21,20 @@ import org.jspecify.annotations.Nullable;
 public record Replay(TracedReplay run, Optional<String> difference) {
 
   /**
- * The abort reasons that the system imposes, and that a replay of the program cannot reproduce.
- */
+   * The abort reasons that the system imposes, and that a replay of the program cannot reproduce.
+   */
   private static final Set<String> IMPOSED =
       Set.of("cancelled", "deadlock", "halted", "overflow", "too-large", "internal-error");
 
-  /**
- * Replays with the program that the workflow was started with.
- */
+  /** Replays with the program that the workflow was started with. */
   public static Replay of(Export export, int maxEntries) {
     var run = TracedReplay.of(load(export.getJar()), export.getHistory(), maxEntries);
     return new Replay(run, fromJournal(export, run).or(() -> fromOutcome(export, run)));
   }
 
   /**
- * Replays with another JAR. The old code is run too, since a journal does not hold what was put.
- */
+   * Replays with another JAR. The old code is run too, since a journal does not hold what was put.
+   */
   public static Replay of(Export export, ByteString jar, int maxEntries) {
     var old = of(export, 0).run();
     var run = TracedReplay.of(load(jar), export.getHistory(), maxEntries);
@@ -96,16 +94,12 @@ public record Replay(TracedReplay run, Optional<String> difference) {
         : Optional.of("The recorded run %s, but this one %s.".formatted(fate(before), fate(now)));
   }
 
-  /**
- * Describes an ending without its detail, which names source lines that may have moved.
- */
+  /** Describes an ending without its detail, which names source lines that may have moved. */
   private static String gist(@Nullable Ending ending) {
     return fate(ending == null ? null : ending.toBuilder().clearDetail().build());
   }
 
-  /**
- * How a run ended, as a phrase such as "returns 3".
- */
+  /** How a run ended, as a phrase such as "returns 3". */
   public static String fate(@Nullable Ending ending) {
     if (ending == null) {
       return "waits";

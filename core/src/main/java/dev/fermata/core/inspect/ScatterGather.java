@@ -14,9 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/**
- * Sends one request to every shard, and collects the answers that arrive in time.
- */
+/** Sends one request to every shard, and collects the answers that arrive in time. */
 final class ScatterGather {
   /** The answers by shard, and the shards that gave none. */
   record Result(SortedMap<Integer, InspectResponse> answers, List<Integer> silent) {}

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One workflow as its home stores it, with the program that can replay it.
- * 
+ *
  * @param history null once it is purged. It holds the secret from which reply tokens are made
  */
 public record WorkflowExport(
@@ -35,9 +35,10 @@ public record WorkflowExport(
   private static final int MAX_ENTRIES = 1_000;
 
   /**
- * Replays the workflow and summarizes it. Do not call it on a lane. Null once the history is purged.
- */
-  public @Nullable WorkflowSummary portray() {
+   * Replays the workflow and summarizes it. Do not call it on a lane. Null once the history is
+   * purged.
+   */
+  public @Nullable WorkflowSummary summarize() {
     return history == null
         ? null
         : TracedReplay.of(program, history, MAX_ENTRIES).summary(deadlines);
@@ -56,9 +57,7 @@ public record WorkflowExport(
         .orElse(null);
   }
 
-  /**
- * Why the program could not read this answer to an open call. This also replays the workflow.
- */
+  /** Why the program could not read this answer to an open call. This also replays the workflow. */
   public Optional<String> problemWithAnswer(ByteString call, ByteString body) {
     return history == null
         ? Optional.empty()

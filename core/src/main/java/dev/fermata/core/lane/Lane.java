@@ -35,7 +35,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wires together all that runs on one event loop: replicas, a worker and a client service, which share one router. Build and use it on that loop.
+ * Wires together all that runs on one event loop: replicas, a worker and a client service, which
+ * share one router. Build and use it on that loop.
  */
 public final class Lane implements Network.Receiver {
 
@@ -62,9 +63,7 @@ public final class Lane implements Network.Receiver {
   private final Inspector inspector;
   private final Migrator migrator;
 
-  /**
- * Null on all lanes but lane 0.
- */
+  /** Null on all lanes but lane 0. */
   private final @Nullable Membership membership;
 
   private long followedVersion;
@@ -111,7 +110,7 @@ public final class Lane implements Network.Receiver {
             programLoader::load,
             supervisor,
             snapshots,
-            nodeState.settings().hunchAfter());
+            nodeState.settings().speculateAfter());
     this.clientService =
         new ClientService(
             router,
@@ -156,8 +155,9 @@ public final class Lane implements Network.Receiver {
   }
 
   /**
- * Tells every node that these workflows were blocking a lane when this node last died, so that they crash no other node. The message may be lost, so it is repeated for a while.
- */
+   * Tells every node that these workflows were blocking a lane when this node last died, so that
+   * they crash no other node. The message may be lost, so it is repeated for a while.
+   */
   public void announceSuspects(List<String> workflows) {
     for (var workflow : workflows) {
       supervisor.suspect(workflow);
@@ -182,16 +182,14 @@ public final class Lane implements Network.Receiver {
     return scheduler;
   }
 
-  /**
- * How many continuations this lane's worker holds.
- */
+  /** How many continuations this lane's worker holds. */
   public int workflowsInMemory() {
     return worker.size();
   }
 
   /**
- * Call it when the node is about to stop and has handed over its leads. See {@link Worker#leave}.
- */
+   * Call it when the node is about to stop and has handed over its leads. See {@link Worker#leave}.
+   */
   public void finishCalls(Runnable then) {
     worker.leave(then);
   }
@@ -223,7 +221,7 @@ public final class Lane implements Network.Receiver {
 
   @Override
   public void receive(String node, Packet packet) {
-    if (validator.clearsDetour(node, packet, nodeState.self().getNode())) {
+    if (validator.hasValidRelay(node, packet, nodeState.self().getNode())) {
       relayNetwork.receive(node, packet);
     }
   }
@@ -233,9 +231,7 @@ public final class Lane implements Network.Receiver {
     relayNetwork.linkLost(node);
   }
 
-  /**
- * Receives the packets for this lane, whether they came directly or through a relay.
- */
+  /** Receives the packets for this lane, whether they came directly or through a relay. */
   private final class Arrivals implements RelayNetwork.User {
     @Override
     public void receive(String node, Packet packet) {
@@ -268,7 +264,7 @@ public final class Lane implements Network.Receiver {
 
   private boolean passes(String node, Packet packet) {
     boolean own = !packet.hasGossip() && node.equals(nodeState.self().getNode());
-    return own || validator.clears(node, packet, nodeState.view());
+    return own || validator.isValid(node, packet, nodeState.view());
   }
 
   private void dispatch(String node, Packet packet) {

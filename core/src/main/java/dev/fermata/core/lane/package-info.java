@@ -1,4 +1,5 @@
 /**
- * Wiring only: {@link dev.fermata.core.lane.Lane} connects the other packages of the core on one event loop. Nothing in the core depends on it.
+ * Wiring only: {@link dev.fermata.core.lane.Lane} connects the other packages of the core on one
+ * event loop. Nothing in the core depends on it.
  */
 package dev.fermata.core.lane;

@@ -19,14 +19,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Migrates one workflow by optimistic concurrency: it reads the history, checks it against the new program, and changes the program by a compare-and-set on the revision that it read. Any append in between makes it start again. An answer in between does not, since the new program finds it in the call table.
+ * Migrates one workflow by optimistic concurrency: it reads the history, checks it against the new
+ * program, and changes the program by a compare-and-set on the revision that it read. Any append in
+ * between makes it start again. An answer in between does not, since the new program finds it in
+ * the call table.
  */
 final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
 
   /**
- * After this many failed compare-and-sets the workflow is paused, or it could starve the migration.
- */
+   * After this many failed compare-and-sets the workflow is paused, or it could starve the
+   * migration.
+   */
   private static final int MAX_LOST_RACES = 3;
 
   private static final long RETRY_MILLIS = 50;
@@ -150,9 +154,7 @@ final class Migration {
     }
   }
 
-  /**
- * Resumes a workflow that will not be migrated, if it was paused only for the migration.
- */
+  /** Resumes a workflow that will not be migrated, if it was paused only for the migration. */
   private void release(Extracted found, Runnable then) {
     if (!options.dryRun() && found.getStatus().getPaused().equals(MIGRATING)) {
       ask(HomeRequest.newBuilder().setResume(id), _ -> then.run());

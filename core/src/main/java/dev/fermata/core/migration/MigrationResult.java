@@ -2,7 +2,7 @@ package dev.fermata.core.migration;
 
 /**
  * The result of migrating one workflow.
- * 
+ *
  * @param detail why it was refused, or why its outcome is unknown; otherwise empty
  */
 public record MigrationResult(String id, Kind kind, String detail) {
@@ -11,9 +11,7 @@ public record MigrationResult(String id, Kind kind, String detail) {
     MIGRATED,
     /** It ran the latest deploy already. */
     CURRENT,
-    /**
- * The new code does not reproduce its history. The workflow is unchanged.
- */
+    /** The new code does not reproduce its history. The workflow is unchanged. */
     REFUSED,
     ENDED,
     NOT_FOUND,

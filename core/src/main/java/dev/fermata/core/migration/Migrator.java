@@ -25,9 +25,7 @@ public final class Migrator {
 
   private static final int MAX_BATCHES = 8;
 
-  /**
- * Each running migration holds a history in memory and has one request open.
- */
+  /** Each running migration holds a history in memory and has one request open. */
   private static final int MAX_CONCURRENT_IN_BATCH = 8;
 
   private static final long BATCH_TIMEOUT_MILLIS = 60_000;
@@ -63,9 +61,7 @@ public final class Migrator {
     refresher = new ViewRefresher(router);
   }
 
-  /**
- * Migrates these workflows, and returns a result for each distinct id, in their order.
- */
+  /** Migrates these workflows, and returns a result for each distinct id, in their order. */
   public void migrate(
       List<String> ids, Options options, Consumer<Outcome<List<MigrationResult>>> then) {
     if (ids.isEmpty() || ids.size() > MAX_BATCH) {

@@ -6,9 +6,7 @@ import dev.fermata.core.schema.HttpOptions;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * Sends programs' outside calls to services.
- */
+/** Sends programs' outside calls to services. */
 public interface CallTransport {
   /**
    * One HTTP request.
@@ -76,9 +74,7 @@ public interface CallTransport {
     }
   }
 
-  /**
- * The result of one request.
- */
+  /** The result of one request. */
   sealed interface Result {}
 
   /**
@@ -105,10 +101,10 @@ public interface CallTransport {
   }
 
   /**
- * No response arrived.
- * 
- * @param unsent no byte of the request was sent. Otherwise it may or may not have arrived
- */
+   * No response arrived.
+   *
+   * @param unsent no byte of the request was sent. Otherwise it may or may not have arrived
+   */
   record Broken(String why, boolean unsent) implements Result {
     /** See {@link CallTransport#repeat}. */
     public static final Broken STALE =
@@ -123,8 +119,10 @@ public interface CallTransport {
   void send(Post post, Consumer<Result> then);
 
   /**
- * Sends a request that may have arrived before, and so may be answered at any moment. If it has to wait long for a connection, it ends as {@link Broken#STALE}, since the decision to repeat it is then out of date.
- */
+   * Sends a request that may have arrived before, and so may be answered at any moment. If it has
+   * to wait long for a connection, it ends as {@link Broken#STALE}, since the decision to repeat it
+   * is then out of date.
+   */
   default void repeat(Post post, Consumer<Result> then) {
     send(post, then);
   }

@@ -1,9 +1,11 @@
 package dev.fermata.core.port;
 
 /**
- * A read of a {@link Store} met damaged bytes. That stops one replica's state machine, but not the process.
- * 
- * <p>Code that runs callbacks for several replicas (a loop, a router, a shared request) catches it around each callback and calls {@link #stopMachine}. All other code lets it propagate.
+ * A read of a {@link Store} met damaged bytes. That stops one replica's state machine, but not the
+ * process.
+ *
+ * <p>Code that runs callbacks for several replicas (a loop, a router, a shared request) catches it
+ * around each callback and calls {@link #stopMachine}. All other code lets it propagate.
  */
 public final class DamagedStoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -16,8 +18,8 @@ public final class DamagedStoreException extends RuntimeException {
   }
 
   /**
- * Ends the state machine's lead at once, since it was interrupted halfway and must not answer.
- */
+   * Ends the state machine's lead at once, since it was interrupted halfway and must not answer.
+   */
   public void stopMachine() {
     stopMachine.run();
   }

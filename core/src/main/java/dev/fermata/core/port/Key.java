@@ -74,10 +74,8 @@ public final class Key {
     return end;
   }
 
-  /**
- * Reads the parts that follow this prefix in a longer key.
- */
-  public Reader rest(byte[] key) {
+  /** Reads the parts that follow this prefix in a longer key. */
+  public Reader partsAfter(byte[] key) {
     return new Reader(ByteBuffer.wrap(key).position(bytes.length));
   }
 
@@ -105,9 +103,7 @@ public final class Key {
       return out.toByteArray();
     }
 
-    /**
- * Reads all remaining bytes.
- */
+    /** Reads all remaining bytes. */
     public byte[] raw() {
       var raw = new byte[in.remaining()];
       in.get(raw);

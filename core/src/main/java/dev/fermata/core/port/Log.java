@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's handle on its group's replicated log.
- * 
- * <p>Proposals and confirmations are allowed only between {@link StateMachine#lead} and {@link StateMachine#follow}. Those still open at {@code follow} are never called back, and their outcome is unknown. The log keeps a prefix of one term's proposals, in order, each once, and only as entries of that term.
+ *
+ * <p>Proposals and confirmations are allowed only between {@link StateMachine#lead} and {@link
+ * StateMachine#follow}. Those still open at {@code follow} are never called back, and their outcome
+ * is unknown. The log keeps a prefix of one term's proposals, in order, each once, and only as
+ * entries of that term.
  */
 public interface Log<C, R> {
   /**
@@ -53,18 +56,21 @@ public interface Log<C, R> {
   void propose(C command, Consumer<R> applied);
 
   /**
- * A read index check: calls back once a proven majority, asked after this call, still follows this leader, and all that was committed by then has been applied here.
- */
+   * A read index check: calls back once a proven majority, asked after this call, still follows
+   * this leader, and all that was committed by then has been applied here.
+   */
   void confirm(Runnable confirmed);
 
   /**
- * The bytes that are proposed and not yet applied. They grow with a slow disk or a lost majority.
- */
+   * The bytes that are proposed and not yet applied. They grow with a slow disk or a lost majority.
+   */
   long backlogBytes();
 
   /**
- * The time since this replica last learned of a committed command, which is at most that command's age. A state machine cannot measure this itself, since it may be given its commands late.
- */
+   * The time since this replica last learned of a committed command, which is at most that
+   * command's age. A state machine cannot measure this itself, since it may be given its commands
+   * late.
+   */
   long quietMillis();
 
   /** On the leader: whether its predecessor told it to take over. */
@@ -72,9 +78,7 @@ public interface Log<C, R> {
     return false;
   }
 
-  /**
- * On the leader: how many committed entries the slowest follower lacks.
- */
+  /** On the leader: how many committed entries the slowest follower lacks. */
   default long replicationLag() {
     return 0;
   }
@@ -84,9 +88,7 @@ public interface Log<C, R> {
     return true;
   }
 
-  /**
- * The node that this replica believes to be the leader. Cheap, unlike {@link #report}.
- */
+  /** The node that this replica believes to be the leader. Cheap, unlike {@link #report}. */
   @Nullable String leader();
 
   Report report();
@@ -95,30 +97,32 @@ public interface Log<C, R> {
   @Nullable LastEntry lastEntry();
 
   /**
- * On the leader: changes the members towards these voters, one safe step at a time. Idempotent.
- */
+   * On the leader: changes the members towards these voters, one safe step at a time. Idempotent.
+   */
   void moveTo(List<String> voters);
 
   /**
- * On the leader, after {@link #moveTo}: drops this voter if it is silent and one of three. The two that remain then each have every commit, so either can reboot. {@code moveTo} adds the voter again once it answers; until then it cannot replace either. Idempotent.
- */
+   * On the leader, after {@link #moveTo}: drops this voter if it is silent and one of three. The
+   * two that remain then each have every commit, so either can reboot. {@code moveTo} adds the
+   * voter again once it answers; until then it cannot replace either. Idempotent.
+   */
   default void dropAbsent(String voter) {}
 
   /** On the leader: tries to hand the lead to a voter that is proven and has caught up. */
   void handOver(String node);
 
   /**
- * Sets whether the group is so new that its replicas may be blank because they missed its bootstrap. While it is, a unanimous vote counts even if most replicas are blank. Use this only for a state machine that detects lost data by itself.
- */
+   * Sets whether the group is so new that its replicas may be blank because they missed its
+   * bootstrap. While it is, a unanimous vote counts even if most replicas are blank. Use this only
+   * for a state machine that detects lost data by itself.
+   */
   default void setNewGroup(boolean isNew) {}
 
   /**
- * Trusts this replica's disk to hold everything that it ever acknowledged, as an operator asks.
- */
-  void vouch();
+   * Trusts this replica's disk to hold everything that it ever acknowledged, as an operator asks.
+   */
+  void trustDisk();
 
-  /**
- * Stops a replica that has left its group, and deletes its log and state.
- */
+  /** Stops a replica that has left its group, and deletes its log and state. */
   void retire();
 }

@@ -10,9 +10,7 @@ import java.util.function.BiFunction;
 public interface Logs {
   /** How replicas reach those of other nodes. Messages may be lost, repeated or reordered. */
   interface Wire {
-    /**
- * Sends a message. A bulk message carries state, and must not delay the others.
- */
+    /** Sends a message. A bulk message carries state, and must not delay the others. */
     void send(String node, int group, ByteString message, boolean bulk);
   }
 
@@ -20,34 +18,35 @@ public interface Logs {
   void connect(Wire wire);
 
   /**
- * Starts this node's replica of a group from whatever its disk holds: current, old or nothing.
- * 
- * @param founders the group's initial voters, the same list for the whole of its life
- * 
- * @param founding true only in the explicit step that bootstraps the group. Otherwise a replica with an empty disk waits to be filled by a leader, and a group of such replicas elects none
- * 
- * @param machines builds the state machine, now and whenever its store has been changed from outside
- */
+   * Starts this node's replica of a group from whatever its disk holds: current, old or nothing.
+   *
+   * @param initialMembers the group's initial voters, the same list for the whole of its life
+   * @param bootstrap true only in the explicit step that bootstraps the group. Otherwise a replica
+   *     with an empty disk waits to be filled by a leader, and a group of such replicas elects none
+   * @param machines builds the state machine, now and whenever its store has been changed from
+   *     outside
+   */
   <C extends MessageLite, R> Log<C, R> open(
       int group,
-      List<String> founders,
-      boolean founding,
+      List<String> initialMembers,
+      boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines);
 
-  /**
- * Delivers a message that a {@link Wire} carried. It is dropped if the group is not open.
- */
+  /** Delivers a message that a {@link Wire} carried. It is dropped if the group is not open. */
   void receive(String node, int group, ByteString message);
 
   /**
- * A hint that the node's process may have ended, so that its followers need not wait for the election timeout. A wrong hint deposes no leader that a majority still hears.
- */
+   * A hint that the node's process may have ended, so that its followers need not wait for the
+   * election timeout. A wrong hint deposes no leader that a majority still hears.
+   */
   void linkLost(String node);
 
   /**
- * The last step of a clean stop. Leaves stop tokens with peers where replicas need them to be proven after a reboot, and calls back when the process may end. The caller must limit its wait, and end the process either way.
- */
+   * The last step of a clean stop. Leaves stop tokens with peers where replicas need them to be
+   * proven after a reboot, and calls back when the process may end. The caller must limit its wait,
+   * and end the process either way.
+   */
   default void prepareToStop(Runnable done) {
     done.run();
   }

@@ -4,13 +4,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/**
- * A single-threaded event loop, with its clocks and its source of randomness.
- */
+/** A single-threaded event loop, with its clocks and its source of randomness. */
 public interface Loop {
-  /**
- * A task that is scheduled for later.
- */
+  /** A task that is scheduled for later. */
   interface Timer {
     void cancel();
   }
@@ -29,19 +25,16 @@ public interface Loop {
   /** The wall clock, which may jump. It is shown to programs and people, and decides nothing. */
   long wallMillis();
 
-  /**
- * Randomness that outsiders cannot predict. In a simulation it comes from the seed.
- */
+  /** Randomness that outsiders cannot predict. In a simulation it comes from the seed. */
   RandomGenerator random();
 
-  /**
- * Runs a task after those that are ready now, which lets work gather into batches.
- */
+  /** Runs a task after those that are ready now, which lets work gather into batches. */
   void soon(Runnable task);
 
   /**
- * Runs a task at the end of the turn, just before the loop writes. What it sends leaves no later than with {@link #soon}, and can include all the work of the turn.
- */
+   * Runs a task at the end of the turn, just before the loop writes. What it sends leaves no later
+   * than with {@link #soon}, and can include all the work of the turn.
+   */
   default void late(Runnable task) {
     soon(task);
   }
@@ -52,21 +45,15 @@ public interface Loop {
   /** Does slow work that shares no state on another thread, then continues on this one. */
   <T> void offload(Supplier<T> work, Consumer<T> then);
 
-  /**
- * How long tasks have recently had to wait to be run, which measures overload.
- */
+  /** How long tasks have recently had to wait to be run, which measures overload. */
   long lagMillis();
 
-  /**
- * Estimates when the input of the running task reached the node, before it was queued.
- */
+  /** Estimates when the input of the running task reached the node, before it was queued. */
   default long arrivalWallMillis() {
     return wallMillis() - lagMillis();
   }
 
-  /**
- * Runs a task periodically, until the timer is cancelled.
- */
+  /** Runs a task periodically, until the timer is cancelled. */
   default Timer every(long millis, Runnable task) {
     return new RepeatingTimer(this, millis, task);
   }

@@ -6,30 +6,25 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import java.util.List;
 
-/**
- * Receives events for metrics. Every lane calls it, and no behaviour depends on what it does.
- */
+/** Receives events for metrics. Every lane calls it, and no behaviour depends on what it does. */
 public interface Monitor {
   Monitor NONE = new Monitor() {};
 
   default void started(String type) {}
 
-  /**
- * A workflow was paused. The reason is one of a few that the system defines.
- */
+  /** A workflow was paused. The reason is one of a few that the system defines. */
   default void paused(String type, String reason) {}
 
   /** A commit has started a workflow on its own program, since the latest deploy refuses it. */
   default void startedOutdated(String type) {}
 
   /**
- * A workflow was migrated, or if not {@code moved}, the new program did not reproduce its history.
- */
+   * A workflow was migrated, or if not {@code moved}, the new program did not reproduce its
+   * history.
+   */
   default void migration(boolean moved) {}
 
-  /**
- * A workflow has skipped this many tuples that do not fit its record.
- */
+  /** A workflow has skipped this many tuples that do not fit its record. */
   default void malformed(String channel, long tuples) {}
 
   default void ended(String type, boolean committed) {}
@@ -41,9 +36,7 @@ public interface Monitor {
    */
   record Ended(Start start, Status status, long firstAttemptWallMillis, long wallMillis) {}
 
-  /**
- * Whether {@link #trace} does anything. If not, callers need not build its argument.
- */
+  /** Whether {@link #trace} does anything. If not, callers need not build its argument. */
   default boolean traces() {
     return false;
   }
@@ -73,9 +66,7 @@ public interface Monitor {
   /** A lane has refused a request of this class of work, for this cause. */
   default void refused(String work, String cause) {}
 
-  /**
- * A shard's leader calls this about once a second.
- */
+  /** A shard's leader calls this about once a second. */
   default void leading(int shard, Census census) {}
 
   default void deposed(int shard) {}
@@ -83,8 +74,6 @@ public interface Monitor {
   /** This node has become the leader of a group. */
   default void elected(ElectionCause cause) {}
 
-  /**
- * Is called with each heartbeat to the control group.
- */
+  /** Is called with each heartbeat to the control group. */
   default void measured(List<Measurement> measurements) {}
 }

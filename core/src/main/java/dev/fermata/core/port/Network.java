@@ -20,21 +20,18 @@ public interface Network {
     public static final Traffic NONE = new Traffic(0, 0);
   }
 
-  /**
- * A larger packet is always sent as by {@link #sendBulk}, so it delays no heartbeat.
- */
+  /** A larger packet is always sent as by {@link #sendBulk}, so it delays no heartbeat. */
   int MAX_PROMPT_BYTES = 256 << 10;
 
   void send(String node, Packet packet);
 
-  /**
- * Sends part of a long transfer, on a connection that does not delay other packets.
- */
+  /** Sends part of a long transfer, on a connection that does not delay other packets. */
   void sendBulk(String node, Packet packet);
 
   /**
- * Backpressure: whether little is queued for the node, on the ordinary or the bulk connection. If a sender ignores this, its packets are eventually dropped.
- */
+   * Backpressure: whether little is queued for the node, on the ordinary or the bulk connection. If
+   * a sender ignores this, its packets are eventually dropped.
+   */
   default boolean hasRoom(String node, boolean bulk) {
     return true;
   }

@@ -1,8 +1,6 @@
 package dev.fermata.core.port;
 
-/**
- * A periodic timer, which reschedules itself each time it fires.
- */
+/** A periodic timer, which reschedules itself each time it fires. */
 final class RepeatingTimer implements Loop.Timer {
   private final Loop loop;
   private final long millis;

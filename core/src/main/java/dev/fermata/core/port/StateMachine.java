@@ -1,10 +1,10 @@
 package dev.fermata.core.port;
 
 /**
- * The state machine of one replica. It is built from its {@link Store}, and rebuilt when the store has been changed from outside, by another replica's copy or by the leader's diff.
- * 
+ * The state machine of one replica. It is built from its {@link Store}, and rebuilt when the store
+ * has been changed from outside, by another replica's copy or by the leader's diff.
+ *
  * @param <C> its commands
- * 
  * @param <R> the result of applying a command, for its proposer
  */
 public interface StateMachine<C, R> {
@@ -12,13 +12,16 @@ public interface StateMachine<C, R> {
   R apply(C command);
 
   /**
- * Writes to the store whatever has changed only in memory. It is called between commands, a few times a second while they arrive, so short-lived state may never be written at all.
- */
+   * Writes to the store whatever has changed only in memory. It is called between commands, a few
+   * times a second while they arrive, so short-lived state may never be written at all.
+   */
   void save();
 
   /**
- * Whether what the store holds after a {@link #save} depends on the commands alone, and not on when the state machine was built, read or saved before. If so, followers write their leader's diffs, and build a state machine only to be elected or to bridge a gap between diffs.
- */
+   * Whether what the store holds after a {@link #save} depends on the commands alone, and not on
+   * when the state machine was built, read or saved before. If so, followers write their leader's
+   * diffs, and build a state machine only to be elected or to bridge a gap between diffs.
+   */
   default boolean savesAlike() {
     return false;
   }
@@ -27,7 +30,8 @@ public interface StateMachine<C, R> {
   void lead(long term);
 
   /**
- * This replica has stopped leading. Called once for each {@link #lead}, even if it is being discarded.
- */
+   * This replica has stopped leading. Called once for each {@link #lead}, even if it is being
+   * discarded.
+   */
   void follow();
 }

@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
  * over. A read may throw {@link DamagedStoreException}.
  */
 public interface Store {
-  /**
- * Visits one entry of a scan, and returns whether to go on. It must not write to the store.
- */
+  /** Visits one entry of a scan, and returns whether to go on. It must not write to the store. */
   interface Visitor {
     boolean visit(byte[] key, byte[] value);
   }
@@ -31,15 +29,11 @@ public interface Store {
   interface Frozen {
     void scan(byte[] from, byte[] to, Visitor visitor);
 
-    /**
- * Releases the snapshot's disk space.
- */
+    /** Releases the snapshot's disk space. */
     default void close() {}
   }
 
-  /**
- * Takes a snapshot. This default copies every entry, and so suits only in-memory stores.
- */
+  /** Takes a snapshot. This default copies every entry, and so suits only in-memory stores. */
   default Frozen freeze() {
     var copy = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
     scan(new byte[0], new byte[] {-1, -1}, (key, value) -> copy.put(key, value) == null);

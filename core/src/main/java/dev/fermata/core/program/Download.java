@@ -18,12 +18,12 @@ final class Download {
   private final Loop loop;
   private final ByteString hash;
   private final Consumer<ByteString> then;
-  private final List<Integer> keepers;
-  private final int firstKeeper;
+  private final List<Integer> groups;
+  private final int firstGroup;
   private ByteString jar = ByteString.EMPTY;
   private int index;
   private int failures;
-  private Loop.Timer patience = () -> {};
+  private Loop.Timer timeout = () -> {};
   private Runnable stopAsking = () -> {};
 
   Download(Router router, Loop loop, ByteString hash, Consumer<ByteString> then) {
@@ -31,18 +31,18 @@ final class Download {
     this.loop = loop;
     this.hash = hash;
     this.then = then;
-    this.keepers = Jars.keepers(hash, router.view());
-    this.firstKeeper = loop.random().nextInt(keepers.size());
+    this.groups = Jars.groups(hash, router.view());
+    this.firstGroup = loop.random().nextInt(groups.size());
   }
 
   void fetch() {
-    int keeper = keepers.get((firstKeeper + failures) % keepers.size());
+    int group = groups.get((firstGroup + failures) % groups.size());
     var pending =
-        router.ask(keeper, Jars.fetch(hash, index), response -> receive(response.getProgram()));
+        router.ask(group, Jars.fetch(hash, index), response -> receive(response.getProgram()));
     stopAsking = pending::cancel;
-    patience =
+    timeout =
         loop.after(
-            FIRST_TIMEOUT_MILLIS << Math.min(failures / keepers.size(), MAX_DOUBLINGS),
+            FIRST_TIMEOUT_MILLIS << Math.min(failures / groups.size(), MAX_DOUBLINGS),
             () -> {
               pending.cancel();
               failures++;
@@ -51,7 +51,7 @@ final class Download {
   }
 
   void cancel() {
-    patience.cancel();
+    timeout.cancel();
     stopAsking.run();
   }
 
@@ -59,7 +59,7 @@ final class Download {
     if (!response.hasChunk()) {
       return;
     }
-    patience.cancel();
+    timeout.cancel();
     jar = jar.concat(response.getChunk().getData());
     index++;
     if (response.getChunk().getLast()) {

@@ -9,9 +9,7 @@ import java.util.function.Consumer;
  * Serves requests for a {@link JarStore}. Chunks never change, so reads need no leadership check.
  */
 public final class JarStoreLeader {
-  /**
- * The shard that contains the store.
- */
+  /** The shard that contains the store. */
   public interface Host {
     void propose(ProgramCommand command, Runnable applied);
   }

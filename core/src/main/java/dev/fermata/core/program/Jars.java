@@ -27,9 +27,10 @@ public final class Jars {
   }
 
   /**
- * The groups that store a program. There are several, so that one dead shard blocks no other shard.
- */
-  static List<Integer> keepers(ByteString hash, View view) {
+   * The groups that store a program. There are several, so that one dead shard blocks no other
+   * shard.
+   */
+  static List<Integer> groups(ByteString hash, View view) {
     int shards = ShardMap.of(view).initial();
     int first = Groups.shardOf(name(hash), shards);
     return IntStream.range(0, Math.min(COPIES, shards))

@@ -7,9 +7,7 @@ import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An LRU cache of loaded programs. All lanes of a process share it, so it is synchronized.
- */
+/** An LRU cache of loaded programs. All lanes of a process share it, so it is synchronized. */
 public final class ProgramCache {
   private static final int MAX_PROGRAMS = 64;
 
@@ -21,9 +19,7 @@ public final class ProgramCache {
     this.loader = loader;
   }
 
-  /**
- * Loads a JAR. This is slow, so do not call it on the loop.
- */
+  /** Loads a JAR. This is slow, so do not call it on the loop. */
   public LoadResult open(ByteString jar) {
     return loader.apply(jar);
   }
@@ -33,8 +29,8 @@ public final class ProgramCache {
   }
 
   /**
- * Caches a program, and returns the instance to use: another lane's, if that was cached first.
- */
+   * Caches a program, and returns the instance to use: another lane's, if that was cached first.
+   */
   public synchronized Program keep(Program program) {
     var kept = byLastUse.computeIfAbsent(program.hash(), _ -> program);
     if (byLastUse.size() > MAX_PROGRAMS) {

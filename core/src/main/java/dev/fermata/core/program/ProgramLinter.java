@@ -19,7 +19,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Finds mistakes in a program at deploy time, before any workflow runs into them. Only a deploy runs these checks: a program that is stored must always load, or its workflows could not continue.
+ * Finds mistakes in a program at deploy time, before any workflow runs into them. Only a deploy
+ * runs these checks: a program that is stored must always load, or its workflows could not
+ * continue.
  */
 public final class ProgramLinter {
   private final List<String> errors = new ArrayList<>();
@@ -27,18 +29,15 @@ public final class ProgramLinter {
   private final Map<String, Set<String>> fields;
   private final SortedSet<String> called = new TreeSet<>();
 
-  /**
- * Whether the program computes the name of some service, and so may call any.
- */
+  /** Whether the program computes the name of some service, and so may call any. */
   private boolean callsOthers;
 
   /**
- * Checks a program.
- * 
- * @param given the services that this deploy has addresses for
- * 
- * @param known those that the cluster has addresses for already
- */
+   * Checks a program.
+   *
+   * @param given the services that this deploy has addresses for
+   * @param known those that the cluster has addresses for already
+   */
   public ProgramLinter(Program program, Set<String> given, Set<String> known) {
     fields = fieldsByChannel(program);
     program.apiCalls().forEach(this::read);
@@ -74,9 +73,7 @@ public final class ProgramLinter {
     }
   }
 
-  /**
- * The fields of each channel whose name and record type are literals in the program.
- */
+  /** The fields of each channel whose name and record type are literals in the program. */
   private static Map<String, Set<String>> fieldsByChannel(Program program) {
     var fields = new TreeMap<String, Set<String>>();
     for (var call : program.apiCalls()) {
@@ -96,9 +93,7 @@ public final class ProgramLinter {
     report(where, "its result", TypeCheck.problemWriting(workflow.getGenericReturnType()));
   }
 
-  /**
- * Checks operations' request types, which only the declared type of a constant reveals.
- */
+  /** Checks operations' request types, which only the declared type of a constant reveals. */
   private void checkRequests(Class<?> owner) {
     for (var field : owner.getDeclaredFields()) {
       if (field.getGenericType() instanceof ParameterizedType type
@@ -115,9 +110,7 @@ public final class ProgramLinter {
     problem.ifPresent(why -> errors.add("%s: in %s, %s".formatted(where, role, why)));
   }
 
-  /**
- * The services whose names are literals in the program.
- */
+  /** The services whose names are literals in the program. */
   public Set<String> called() {
     return Collections.unmodifiableSet(called);
   }
@@ -127,9 +120,7 @@ public final class ProgramLinter {
     return List.copyOf(errors);
   }
 
-  /**
- * Findings that may be intended, since all programs share the cluster's services.
- */
+  /** Findings that may be intended, since all programs share the cluster's services. */
   public List<String> warnings() {
     return List.copyOf(warnings);
   }
@@ -158,8 +149,9 @@ public final class ProgramLinter {
   }
 
   /**
- * Checks the service names. An unused name together with a missing one is an error, as a likely typo.
- */
+   * Checks the service names. An unused name together with a missing one is an error, as a likely
+   * typo.
+   */
   private void compareServices(Set<String> given, Set<String> known) {
     var remarks = new ArrayList<String>();
     var unused =

@@ -15,9 +15,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Loads programs by hash for one lane, from the cache or else from the shards.
- */
+/** Loads programs by hash for one lane, from the cache or else from the shards. */
 public final class ProgramLoader {
   private static final Logger LOG = LoggerFactory.getLogger(ProgramLoader.class);
   private static final long RETRY_MILLIS = 5_000;
@@ -34,8 +32,8 @@ public final class ProgramLoader {
   }
 
   /**
- * Calls back at once if the program is cached, and otherwise once it has been fetched and loaded.
- */
+   * Calls back at once if the program is cached, and otherwise once it has been fetched and loaded.
+   */
   public void load(ByteString hash, Consumer<Program> then) {
     var program = hash.isEmpty() ? Program.TRANSACTIONS : cache.find(hash);
     if (program != null) {
@@ -49,9 +47,7 @@ public final class ProgramLoader {
     }
   }
 
-  /**
- * Loads the deployed programs before a workflow has to wait for one.
- */
+  /** Loads the deployed programs before a workflow has to wait for one. */
   public void prefetch(View view) {
     for (var hash : new TreeMap<>(view.getTypesMap()).values()) {
       if (!waiting.containsKey(hash)) {
@@ -60,9 +56,7 @@ public final class ProgramLoader {
     }
   }
 
-  /**
- * Fetches a program's JAR without caching it. Returns a task that cancels the download.
- */
+  /** Fetches a program's JAR without caching it. Returns a task that cancels the download. */
   public Runnable download(ByteString hash, Consumer<ByteString> then) {
     var download = new Download(router, loop, hash, then);
     download.fetch();
@@ -70,7 +64,7 @@ public final class ProgramLoader {
   }
 
   private void fetch(ByteString hash) {
-    if (Views.isFounded(router.view())) {
+    if (Views.isBootstrapped(router.view())) {
       new Download(router, loop, hash, jar -> open(hash, jar)).fetch();
     } else {
       loop.after(RETRY_MILLIS, () -> fetch(hash));
@@ -80,7 +74,7 @@ public final class ProgramLoader {
   private void open(ByteString hash, ByteString jar) {
     var loadedMeanwhile = cache.find(hash);
     if (loadedMeanwhile != null) {
-      lend(loadedMeanwhile);
+      deliver(loadedMeanwhile);
       return;
     }
     loop.offload(
@@ -88,7 +82,7 @@ public final class ProgramLoader {
         loadResult -> {
           switch (loadResult) {
             case LoadResult.Accepted(var program) when program.hash().equals(hash) ->
-                lend(cache.keep(program));
+                deliver(cache.keep(program));
             case LoadResult.Accepted _ -> retry(hash, "what was fetched has another hash");
             case LoadResult.Refused(var errors) -> retry(hash, String.join("; ", errors));
           }
@@ -100,10 +94,10 @@ public final class ProgramLoader {
     loop.after(RETRY_MILLIS, () -> fetch(hash));
   }
 
-  private void lend(Program program) {
-    var borrowers = waiting.remove(program.hash());
-    if (borrowers != null) {
-      borrowers.forEach(borrower -> borrower.accept(program));
+  private void deliver(Program program) {
+    var callers = waiting.remove(program.hash());
+    if (callers != null) {
+      callers.forEach(caller -> caller.accept(program));
     }
   }
 }

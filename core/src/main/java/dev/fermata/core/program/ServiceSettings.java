@@ -12,12 +12,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * A deploy's settings for services. Service names are shared by the whole cluster, so the view lists the workflow types that use each. A deploy may change a service that another program uses only if it says so explicitly.
- * 
+ * A deploy's settings for services. Service names are shared by the whole cluster, so the view
+ * lists the workflow types that use each. A deploy may change a service that another program uses
+ * only if it says so explicitly.
+ *
  * @param addresses base URLs
- * 
  * @param limits the most calls at once; 0 removes a limit
- * 
  * @param shared the services that may be changed although other programs use them
  */
 public record ServiceSettings(
@@ -44,8 +44,9 @@ public record ServiceSettings(
   }
 
   /**
- * The lists of users that change in the view, once a program with these types and calls is deployed.
- */
+   * The lists of users that change in the view, once a program with these types and calls is
+   * deployed.
+   */
   public Map<String, ServiceUsers> users(View view, Set<String> types, Set<String> called) {
     var earlier = earlierVersions(view, types);
     var names = named();
@@ -67,8 +68,9 @@ public record ServiceSettings(
   }
 
   /**
- * Warns of limits below the number of shards. Each home gets a share of a limit, but at least one call.
- */
+   * Warns of limits below the number of shards. Each home gets a share of a limit, but at least one
+   * call.
+   */
   public List<String> warnings(int shards) {
     return new TreeMap<>(limits)
         .entrySet().stream()
@@ -87,8 +89,9 @@ public record ServiceSettings(
   }
 
   /**
- * Whether this deploy changes a service's address or limit. Setting its first address is no change.
- */
+   * Whether this deploy changes a service's address or limit. Setting its first address is no
+   * change.
+   */
   private boolean changes(View view, String name) {
     var address = view.getServicesMap().get(name);
     int limit = view.getServiceLimitsOrDefault(name, 0);
@@ -97,9 +100,7 @@ public record ServiceSettings(
             || limits.getOrDefault(name, limit) != limit);
   }
 
-  /**
- * The types that use a service. A service that predates these lists may be used by any type.
- */
+  /** The types that use a service. A service that predates these lists may be used by any type. */
   private static SortedSet<String> usersOf(View view, String name) {
     var users = view.getServiceUsersMap().get(name);
     if (users != null) {

@@ -7,9 +7,7 @@ import dev.fermata.core.rpc.Router;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/**
- * Stores a JAR on its shards: on all of them, or on a majority if the others time out.
- */
+/** Stores a JAR on its shards: on all of them, or on a majority if the others time out. */
 public final class Upload {
   private static final long TIMEOUT_MILLIS = 5_000;
 
@@ -17,23 +15,23 @@ public final class Upload {
   private final ByteString hash;
   private final ByteString jar;
   private final Runnable stored;
-  private final int keepers;
+  private final int groups;
   private final Map<Integer, PendingRequest> unfinished = new LinkedHashMap<>();
-  private final Loop.Timer patience;
-  private boolean impatient;
+  private final Loop.Timer timeout;
+  private boolean timedOut;
 
   public Upload(Router router, Loop loop, ByteString hash, ByteString jar, Runnable stored) {
     this.router = router;
     this.hash = hash;
     this.jar = jar;
     this.stored = stored;
-    this.patience = loop.after(TIMEOUT_MILLIS, this::losePatience);
-    Jars.keepers(hash, router.view()).forEach(group -> send(group, 0));
-    this.keepers = unfinished.size();
+    this.timeout = loop.after(TIMEOUT_MILLIS, this::onTimeout);
+    Jars.groups(hash, router.view()).forEach(group -> send(group, 0));
+    this.groups = unfinished.size();
   }
 
   public void cancel() {
-    patience.cancel();
+    timeout.cancel();
     unfinished.values().forEach(PendingRequest::cancel);
   }
 
@@ -48,13 +46,13 @@ public final class Upload {
     endIfEnough();
   }
 
-  private void losePatience() {
-    impatient = true;
+  private void onTimeout() {
+    timedOut = true;
     endIfEnough();
   }
 
   private void endIfEnough() {
-    if (unfinished.size() <= (impatient ? keepers / 2 : 0)) {
+    if (unfinished.size() <= (timedOut ? groups / 2 : 0)) {
       cancel();
       stored.run();
     }

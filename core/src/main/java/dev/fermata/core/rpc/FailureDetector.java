@@ -8,16 +8,19 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Decides, once for the whole node, which other nodes are silent. Any lane may ping a node, and a packet that reaches any lane is a sign of life, so one busy lane at either end causes no suspicion.
- * 
- * <p>This is Chandra and Toueg's eventually perfect detector: the timeout for a node grows when it turns out to have been only late. Here the timeout also shrinks again. The detector's clock stops while this process is paused, so a node that resumes does not suspect all others. Safety never depends on the detector. It is thread-safe.
+ * Decides, once for the whole node, which other nodes are silent. Any lane may ping a node, and a
+ * packet that reaches any lane is a sign of life, so one busy lane at either end causes no
+ * suspicion.
+ *
+ * <p>This is Chandra and Toueg's eventually perfect detector: the timeout for a node grows when it
+ * turns out to have been only late. Here the timeout also shrinks again. The detector's clock stops
+ * while this process is paused, so a node that resumes does not suspect all others. Safety never
+ * depends on the detector. It is thread-safe.
  */
 public final class FailureDetector {
   static final long TICK_MILLIS = 25;
 
-  /**
- * The minimum time for which a ping is unanswered before its node is suspected.
- */
+  /** The minimum time for which a ping is unanswered before its node is suspected. */
   private static final long MIN_TIMEOUT_MILLIS = 125;
 
   /** Raft's own timeout, beyond which waiting would gain nothing. */
@@ -29,23 +32,24 @@ public final class FailureDetector {
   private static final double HALF_LIFE_OF_A_WAIT_MILLIS = 10_000;
 
   /**
- * The assumed longest wait for a new process, which stalls often while it loads and compiles code.
- */
+   * The assumed longest wait for a new process, which stalls often while it loads and compiles
+   * code.
+   */
   private static final double FIRST_WAIT_MILLIS = 170;
 
   /**
- * The silence after which a process is given up. It is long, since that loses the process's once calls.
- */
+   * The silence after which a process is given up. It is long, since that loses the process's once
+   * calls.
+   */
   private static final long GONE_MILLIS = 1_750;
 
   /**
- * The same limit for a process whose connection broke, or that a majority has replaced as a leader.
- */
+   * The same limit for a process whose connection broke, or that a majority has replaced as a
+   * leader.
+   */
   private static final long CONFIRMED_GONE_MILLIS = 650;
 
-  /**
- * Silence counts only while some lane pings the node at least this often.
- */
+  /** Silence counts only while some lane pings the node at least this often. */
   private static final long MAX_PING_GAP_MILLIS = 250;
 
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -82,9 +86,7 @@ public final class FailureDetector {
     return peer != null && peer.suspect && !peer.heard;
   }
 
-  /**
- * The suspected nodes in order of name, as of the last tick.
- */
+  /** The suspected nodes in order of name, as of the last tick. */
   Set<String> suspects() {
     return suspects;
   }
@@ -110,17 +112,13 @@ public final class FailureDetector {
     return peer.disconnected ? ElectionCause.DISCONNECTION : ElectionCause.SILENCE;
   }
 
-  /**
- * The time since the last packet from the node.
- */
+  /** The time since the last packet from the node. */
   synchronized long quietMillis(String node) {
     var peer = peer(node);
     return peer.heard ? 0 : now - peer.heardAt;
   }
 
-  /**
- * Whether a node that is monitored continuously has been quiet, and was not just pinged.
- */
+  /** Whether a node that is monitored continuously has been quiet, and was not just pinged. */
   synchronized boolean needsPing(String node) {
     var peer = peer(node);
     return !peer.suspect
@@ -142,9 +140,7 @@ public final class FailureDetector {
     peer.pingedAt = now;
   }
 
-  /**
- * Records that this start of the node has answered a ping that was sent at the given time.
- */
+  /** Records that this start of the node has answered a ping that was sent at the given time. */
   synchronized void answered(String node, long start, long pingMillis) {
     var peer = peer(node);
     if (pingMillis > peer.startAsOfMillis) {
@@ -166,9 +162,7 @@ public final class FailureDetector {
     peer.suspectedAt = now;
   }
 
-  /**
- * Records that a majority of some group has elected another leader in this node's place.
- */
+  /** Records that a majority of some group has elected another leader in this node's place. */
   synchronized void replaced(String node) {
     var peer = peer(node);
     clearIfHeard(peer);

@@ -8,14 +8,18 @@ import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * Backpressure for sends: holds back work for a connection that has no room, and runs it in order as the connection drains. Each node has two queues, as it has two connections, so neither a slow node nor a large message delays the others.
- * 
- * <p>The limit is on unsent bytes, and not on unanswered requests. A request may wait long for its answer, and could then block the very request that it waits for.
+ * Backpressure for sends: holds back work for a connection that has no room, and runs it in order
+ * as the connection drains. Each node has two queues, as it has two connections, so neither a slow
+ * node nor a large message delays the others.
+ *
+ * <p>The limit is on unsent bytes, and not on unanswered requests. A request may wait long for its
+ * answer, and could then block the very request that it waits for.
  */
 final class FlowControl {
   /**
- * The bound on each queue, beyond which tasks are dropped. A task only refers to an existing message.
- */
+   * The bound on each queue, beyond which tasks are dropped. A task only refers to an existing
+   * message.
+   */
   static final int MAX_WAITING = 100_000;
 
   private static final long POLL_MILLIS = 2;

@@ -18,23 +18,17 @@ public final class Groups {
     return group - 1;
   }
 
-  /**
- * The group's name in logs and messages.
- */
+  /** The group's name in logs and messages. */
   public static String name(int group) {
     return group == CONTROL ? "control group" : "shard " + shardOfGroup(group);
   }
 
-  /**
- * The number of shards that own keys.
- */
+  /** The number of shards that own keys. */
   public static int shardCount(View view) {
     return shardGroupCount(view) - view.getPendingShards();
   }
 
-  /**
- * The number of shards, including those that resharding has not given keys yet.
- */
+  /** The number of shards, including those that resharding has not given keys yet. */
   public static int shardGroupCount(View view) {
     return view.getGroupsCount() - 1;
   }
@@ -44,9 +38,7 @@ public final class Groups {
     return (int) Long.remainderUnsigned(hash(keyOrId), shards);
   }
 
-  /**
- * FNV-1a with a final mixing step, so that keys which differ in one digit land far apart.
- */
+  /** FNV-1a with a final mixing step, so that keys which differ in one digit land far apart. */
   static long hash(String text) {
     long hash = 0xcbf29ce484222325L;
     for (byte b : text.getBytes(UTF_8)) {

@@ -20,17 +20,17 @@ final class HostedServer {
 
   private final class Open implements Consumer<Response> {
     private final Asker asker;
-    private final boolean unhurried;
+    private final boolean batched;
 
-    Open(Asker asker, boolean unhurried) {
+    Open(Asker asker, boolean batched) {
       this.asker = asker;
-      this.unhurried = unhurried;
+      this.batched = batched;
     }
 
     @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        answer(Packet.newBuilder().setResponse(response).setUnhurried(unhurried));
+        answer(Packet.newBuilder().setResponse(response).setUnhurried(batched));
       }
     }
 
@@ -45,8 +45,8 @@ final class HostedServer {
   }
 
   /**
- * Serves a request. Drops a retry of one that is still open, so that slowness does not add load.
- */
+   * Serves a request. Drops a retry of one that is still open, so that slowness does not add load.
+   */
   void serve(String node, Packet packet) {
     var asker = new Asker(node, packet.getReplyLane(), packet.getId());
     var reply = new Open(asker, packet.getUnhurried());
@@ -56,9 +56,7 @@ final class HostedServer {
     }
   }
 
-  /**
- * How many requests the server has received since this was last called.
- */
+  /** How many requests the server has received since this was last called. */
   int takeServedCount() {
     int count = served;
     served = 0;
@@ -69,9 +67,7 @@ final class HostedServer {
     return open.size();
   }
 
-  /**
- * Redirects all unanswered requests, so that their senders look for the next leader.
- */
+  /** Redirects all unanswered requests, so that their senders look for the next leader. */
   void close() {
     var deposed = Redirect.newBuilder().setDeposed(true).build();
     open.values().forEach(reply -> reply.answer(Packet.newBuilder().setRedirect(deposed)));

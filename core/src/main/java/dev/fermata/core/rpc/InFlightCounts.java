@@ -1,8 +1,6 @@
 package dev.fermata.core.rpc;
 
-/**
- * How many requests are in flight to one node, and how many of them are not long polls.
- */
+/** How many requests are in flight to one node, and how many of them are not long polls. */
 final class InFlightCounts {
   int all;
   int prompt;

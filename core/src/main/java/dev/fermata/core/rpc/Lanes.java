@@ -22,9 +22,7 @@ public record Lanes(int count, int forGroups, int forWorkers) {
     return ofGroup(group, forGroups);
   }
 
-  /**
- * The lane of a group on any node that has this many lanes for groups.
- */
+  /** The lane of a group on any node that has this many lanes for groups. */
   public static int ofGroup(int group, int forGroups) {
     return Math.floorMod(group, forGroups);
   }

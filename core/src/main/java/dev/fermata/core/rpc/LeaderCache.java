@@ -50,8 +50,8 @@ final class LeaderCache {
   }
 
   /**
- * Records each local replica's leader, which the replica has forgotten by the time it is elected.
- */
+   * Records each local replica's leader, which the replica has forgotten by the time it is elected.
+   */
   void tick() {
     replicasHere.forEach(
         (group, log) -> {
@@ -99,9 +99,7 @@ final class LeaderCache {
     return view.getNodesList().stream().anyMatch(info -> info.getId().equals(node));
   }
 
-  /**
- * The leader that this lane's own replica follows, if the lane has a replica.
- */
+  /** The leader that this lane's own replica follows, if the lane has a replica. */
   @Nullable String followedHere(int group) {
     var log = replicasHere.get(group);
     return log == null ? null : log.leader();
@@ -111,9 +109,7 @@ final class LeaderCache {
     return replicasHere.get(group);
   }
 
-  /**
- * The presumed leader, or null if there is none or it is suspected.
- */
+  /** The presumed leader, or null if there is none or it is suspected. */
   @Nullable String guess(int group) {
     var guess = guesses.get(group);
     if (guess == null && group < view.getGroupsCount()) {
@@ -127,8 +123,9 @@ final class LeaderCache {
   }
 
   /**
- * The nodes that might lead the group. They include the last guess, which may be newer than the view.
- */
+   * The nodes that might lead the group. They include the last guess, which may be newer than the
+   * view.
+   */
   Set<String> candidates(int group) {
     var nodes = new LinkedHashSet<String>();
     if (group < view.getGroupsCount()) {

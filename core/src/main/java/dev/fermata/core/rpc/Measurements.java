@@ -14,7 +14,9 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
- * The indicators by which the control group compares this node with its peers, each covering about the last second. Each is the lower median over the node's lanes or peers, so that one busy lane or one slow peer does not make the node look slow. It is thread-safe.
+ * The indicators by which the control group compares this node with its peers, each covering about
+ * the last second. Each is the lower median over the node's lanes or peers, so that one busy lane
+ * or one slow peer does not make the node look slow. It is thread-safe.
  */
 public final class Measurements {
   /** How much the latest sample counts in a moving average. */
@@ -23,13 +25,14 @@ public final class Measurements {
   private static final int ROUND_TRIPS_KEPT = 7;
 
   /**
- * The distance between zones is the shortest round trip, which may grow by this much with each sample.
- */
+   * The distance between zones is the shortest round trip, which may grow by this much with each
+   * sample.
+   */
   private static final double DRIFT_MILLIS = 0.01;
 
   /**
- * Added to the number of writes, so that one retransmission among a few is not a high loss rate.
- */
+   * Added to the number of writes, so that one retransmission among a few is not a high loss rate.
+   */
   private static final double PRIOR_WRITES = 30;
 
   private static final long FRESH_MILLIS = 1_500;
@@ -76,16 +79,12 @@ public final class Measurements {
     requestRates.remove(group);
   }
 
-  /**
- * For each group that this node leads, its recent requests per second.
- */
+  /** For each group that this node leads, its recent requests per second. */
   public synchronized Map<Integer, Integer> requestRates() {
     return new TreeMap<>(requestRates);
   }
 
-  /**
- * Records how late a lane's timer ran, and its sync time, which is -1 without recent syncs.
- */
+  /** Records how late a lane's timer ran, and its sync time, which is -1 without recent syncs. */
   synchronized void onTick(int lane, long lateMillis, long syncMillis) {
     var figures = lanes.computeIfAbsent(lane, _ -> new LaneFigures());
     figures.lagMillis += WEIGHT * (lateMillis - figures.lagMillis);
@@ -100,10 +99,10 @@ public final class Measurements {
   }
 
   /**
- * Records a sample of the round trip.
- * 
- * @param mayBeFurther whether longer round trips may gradually be counted as a longer distance
- */
+   * Records a sample of the round trip.
+   *
+   * @param mayBeFurther whether longer round trips may gradually be counted as a longer distance
+   */
   synchronized void onPong(String node, Ping pong, long nowMillis, boolean mayBeFurther) {
     var connection = connections.computeIfAbsent(node, _ -> new Connection());
     long millis = nowMillis - pong.getMillis();
@@ -115,8 +114,9 @@ public final class Measurements {
   }
 
   /**
- * Adds this node's measurements of a peer to a pong. The peer cannot measure its own pauses, or packets that never reach it.
- */
+   * Adds this node's measurements of a peer to a pong. The peer cannot measure its own pauses, or
+   * packets that never reach it.
+   */
   synchronized void describe(String node, Ping.Builder pong, long nowMillis) {
     var connection = connections.get(node);
     if (connection != null && nowMillis - connection.sampledAt <= FRESH_MILLIS) {
@@ -126,9 +126,7 @@ public final class Measurements {
     }
   }
 
-  /**
- * The current measurements, without any indicator that has no recent samples.
- */
+  /** The current measurements, without any indicator that has no recent samples. */
   public synchronized List<Measurement> latest(long nowMillis, Predicate<String> inOtherZone) {
     var roundTrips = LongStream.builder();
     var losses = LongStream.builder();

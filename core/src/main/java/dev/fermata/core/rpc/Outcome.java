@@ -1,8 +1,6 @@
 package dev.fermata.core.rpc;
 
-/**
- * The outcome of a client's request.
- */
+/** The outcome of a client's request. */
 public sealed interface Outcome<T> {
   /** Why a request was refused. */
   enum Why {
@@ -15,13 +13,9 @@ public sealed interface Outcome<T> {
 
   record Done<T>(T value) implements Outcome<T> {}
 
-  /**
- * The request changed nothing.
- */
+  /** The request changed nothing. */
   record Refused<T>(Why why, String detail) implements Outcome<T> {}
 
-  /**
- * The request may have taken effect. Send the same request again, to any node.
- */
+  /** The request may have taken effect. Send the same request again, to any node. */
   record Unknown<T>(String detail) implements Outcome<T> {}
 }

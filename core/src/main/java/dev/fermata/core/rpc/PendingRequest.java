@@ -6,9 +6,7 @@ import dev.fermata.core.schema.Response;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A request in flight. It is sent again until it is answered or cancelled.
- */
+/** A request in flight. It is sent again until it is answered or cancelled. */
 public final class PendingRequest {
   final long id;
   final Request request;
@@ -16,14 +14,10 @@ public final class PendingRequest {
   final Consumer<Response> answered;
   private final Router router;
 
-  /**
- * The target group, which changes if a split moves the request's key.
- */
+  /** The target group, which changes if a split moves the request's key. */
   int group;
 
-  /**
- * The node to which it was last sent, or null while it waits for a leader.
- */
+  /** The node to which it was last sent, or null while it waits for a leader. */
   @Nullable String node;
 
   @Nullable Runnable cutOff;
@@ -50,15 +44,14 @@ public final class PendingRequest {
   }
 
   /**
- * Sets what to run if the request finds no leader for longer than an election takes, while some of the group's replicas are silent. This node may be cut off, and another may succeed.
- */
+   * Sets what to run if the request finds no leader for longer than an election takes, while some
+   * of the group's replicas are silent. This node may be cut off, and another may succeed.
+   */
   public void ifCutOff(Runnable giveUp) {
     cutOff = giveUp;
   }
 
-  /**
- * The request to send now, with its timeout reduced by the time that has passed.
- */
+  /** The request to send now, with its timeout reduced by the time that has passed. */
   Request requestAt(long now) {
     long timeout = request.getTimeoutMillis();
     return timeout == 0 || now == askedAt
@@ -70,16 +63,15 @@ public final class PendingRequest {
     return request.getSerializedSize() > Network.MAX_PROMPT_BYTES;
   }
 
-  /**
- * Stops retrying. The request may still take effect.
- */
+  /** Stops retrying. The request may still take effect. */
   public void cancel() {
     router.cancel(this);
   }
 
   /**
- * Whether an earlier attempt went unanswered, so that a refusal does not prove that nothing happened.
- */
+   * Whether an earlier attempt went unanswered, so that a refusal does not prove that nothing
+   * happened.
+   */
   public boolean isUncertain() {
     return uncertain;
   }

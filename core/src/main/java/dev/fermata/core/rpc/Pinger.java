@@ -15,36 +15,30 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * One lane's part in the node's {@link FailureDetector}: it sends and answers the pings. Nodes that share a group with this one are pinged continuously, by the lanes in rotation. Any other node is pinged only while this lane depends on it, so the cost does not grow with the cluster.
+ * One lane's part in the node's {@link FailureDetector}: it sends and answers the pings. Nodes that
+ * share a group with this one are pinged continuously, by the lanes in rotation. Any other node is
+ * pinged only while this lane depends on it, so the cost does not grow with the cluster.
  */
 public final class Pinger {
-  /**
- * The ping period for a node that shares a group, and for a quiet node that owes an answer.
- */
+  /** The ping period for a node that shares a group, and for a quiet node that owes an answer. */
   private static final int TICKS_BETWEEN_PINGS = 4;
 
   private static final int TICKS_OF_INTEREST = 20;
 
-  /**
- * A node that owes only answers to long polls is not pinged for this long after each packet.
- */
-  private static final int TICKS_OF_REST = 14;
+  /** A node that owes only answers to long polls is not pinged for this long after each packet. */
+  private static final int TICKS_WITHOUT_PINGS = 14;
 
-  /**
- * When and why this lane last depended on a node.
- */
+  /** When and why this lane last depended on a node. */
   private static final class Interest {
     long watchedAt = -TICKS_OF_INTEREST - 1;
     long awaitedAt = -TICKS_OF_INTEREST - 1;
     long urgentAt = -TICKS_OF_INTEREST - 1;
 
-    /**
- * When the node last owed prompt answers twice in a row.
- */
+    /** When the node last owed prompt answers twice in a row. */
     long busyAt = -TICKS_OF_INTEREST - 1;
 
     int quietTicks;
-    int restTicks;
+    int pingFreeTicks;
   }
 
   private final Owner self;
@@ -74,17 +68,13 @@ public final class Pinger {
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }
 
-  /**
- * Reports each new suspicion to the lane's replicas at once, and measures their syncs.
- */
+  /** Reports each new suspicion to the lane's replicas at once, and measures their syncs. */
   public void attach(Logs logs) {
     onSuspicion = logs::linkLost;
     syncMillis = logs::syncMillis;
   }
 
-  /**
- * Whether the node has been silent for long enough to try another, where a mistake is cheap.
- */
+  /** Whether the node has been silent for long enough to try another, where a mistake is cheap. */
   public boolean isSuspect(String node) {
     return watch(node) && detector.isSuspect(node);
   }
@@ -99,16 +89,12 @@ public final class Pinger {
         : owner.getStart() != self.getStart();
   }
 
-  /**
- * A count that rises whenever packets to the node may have been lost.
- */
+  /** A count that rises whenever packets to the node may have been lost. */
   public int lostLinks(String node) {
     return watch(node) ? detector.lostLinks(node) : 0;
   }
 
-  /**
- * Keeps a node pinged for a while. Returns false if it is this node.
- */
+  /** Keeps a node pinged for a while. Returns false if it is this node. */
   private boolean watch(String node) {
     boolean other = !node.equals(self.getNode());
     if (other) {
@@ -118,18 +104,18 @@ public final class Pinger {
   }
 
   /** Like {@link #isSuspect}, for a node that owes answers. Call it often while it does. */
-  boolean keepsSilent(String node, boolean mayTakeItsTime) {
+  boolean keepsSilent(String node, boolean onlyLongPolls) {
     if (node.equals(self.getNode())) {
       return false;
     }
     var interest = interestIn(node);
     interest.awaitedAt = ticks;
-    if (!mayTakeItsTime) {
+    if (!onlyLongPolls) {
       if (ticks - interest.urgentAt < TICKS_BETWEEN_PINGS) {
         interest.busyAt = ticks;
       }
       interest.urgentAt = ticks;
-      interest.restTicks = 0;
+      interest.pingFreeTicks = 0;
     }
     return detector.isSuspect(node);
   }
@@ -147,7 +133,7 @@ public final class Pinger {
     var interest = interests.get(node);
     if (interest != null) {
       interest.quietTicks = 0;
-      interest.restTicks = TICKS_OF_REST;
+      interest.pingFreeTicks = TICKS_WITHOUT_PINGS;
     }
   }
 
@@ -180,7 +166,7 @@ public final class Pinger {
     if (ticks % TICKS_BETWEEN_PINGS == 0 && ticks / TICKS_BETWEEN_PINGS % laneCount == lane) {
       sampled().forEach(this::sample);
     }
-    for (var node : peers.fellows()) {
+    for (var node : peers.groupPeers()) {
       if (detector.needsPing(node)) {
         ping(node, false);
       }
@@ -198,11 +184,9 @@ public final class Pinger {
     }
   }
 
-  /**
- * The peers to measure. A node without replicas uses leaders that it has recently kept busy.
- */
+  /** The peers to measure. A node without replicas uses leaders that it has recently kept busy. */
   private Collection<String> sampled() {
-    return !peers.fellows().isEmpty()
+    return !peers.groupPeers().isEmpty()
         ? peers.sampled()
         : interests.keySet().stream()
             .filter(node -> ticks - interestIn(node).busyAt <= TICKS_OF_INTEREST)
@@ -216,17 +200,18 @@ public final class Pinger {
   }
 
   /**
- * Pings a node that this lane depends on. Each lane has its own connections, and only its own pings make it find a relay around a broken one.
- */
+   * Pings a node that this lane depends on. Each lane has its own connections, and only its own
+   * pings make it find a relay around a broken one.
+   */
   private void pingIfDue(String node, Interest interest) {
     boolean watched = ticks - interest.watchedAt <= TICKS_OF_INTEREST;
     boolean awaited = ticks - interest.awaitedAt <= TICKS_BETWEEN_PINGS;
-    if (!watched && (!awaited || interest.restTicks-- > 0)) {
+    if (!watched && (!awaited || interest.pingFreeTicks-- > 0)) {
       return;
     }
     interest.quietTicks++;
     // Only a pong reveals a restart, so a watched node is pinged even while it sends other packets.
-    long count = watched && !peers.fellows().contains(node) ? ticks : interest.quietTicks;
+    long count = watched && !peers.groupPeers().contains(node) ? ticks : interest.quietTicks;
     if (count % TICKS_BETWEEN_PINGS == 0) {
       ping(node, false);
     }

@@ -16,38 +16,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A network that routes around broken links. When a node stops answering, a lane sends it probes, both directly and through a few other nodes. If only the relayed probes are echoed, all the lane's packets for that node go through that relay, until a direct probe is echoed. Requests and replication do not notice, so a broken link moves no lead and no workflow. Without faults it sends almost nothing.
+ * A network that routes around broken links. When a node stops answering, a lane sends it probes,
+ * both directly and through a few other nodes. If only the relayed probes are echoed, all the
+ * lane's packets for that node go through that relay, until a direct probe is echoed. Requests and
+ * replication do not notice, so a broken link moves no lead and no workflow. Without faults it
+ * sends almost nothing.
  */
 public final class RelayNetwork implements Network, Network.Receiver {
   /**
- * The silence after which a link is suspected. It exceeds the gap between a leader's heartbeats.
- */
-  private static final int TICKS_UNTIL_DOUBT = 4;
+   * The silence after which a link is suspected. It exceeds the gap between a leader's heartbeats.
+   */
+  private static final int TICKS_UNTIL_SUSPECT = 4;
 
   private static final int TICKS_OF_A_ROUND = 4;
 
-  /**
- * A node that no route has reached for this long is probably dead, and is probed less often.
- */
-  private static final int TICKS_OF_HOPE = 40;
+  /** A node that no route has reached for this long is probably dead, and is probed less often. */
+  private static final int TICKS_UNTIL_BACKOFF = 40;
 
-  private static final int TICKS_OF_A_HOPELESS_ROUND = 20;
+  private static final int TICKS_OF_A_SLOW_ROUND = 20;
 
   /**
- * A healed link is trusted for this long, so that its other end has time to notice the healing too.
- */
+   * A healed link is trusted for this long, so that its other end has time to notice the healing
+   * too.
+   */
   private static final int TICKS_OF_TRUST = 10;
 
   private static final int TICKS_IN_USE = 10;
   private static final int TICKS_UNTIL_FORGOTTEN = 400;
 
-  /**
- * The layer above the relay network.
- */
+  /** The layer above the relay network. */
   public interface User extends Receiver {
-    /**
- * The node answers by a new route, so packets on the old one may have been lost.
- */
+    /** The node answers by a new route, so packets on the old one may have been lost. */
     void rerouted(String node);
   }
 
@@ -98,13 +97,13 @@ public final class RelayNetwork implements Network, Network.Receiver {
           case REPLICATION, PING, SEEK, SCOUT, INCREMENT -> !node.equals(self);
           default -> false;
         };
-    var route = wantsAnswer ? wayTo(node) : routes.get(node);
+    var route = wantsAnswer ? routeTo(node) : routes.get(node);
     // Gossip is never relayed: it may be for another cluster, and goes to many nodes anyway.
     if (route == null || packet.hasGossip()) {
       return null;
     }
-    if (route.isInDoubt() && ticks - route.usedAt > TICKS_IN_USE) {
-      route.doubtedSince = ticks + 1; // Probing had stopped, and starts again.
+    if (route.isSuspect() && ticks - route.usedAt > TICKS_IN_USE) {
+      route.suspectSince = ticks + 1; // Probing had stopped, and starts again.
     }
     route.usedAt = ticks;
     if (wantsAnswer && route.unansweredSince == PeerRoute.NEVER) {
@@ -115,8 +114,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   private void transmit(String node, @Nullable String relay, Packet packet, boolean bulk) {
     if (relay != null) {
-      var detour = Detour.newBuilder().setTo(node).setBulk(bulk);
-      transmit(relay, null, packet.toBuilder().setDetour(detour).build(), bulk);
+      var header = Detour.newBuilder().setTo(node).setBulk(bulk);
+      transmit(relay, null, packet.toBuilder().setDetour(header).build(), bulk);
     } else if (bulk) {
       network.sendBulk(node, packet);
     } else {
@@ -126,23 +125,23 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   @Override
   public void receive(String node, Packet packet) {
-    var detour = packet.getDetour();
+    var header = packet.getDetour();
     if (node.equals(self) && !packet.hasDetour()) {
       user.receive(node, packet); // From another lane. This node must not be recorded as a relay.
     } else if (!packet.hasDetour()) {
       arrive(node, null, packet);
-    } else if (detour.hasTo()) {
+    } else if (header.hasTo()) {
       var onward = packet.toBuilder().setDetour(Detour.newBuilder().setFrom(node));
-      transmit(detour.getTo(), null, onward.build(), detour.getBulk());
+      transmit(header.getTo(), null, onward.build(), header.getBulk());
     } else {
-      arrive(detour.getFrom(), node, packet);
+      arrive(header.getFrom(), node, packet);
     }
   }
 
   private void arrive(String node, @Nullable String relay, Packet packet) {
     switch (packet.getBodyCase()) {
       case SCOUT -> {
-        var _ = wayTo(node); // Remembers the sender as a possible relay.
+        var _ = routeTo(node); // Remembers the sender as a possible relay.
         var echo = Packet.newBuilder().setLane(packet.getReplyLane()).setEcho(true).build();
         transmit(node, relay, echo, false);
       }
@@ -156,32 +155,34 @@ public final class RelayNetwork implements Network, Network.Receiver {
   }
 
   private void onEcho(String node, @Nullable String relay) {
-    var route = wayTo(node);
+    var route = routeTo(node);
     if (relay == null) {
       route.prove(ticks);
       reroute(node, route, null);
     } else if (relay.equals(route.relay)) {
       route.relayProvenAt = ticks;
-    } else if (route.isInDoubt() && route.offer == null && needsRelay(route)) {
+    } else if (route.isSuspect() && route.offer == null && needsRelay(route)) {
       route.offer = relay;
     }
   }
 
   /**
- * Records traffic from a node. Answers use the relay that it came by, as the sender found the link broken.
- */
+   * Records traffic from a node. Answers use the relay that it came by, as the sender found the
+   * link broken.
+   */
   private void onTraffic(String node, @Nullable String relay) {
-    var route = wayTo(node);
+    var route = routeTo(node);
     route.unansweredSince = PeerRoute.NEVER;
     if (relay != null && route.relay == null && ticks - route.provenAt > TICKS_OF_TRUST) {
-      route.doubt(ticks);
+      route.suspect(ticks);
       reroute(node, route, relay);
     }
   }
 
   /**
- * Reports a lost link, unless a relay works. The direct link then keeps failing though the node is up.
- */
+   * Reports a lost link, unless a relay works. The direct link then keeps failing though the node
+   * is up.
+   */
   @Override
   public void linkLost(String node) {
     var route = routes.get(node);
@@ -201,37 +202,39 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private void tick() {
     ticks++;
     routes.values().removeIf(route -> ticks - route.usedAt > TICKS_UNTIL_FORGOTTEN);
-    for (var node : waysWhere(this::isTroubled)) {
-      attend(node, wayTo(node));
+    for (var node : routesWhere(this::needsProbing)) {
+      probeRoute(node, routeTo(node));
     }
   }
 
-  private boolean isTroubled(PeerRoute route) {
+  private boolean needsProbing(PeerRoute route) {
     boolean silent =
         route.unansweredSince != PeerRoute.NEVER
-            && ticks - route.unansweredSince >= TICKS_UNTIL_DOUBT;
-    return (silent || route.isInDoubt()) && ticks - route.usedAt <= TICKS_IN_USE;
+            && ticks - route.unansweredSince >= TICKS_UNTIL_SUSPECT;
+    return (silent || route.isSuspect()) && ticks - route.usedAt <= TICKS_IN_USE;
   }
 
   /**
- * Probes a suspected route. The direct link is probed one tick before the relays, and gets one more tick to answer before it is replaced.
- */
-  private void attend(String node, PeerRoute route) {
-    route.doubt(ticks);
+   * Probes a suspected route. The direct link is probed one tick before the relays, and gets one
+   * more tick to answer before it is replaced.
+   */
+  private void probeRoute(String node, PeerRoute route) {
+    route.suspect(ticks);
     if (route.offer != null) {
       reroute(node, route, route.offer);
       route.offer = null;
     }
-    long age = ticks - route.doubtedSince;
-    boolean hopeless = ticks - Math.max(route.doubtedSince, route.relayProvenAt) > TICKS_OF_HOPE;
-    long phase = age % (hopeless ? TICKS_OF_A_HOPELESS_ROUND : TICKS_OF_A_ROUND);
+    long age = ticks - route.suspectSince;
+    boolean backedOff =
+        ticks - Math.max(route.suspectSince, route.relayProvenAt) > TICKS_UNTIL_BACKOFF;
+    long phase = age % (backedOff ? TICKS_OF_A_SLOW_ROUND : TICKS_OF_A_ROUND);
     if (phase == 0) {
-      transmit(node, null, scout(), false);
+      transmit(node, null, probe(), false);
       if (route.relay != null) {
-        transmit(node, route.relay, scout(), false);
+        transmit(node, route.relay, probe(), false);
       }
     } else if (phase == 1 && needsRelay(route)) {
-      possibleRelaysTo(node).forEach(relay -> transmit(node, relay, scout(), false));
+      possibleRelaysTo(node).forEach(relay -> transmit(node, relay, probe(), false));
     }
   }
 
@@ -240,10 +243,11 @@ public final class RelayNetwork implements Network, Network.Receiver {
   }
 
   /**
- * Up to two random relays: a node that this lane already talks to, which its view may be too old to list, and any node of the view, in case none of the former can reach the target.
- */
+   * Up to two random relays: a node that this lane already talks to, which its view may be too old
+   * to list, and any node of the view, in case none of the former can reach the target.
+   */
   private Stream<String> possibleRelaysTo(String node) {
-    var near = waysWhere(route -> !route.isInDoubt());
+    var near = routesWhere(route -> !route.isSuspect());
     var far =
         view.get().getNodesList().stream()
             .map(NodeInfo::getId)
@@ -255,19 +259,19 @@ public final class RelayNetwork implements Network, Network.Receiver {
         .distinct();
   }
 
-  private List<String> waysWhere(Predicate<PeerRoute> condition) {
+  private List<String> routesWhere(Predicate<PeerRoute> condition) {
     return routes.entrySet().stream()
         .filter(entry -> condition.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private PeerRoute wayTo(String node) {
+  private PeerRoute routeTo(String node) {
     var route = routes.get(node);
     return route != null ? route : routes.computeIfAbsent(node, _ -> new PeerRoute(ticks));
   }
 
-  private Packet scout() {
+  private Packet probe() {
     return Packet.newBuilder().setLane(lane).setReplyLane(lane).setScout(true).build();
   }
 }

@@ -6,9 +6,12 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.random.RandomGenerator;
 
 /**
- * Keeps a restored cluster's positions distinct from those that its predecessor gave out after the backup. A reader of the change feed that holds such a position has seen commits that are lost, and must be told so.
- * 
- * <p>A position's term has the control group's Raft term in its upper half. The highest 16 bits are here called its generation, and each restore begins a new one.
+ * Keeps a restored cluster's positions distinct from those that its predecessor gave out after the
+ * backup. A reader of the change feed that holds such a position has seen commits that are lost,
+ * and must be told so.
+ *
+ * <p>A position's term has the control group's Raft term in its upper half. The highest 16 bits are
+ * here called its generation, and each restore begins a new one.
  */
 public final class RestoredPositions {
   private static final int GENERATION_SHIFT = 48;
@@ -30,8 +33,9 @@ public final class RestoredPositions {
   }
 
   /**
- * Whether the position may come from a history that this cluster does not continue. The cluster knows only of its own restore, so this is true for all generations before the backup's.
- */
+   * Whether the position may come from a history that this cluster does not continue. The cluster
+   * knows only of its own restore, so this is true for all generations before the backup's.
+   */
   public static boolean mayBeLost(Position position, View view) {
     var backup = view.getOrigin().getPosition();
     return Long.compareUnsigned(position.getTerm(), view.getTermOffset()) < 0

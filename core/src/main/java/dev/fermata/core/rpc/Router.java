@@ -29,7 +29,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's RPC client and server. A request goes to the leader of its group, and is sent again until it is answered: at once when it is redirected, when its node falls silent or loses its link, and otherwise after a timeout with backoff. Every request must therefore be idempotent.
+ * One lane's RPC client and server. A request goes to the leader of its group, and is sent again
+ * until it is answered: at once when it is redirected, when its node falls silent or loses its
+ * link, and otherwise after a timeout with backoff. Every request must therefore be idempotent.
  */
 public final class Router {
   /** What the routers of one node's lanes share. */
@@ -129,9 +131,7 @@ public final class Router {
     return shardMap().shardOf(keyOrId);
   }
 
-  /**
- * The latest map that this lane knows of. A shard reports its split before the view shows it.
- */
+  /** The latest map that this lane knows of. A shard reports its split before the view shows it. */
   public ShardMap shardMap() {
     var map = ShardMap.of(view());
     int heardOf = Math.min(shardsHeardOf, Groups.shardGroupCount(view()));
@@ -139,15 +139,13 @@ public final class Router {
   }
 
   /**
- * Sets the receiver of the packets that this lane sends to itself and the router does not handle.
- */
+   * Sets the receiver of the packets that this lane sends to itself and the router does not handle.
+   */
   public void deliverOthersTo(Consumer<Packet> receiver) {
     inLane = receiver;
   }
 
-  /**
- * Registers this lane's replica of a group, which is the best source for who leads it.
- */
+  /** Registers this lane's replica of a group, which is the best source for who leads it. */
   public void replicaOpened(int group, Log<?, ?> log) {
     leaders.replicaOpened(group, log);
   }
@@ -160,9 +158,7 @@ public final class Router {
     return hosted.containsKey(group);
   }
 
-  /**
- * Serves the group's requests, now that this lane leads it.
- */
+  /** Serves the group's requests, now that this lane leads it. */
   public void host(int group, Server server) {
     hosted.put(group, new HostedServer(server, this::send));
     var predecessor = leaders.electedHere(group);
@@ -178,9 +174,7 @@ public final class Router {
     }
   }
 
-  /**
- * Announces an election to every router, so that none has to wait for its own timeout.
- */
+  /** Announces an election to every router, so that none has to wait for its own timeout. */
   private void announce(Elected elected) {
     var packet = Packet.newBuilder().setLane(lane).setElected(elected).build();
     for (var node : view().getNodesList()) {
@@ -212,8 +206,9 @@ public final class Router {
   }
 
   /**
- * Resends the predecessor's requests to the new leader, which redirects them if it has lost the lead.
- */
+   * Resends the predecessor's requests to the new leader, which redirects them if it has lost the
+   * lead.
+   */
   private void redirectAll(Elected elected) {
     var predecessor = elected.getPredecessor();
     if (!predecessor.equals(self.getNode())) {
@@ -234,9 +229,7 @@ public final class Router {
     return ask(group, request, 0, answered);
   }
 
-  /**
- * Sends a long poll: a request that the leader may hold for up to {@code holdMillis}.
- */
+  /** Sends a long poll: a request that the leader may hold for up to {@code holdMillis}. */
   public PendingRequest ask(
       int group, Request request, long holdMillis, Consumer<Response> answered) {
     var ask = new PendingRequest(this, nextId++, group, request, holdMillis, answered);
@@ -299,9 +292,7 @@ public final class Router {
         });
   }
 
-  /**
- * Must be given every packet that arrives. Returns whether the router has handled it.
- */
+  /** Must be given every packet that arrives. Returns whether the router has handled it. */
   public boolean receive(String node, Packet packet) {
     pinger.heardFrom(node);
     switch (packet.getBodyCase()) {
@@ -325,9 +316,7 @@ public final class Router {
     strandAt(node, _ -> true);
   }
 
-  /**
- * Resends the requests to a node whose route has changed, without suspecting the node.
- */
+  /** Resends the requests to a node whose route has changed, without suspecting the node. */
   public void rerouted(String node) {
     linkLost(node);
     pinger.heardFrom(node);
@@ -409,8 +398,9 @@ public final class Router {
   }
 
   /**
- * Delays a request that may have a large response until the connection has room. Retries are merged.
- */
+   * Delays a request that may have a large response until the connection has room. Retries are
+   * merged.
+   */
   private void admit(String node, Packet packet) {
     if (mayHaveLargeResponse(packet.getRequest()) && !node.equals(self.getNode())) {
       var key = List.of(packet.getReplyLane(), packet.getId());
@@ -463,8 +453,8 @@ public final class Router {
   }
 
   /**
- * Resends a request to the shard that now owns its key. Returns false if it has no single key.
- */
+   * Resends a request to the shard that now owns its key. Returns false if it has no single key.
+   */
   private boolean followsSplit(PendingRequest ask, Response refusal) {
     shardsHeardOf = Math.max(shardsHeardOf, refusal.getShards());
     var key = RoutingKeys.of(ask.request);
@@ -547,8 +537,9 @@ public final class Router {
   }
 
   /**
- * Asks every replica whether it leads. That costs a few small packets, however many requests wait.
- */
+   * Asks every replica whether it leads. That costs a few small packets, however many requests
+   * wait.
+   */
   private void seek(int group) {
     var seek = Packet.newBuilder().setGroup(group).setReplyLane(lane).setSeek(true).build();
     leaders.candidates(group).forEach(node -> send(node, seek));

@@ -9,9 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoutingKeys {
   private RoutingKeys() {}
 
-  /**
- * The key, or null if the request concerns several keys or a shard as a whole.
- */
+  /** The key, or null if the request concerns several keys or a shard as a whole. */
   public static @Nullable String of(Request request) {
     return switch (request.getKindCase()) {
       case HOME -> of(request.getHome());

@@ -8,49 +8,47 @@ import java.util.stream.Collectors;
 
 /**
  * The nodes that this one measures its connections to, according to one view.
- * 
- * @param fellows the nodes that share a group with this one
- * 
+ *
+ * @param groupPeers the nodes that share a group with this one
  * @param sampled those nodes, and enough others with replicas
- * 
  * @param outliers the slow nodes, except those of a zone whose several nodes are all slow
  */
-record SampledPeers(String self, Set<String> fellows, Set<String> sampled, Set<String> outliers) {
-  /**
- * With this many peers, the lower median is that of a healthy peer even if two are slow.
- */
+record SampledPeers(
+    String self, Set<String> groupPeers, Set<String> sampled, Set<String> outliers) {
+  /** With this many peers, the lower median is that of a healthy peer even if two are slow. */
   static final int ENOUGH = 4;
 
   static final SampledPeers NONE = new SampledPeers("", Set.of(), Set.of(), Set.of());
 
   static SampledPeers of(String self, View view) {
-    var fellows = new LinkedHashSet<String>();
+    var groupPeers = new LinkedHashSet<String>();
     for (var group : view.getGroupsList()) {
       if (group.getReplicasList().contains(self)) {
-        fellows.addAll(group.getReplicasList());
+        groupPeers.addAll(group.getReplicasList());
       }
     }
-    fellows.remove(self);
+    groupPeers.remove(self);
     var outliers =
         view.getNodesList().stream()
             .filter(node -> node.hasSlow() && !isWholeZoneSlow(node.getZone(), view))
             .map(NodeInfo::getId)
             .collect(Collectors.toSet());
-    return new SampledPeers(self, fellows, withSuccessors(fellows, self, view), outliers);
+    return new SampledPeers(self, groupPeers, withSuccessors(groupPeers, self, view), outliers);
   }
 
   /**
- * Whether a lasting rise in the round trip may be a longer route between two zones. That is false for an outlier, which would otherwise return to service while it is still slow.
- */
+   * Whether a lasting rise in the round trip may be a longer route between two zones. That is false
+   * for an outlier, which would otherwise return to service while it is still slow.
+   */
   boolean mayBeFurther(String node) {
     return !outliers.contains(node) && !outliers.contains(self);
   }
 
   /** Adds the nodes that follow this one in the view, so that none is pinged by all. */
-  private static Set<String> withSuccessors(Set<String> fellows, String self, View view) {
+  private static Set<String> withSuccessors(Set<String> groupPeers, String self, View view) {
     var nodes = view.getNodesList();
     int own = nodes.stream().map(NodeInfo::getId).toList().indexOf(self);
-    var sampled = new LinkedHashSet<>(fellows);
+    var sampled = new LinkedHashSet<>(groupPeers);
     for (int step = 1; step < nodes.size() && sampled.size() < ENOUGH; step++) {
       var next = nodes.get((own + step) % nodes.size());
       if (next.getUp() && next.getStorage()) {

@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 /** A group's leader, as the router sees it. */
 public interface Server {
   /**
- * Answers a request, now or later, at most once. A server that stops leading just drops what it has not answered, and the router redirects those requests.
- */
+   * Answers a request, now or later, at most once. A server that stops leading just drops what it
+   * has not answered, and the router redirects those requests.
+   */
   void serve(Request request, Consumer<Response> reply);
 }

@@ -26,16 +26,12 @@ public record ShardMap(int initial, int count) {
     return shard < count ? shard : shard - modulus;
   }
 
-  /**
- * The shard from which a shard that was added later takes its keys.
- */
+  /** The shard from which a shard that was added later takes its keys. */
   public int parentOf(int shard) {
     return shard - modulusBelow(shard);
   }
 
-  /**
- * The shard of this map that owns the keys of a shard of a larger map.
- */
+  /** The shard of this map that owns the keys of a shard of a larger map. */
   public int ancestorOf(int shard) {
     return shard < count ? shard : ancestorOf(parentOf(shard));
   }

@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An {@link Execution}, on the lane or in a sandbox, with the same methods. Those that run the program may throw {@link Lost} or {@link Runaway}, after which the handle is unusable.
+ * An {@link Execution}, on the lane or in a sandbox, with the same methods. Those that run the
+ * program may throw {@link Lost} or {@link Runaway}, after which the handle is unusable.
  */
 public interface ExecutionHandle {
   /** The execution is gone. Load the workflow again. */
@@ -36,9 +37,7 @@ public interface ExecutionHandle {
     return true;
   }
 
-  /**
- * Calls back when the execution is ready. Call {@link #run} next, before any other method.
- */
+  /** Calls back when the execution is ready. Call {@link #run} next, before any other method. */
   default void prepare(long wallMillis, Runnable then) {
     then.run();
   }
@@ -67,8 +66,6 @@ public interface ExecutionHandle {
 
   int replayed();
 
-  /**
- * Releases the sandbox, if the execution has one.
- */
+  /** Releases the sandbox, if the execution has one. */
   default void close() {}
 }

@@ -34,9 +34,7 @@ public interface Guard {
    */
   <T> T call(Usage usage, Limits limits, Supplier<T> code);
 
-  /**
- * Whether the running call has used up its time slice, and should return if it can.
- */
+  /** Whether the running call has used up its time slice, and should return if it can. */
   default boolean shouldYield() {
     return false;
   }

@@ -19,7 +19,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An execution in a sandbox. Its inputs are sent with the next request, and each response holds all that the worker may ask for until the following response. It releases the sandbox as soon as the workflow waits or ends, so after a wait it is {@linkplain Lost lost} and must be loaded again.
+ * An execution in a sandbox. Its inputs are sent with the next request, and each response holds all
+ * that the worker may ask for until the following response. It releases the sandbox as soon as the
+ * workflow waits or ends, so after a wait it is {@linkplain Lost lost} and must be loaded again.
  */
 final class RemoteExecution implements ExecutionHandle {
   private final Sandbox sandbox;
@@ -123,17 +125,16 @@ final class RemoteExecution implements ExecutionHandle {
     return response.getNeedsCheck();
   }
 
-  /**
- * Always true, since the sandbox has drained its progress already and keeps no copy.
- */
+  /** Always true, since the sandbox has drained its progress already and keeps no copy. */
   @Override
   public boolean mustAppend() {
     return true;
   }
 
   /**
- * Returns the progress once, and then an empty segment: an ended workflow is drained for each attempt.
- */
+   * Returns the progress once, and then an empty segment: an ended workflow is drained for each
+   * attempt.
+   */
   @Override
   public Progress drain() {
     var drained = undrained;

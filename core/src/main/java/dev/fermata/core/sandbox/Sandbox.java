@@ -5,7 +5,8 @@ import dev.fermata.core.schema.sandbox.SandboxResponse;
 import java.util.function.Consumer;
 
 /**
- * One lane's access to child processes that each run a {@link SandboxServer}. A process serves one session at a time, so its failure can be attributed to that session.
+ * One lane's access to child processes that each run a {@link SandboxServer}. A process serves one
+ * session at a time, so its failure can be attributed to that session.
  */
 public interface Sandbox {
   /** A sequence of requests to one process. One that is idle while others wait is revoked. */
@@ -16,8 +17,6 @@ public interface Sandbox {
     void close();
   }
 
-  /**
- * Opens a session, which queues for a process. An urgent session goes first.
- */
+  /** Opens a session, which queues for a process. An urgent session goes first. */
   Session open(boolean urgent);
 }

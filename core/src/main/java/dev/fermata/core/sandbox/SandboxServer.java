@@ -16,13 +16,9 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The server inside a sandbox process. It runs one program and one execution at a time.
- */
+/** The server inside a sandbox process. It runs one program and one execution at a time. */
 public final class SandboxServer {
-  /**
- * At a line where another workflow has just run away, the CPU limit is divided by this.
- */
+  /** At a line where another workflow has just run away, the CPU limit is divided by this. */
   private static final int RUNAWAY_LINE_DIVISOR = 30;
 
   private final Guard guard;
@@ -56,7 +52,8 @@ public final class SandboxServer {
         program = guard.call(new Usage(usage.workflow()), limits, this::load).orElse(null);
       }
       if (request.getLoadOnly()) {
-        response.setLoaded(true); // Even if the loader refused it, which the node will find out itself.
+        response.setLoaded(
+            true); // Even if the loader refused it, which the node will find out itself.
       } else {
         response = guard.call(usage, limitsFor(request), () -> run(request, builtIn));
       }
@@ -77,9 +74,7 @@ public final class SandboxServer {
     return response.setUsedMillis(usage.cpuMillis()).build();
   }
 
-  /**
- * Where the code was stopped. Between two steps no line of the program is on the stack.
- */
+  /** Where the code was stopped. Between two steps no line of the program is on the stack. */
   private String locationOf(Overrun overrun) {
     return execution != null && overrun.location().equals(Overrun.NOWHERE)
         ? execution.location().toString()

@@ -19,8 +19,8 @@ public final class Supervision {
   private static final long SMALL_BYTES = 1 << 20;
 
   /**
- * Several crashes are allowed, since one may have another cause, such as the kernel's OOM killer.
- */
+   * Several crashes are allowed, since one may have another cause, such as the kernel's OOM killer.
+   */
   private static final int MAX_CRASHES = 3;
 
   final Usage usage;
@@ -53,22 +53,19 @@ public final class Supervision {
   }
 
   /**
- * Whether the workflow's type has overrun recently, so that it should run only between other work.
- */
+   * Whether the workflow's type has overrun recently, so that it should run only between other
+   * work.
+   */
   public boolean isLikelyToOverrun() {
     return !sandboxed && supervisor.hasStrikes(type);
   }
 
-  /**
- * Whether the workflow is a plain transaction, which has no code that a user could repair.
- */
+  /** Whether the workflow is a plain transaction, which has no code that a user could repair. */
   public boolean isBuiltIn() {
     return builtIn;
   }
 
-  /**
- * Whether dropping the workflow's execution would help a heap that is low.
- */
+  /** Whether dropping the workflow's execution would help a heap that is low. */
   public boolean isLarge() {
     return usage.bytes() > SMALL_BYTES;
   }

@@ -19,20 +19,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The only way by which a lane calls a user's code.
- * 
- * <p>Runaways come in large numbers, since a bug affects every workflow of its type. So each overrun is a <em>strike</em> against the type, and halves the time that its workflows get on the lane. A workflow that ends on the lane removes one strike, and so does each second without an overrun.
+ *
+ * <p>Runaways come in large numbers, since a bug affects every workflow of its type. So each
+ * overrun is a <em>strike</em> against the type, and halves the time that its workflows get on the
+ * lane. A workflow that ends on the lane removes one strike, and so does each second without an
+ * overrun.
  */
 public final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
   /**
- * The CPU limit between two waits. It is well below the silence after which a leader is replaced.
- */
+   * The CPU limit between two waits. It is well below the silence after which a leader is replaced.
+   */
   private static final long MAX_STEP_MILLIS = 80;
 
-  /**
- * As many events as a load may replay.
- */
+  /** As many events as a load may replay. */
   private static final int MAX_EVENTS_REPLAYED_ON_LANE = 1_000;
 
   private static final int MAX_STRIKES = 4;
@@ -57,9 +58,7 @@ public final class Supervisor {
     return new Supervision(workflow, this);
   }
 
-  /**
- * Records that the workflow was blocking a lane when its node died.
- */
+  /** Records that the workflow was blocking a lane when its node died. */
   public void suspect(String workflow) {
     if (suspects.add(workflow)) {
       LOG.warn("{}: was running when a node died, so it will run in a sandbox", workflow);
@@ -71,8 +70,10 @@ public final class Supervisor {
   }
 
   /**
- * Checks an input with {@link Program#problemWith}, which runs the constructors of its records. If those overrun, or are likely to, it reports no problem and leaves the check to the workflow's worker.
- */
+   * Checks an input with {@link Program#problemWith}, which runs the constructors of its records.
+   * If those overrun, or are likely to, it reports no problem and leaves the check to the
+   * workflow's worker.
+   */
   public Optional<String> problemWith(Program program, StartOrBuilder start) {
     var type = start.getType();
     if (program.jar().isEmpty()) {
@@ -162,9 +163,7 @@ public final class Supervisor {
     return MigrationVerdict.newBuilder().setDifference(why).build();
   }
 
-  /**
- * Loads a JAR in a sandbox, and reports why it is unsafe to load in a node, if it is.
- */
+  /** Loads a JAR in a sandbox, and reports why it is unsafe to load in a node, if it is. */
   public void tryLoading(ByteString jar, Consumer<Optional<String>> then) {
     var sandbox = isolation.sandbox();
     if (sandbox == null) {

@@ -2,9 +2,7 @@ package dev.fermata.core.sandbox;
 
 /** The CPU time and memory that one workflow's code has used on this node. */
 public final class Usage {
-  /**
- * A workflow may use one millisecond of CPU time in this many without ever reaching a limit.
- */
+  /** A workflow may use one millisecond of CPU time in this many without ever reaching a limit. */
   private static final int WALL_MILLIS_PER_FREE_MILLI = 10;
 
   private final String workflow;
@@ -21,15 +19,13 @@ public final class Usage {
   }
 
   /**
- * The CPU time of calls that outlasted a time slice, less what {@link #forgive} has subtracted.
- */
+   * The CPU time of calls that outlasted a time slice, less what {@link #forgive} has subtracted.
+   */
   public long cpuMillis() {
     return cpuMillis;
   }
 
-  /**
- * The bytes allocated since the execution was built, and so an upper bound on what it holds.
- */
+  /** The bytes allocated since the execution was built, and so an upper bound on what it holds. */
   public long bytes() {
     return bytes;
   }
@@ -40,8 +36,8 @@ public final class Usage {
   }
 
   /**
- * Drains the CPU time like a leaky bucket, so that a long life of small steps reaches no limit.
- */
+   * Drains the CPU time like a leaky bucket, so that a long life of small steps reaches no limit.
+   */
   void forgive(long nowMillis) {
     long free = (nowMillis - forgivenAt) / WALL_MILLIS_PER_FREE_MILLI;
     if (cpuMillis == 0 || free > 0) {

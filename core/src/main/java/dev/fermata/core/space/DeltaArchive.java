@@ -158,7 +158,7 @@ public final class DeltaArchive {
         Tables.SUMMARIES.and(block.end()).bytes(),
         (key, record) -> {
           slice.spend(record.length);
-          long number = Tables.SUMMARIES.rest(key).number();
+          long number = Tables.SUMMARIES.partsAfter(key).number();
           var summary = Stored.parse(SegmentSummary.parser(), record);
           if (Summaries.mayHave(summary, name, above)) {
             found.add(new Run(number, number + 1, summary));
@@ -200,7 +200,7 @@ public final class DeltaArchive {
           Tables.ARCHIVE_BLOCKS.bytes(),
           Tables.ARCHIVE_BLOCKS.end(),
           (key, record) -> {
-            long number = Tables.ARCHIVE_BLOCKS.rest(key).number();
+            long number = Tables.ARCHIVE_BLOCKS.partsAfter(key).number();
             return loaded.put(number, Stored.parse(SegmentSummary.parser(), record)) == null;
           });
       blocks = loaded;

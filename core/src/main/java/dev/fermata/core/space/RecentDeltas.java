@@ -188,7 +188,7 @@ public final class RecentDeltas {
         Tables.SUMMARIES.end(),
         (key, bytes) -> {
           var summary = Stored.parse(SegmentSummary.parser(), bytes);
-          return segments.add(new Segment(Tables.SUMMARIES.rest(key).number(), summary));
+          return segments.add(new Segment(Tables.SUMMARIES.partsAfter(key).number(), summary));
         });
     highest = segments.isEmpty() ? horizon : segments.getLast().summary.getHighest();
     var growing = store.get(Tables.OPEN_SEGMENT.bytes());

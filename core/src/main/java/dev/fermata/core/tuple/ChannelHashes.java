@@ -13,9 +13,7 @@ public final class ChannelHashes {
     return 31 * ofEveryKey(channel) + channel.getKey().hashCode();
   }
 
-  /**
- * The hash that all channels of one name share.
- */
+  /** The hash that all channels of one name share. */
   public static int ofEveryKey(ChannelId channel) {
     return channel.getName().hashCode();
   }

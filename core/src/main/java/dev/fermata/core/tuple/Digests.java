@@ -17,8 +17,8 @@ public final class Digests {
   }
 
   /**
- * This thread's own digest, reset. Finish with it before calling anything that may also use it.
- */
+   * This thread's own digest, reset. Finish with it before calling anything that may also use it.
+   */
   public static MessageDigest sha256() {
     var digest = SHA_256.get();
     digest.reset(); // Its last user may have been stopped halfway.

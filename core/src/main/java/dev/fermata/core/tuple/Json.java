@@ -27,9 +27,7 @@ public sealed interface Json {
 
   /** An exact number with its scale. The scale is no part of equality: 1, 1.0 and 1e0 are equal. */
   record Decimal(BigDecimal value) implements Json {
-    /**
- * Compared by identity, since only floating-point numbers distinguish it from 0.
- */
+    /** Compared by identity, since only floating-point numbers distinguish it from 0. */
     static final Decimal NEGATIVE_ZERO = new Decimal(BigDecimal.valueOf(0, 1));
 
     @SuppressWarnings("ReferenceEquality")
@@ -75,8 +73,9 @@ public sealed interface Json {
   }
 
   /**
- * Converts the result of {@link #withScale} to the canonical form. Most texts need no parsing for that.
- */
+   * Converts the result of {@link #withScale} to the canonical form. Most texts need no parsing for
+   * that.
+   */
   static ByteString withoutScale(ByteString text) {
     int digits = 0;
     boolean inString = false;

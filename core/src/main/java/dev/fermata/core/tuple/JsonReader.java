@@ -79,9 +79,7 @@ final class JsonReader {
     return new Json.Items(items);
   }
 
-  /**
- * Reads a number. One that exceeds the limits only by its trailing zeros loses those.
- */
+  /** Reads a number. One that exceeds the limits only by its trailing zeros loses those. */
   private static Json decimal(JsonParser parser) throws IOException {
     var number = parser.getDecimalValue();
     if (number.signum() == 0 && parser.getText().equals("-0.0")) {

@@ -7,15 +7,17 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 
 /**
- * Writes the canonical form. Stored tuples are looked up by these exact bytes, so the format is fixed here and not left to a library that might change it. Fields must be given in the order of their names.
+ * Writes the canonical form. Stored tuples are looked up by these exact bytes, so the format is
+ * fixed here and not left to a library that might change it. Fields must be given in the order of
+ * their names.
  */
 public final class JsonWriter {
   /** Beyond this many padding zeros, a number is written with an exponent. */
   static final int MAX_ZEROS = 20;
 
   /**
- * A bound far above any valid value. A value that repeats one long string could reach any size.
- */
+   * A bound far above any valid value. A value that repeats one long string could reach any size.
+   */
   private static final int MAX_BYTES = 16 << 20;
 
   private static final int DIGITS_IN_A_LONG = 18;
@@ -33,9 +35,7 @@ public final class JsonWriter {
     return writer.bytes();
   }
 
-  /**
- * Throws if JSON of this size is too large.
- */
+  /** Throws if JSON of this size is too large. */
   public static void checkSize(long bytes) {
     if (bytes > MAX_BYTES) {
       throw new Json.Malformed("This value is too large for JSON. Send a reference instead.");
@@ -119,9 +119,7 @@ public final class JsonWriter {
     }
   }
 
-  /**
- * Writes a number so that it is read back with the same digits and the same scale.
- */
+  /** Writes a number so that it is read back with the same digits and the same scale. */
   public void numberWithScale(BigDecimal number) {
     Limits.checkNumber(number);
     Limits.checkNumber(number.stripTrailingZeros());

@@ -17,8 +17,8 @@ public final class Limits {
   public static final int MAX_TUPLE_BYTES = 1 << 20;
 
   /**
- * The total size of the answers that one workflow keeps. Its home enforces this as each arrives.
- */
+   * The total size of the answers that one workflow keeps. Its home enforces this as each arrives.
+   */
   public static final int MAX_ANSWER_BYTES = 8 << 20;
 
   public static final int MAX_NAME_BYTES = 256;
@@ -28,8 +28,9 @@ public final class Limits {
   public static final int MAX_EXPONENT = 9_999;
 
   /**
- * This is limited because a shard prepares each field again for every slice of tuples that it scans.
- */
+   * This is limited because a shard prepares each field again for every slice of tuples that it
+   * scans.
+   */
   public static final int MAX_MATCH_FIELDS = 1_000;
 
   private Limits() {}
@@ -79,8 +80,9 @@ public final class Limits {
   }
 
   /**
- * Rejects half a surrogate pair. It has no UTF-8, so two different strings would get the same bytes.
- */
+   * Rejects half a surrogate pair. It has no UTF-8, so two different strings would get the same
+   * bytes.
+   */
   static String wholeCharacters(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))

@@ -16,7 +16,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds and evaluates a {@link Pattern}. Matching tests only the tuple; the caller checks the channel.
+ * Builds and evaluates a {@link Pattern}. Matching tests only the tuple; the caller checks the
+ * channel.
  */
 public final class Patterns {
   private Patterns() {}
@@ -151,9 +152,7 @@ public final class Patterns {
     };
   }
 
-  /**
- * Compares by code point, which is how UTF-8 sorts in an index.
- */
+  /** Compares by code point, which is how UTF-8 sorts in an index. */
   private static int compare(String a, String b) {
     return Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8));
   }

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The planner alone, with moves that finish as soon as they are ordered. */
-class PlacementTest implements RebalancePlanner.Reach {
+class PlacementTest implements RebalancePlanner.SavedViews {
   private View view = View.getDefaultInstance();
   private int lanes;
   private int moves;
@@ -268,7 +268,7 @@ class PlacementTest implements RebalancePlanner.Reach {
   }
 
   private void lose(String node) {
-    edit(draft -> draft.giveUpOn(node));
+    edit(draft -> draft.markLost(node));
   }
 
   private boolean edit(Consumer<ViewBuilder> edit) {
@@ -286,7 +286,7 @@ class PlacementTest implements RebalancePlanner.Reach {
       var done = moving.mapToObj(this::moved).toList();
       moves += done.size();
       maxAtOnce = Math.max(maxAtOnce, done.size());
-      edit(draft -> done.forEach(draft::settle));
+      edit(draft -> done.forEach(draft::finishMove));
       assertThat(view.getVersion()).as("the planner comes to rest").isLessThan(1_000);
     }
   }

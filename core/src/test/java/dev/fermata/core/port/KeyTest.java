@@ -22,7 +22,7 @@ class KeyTest {
           .isEqualTo(Arrays.compareUnsigned(a, b) < 0);
       assertThat(Arrays.compareUnsigned(key, TABLE.and(b).end()) < 0)
           .isEqualTo(Arrays.compareUnsigned(a, b) <= 0);
-      var rest = TABLE.rest(key);
+      var rest = TABLE.partsAfter(key);
       assertThat(rest.part()).isEqualTo(a);
       assertThat(rest.number()).isEqualTo(number);
     }

@@ -75,7 +75,7 @@ final class AdminRoutes {
     var form = JsonBody.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
     var peers =
         form.items("peers").stream().map(peer -> Address.parse(JsonBody.text("peers", peer)));
-    admin.found(
+    admin.bootstrap(
         peers.map(Address::toString).toList(),
         form.count("shards", 8, ShardMap.MAX_SHARDS),
         form.count("replicas", 3, MAX_REPLICAS),
@@ -146,7 +146,7 @@ final class AdminRoutes {
   }
 
   private void vouch(Exchange exchange) {
-    admin.vouch(answering(exchange, AdminRoutes::vouched));
+    admin.trustDisk(answering(exchange, AdminRoutes::vouched));
   }
 
   private static Documents.Fields vouched(List<Integer> groups) {

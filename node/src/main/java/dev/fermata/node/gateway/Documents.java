@@ -173,7 +173,7 @@ final class Documents {
             json.writeEndObject();
           }
           json.writeEndArray();
-          int initialShards = Views.isFounded(view) ? ShardMap.of(view).initial() : 0;
+          int initialShards = Views.isBootstrapped(view) ? ShardMap.of(view).initial() : 0;
           json.writeNumberField("initialShards", initialShards);
           json.writeArrayFieldStart("shards");
           for (var shard : overview.shards()) {

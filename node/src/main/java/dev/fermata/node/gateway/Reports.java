@@ -93,7 +93,7 @@ final class Reports {
     try {
       var portrait =
           guard.call(
-              new Usage(""), REPLAY_LIMITS, () -> Optional.ofNullable(workflowExport.portray()));
+              new Usage(""), REPLAY_LIMITS, () -> Optional.ofNullable(workflowExport.summarize()));
       write(json, "portrait", portrait.orElse(null));
     } catch (Overrun overrun) {
       json.writeNullField("portrait");

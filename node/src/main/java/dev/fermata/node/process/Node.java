@@ -261,7 +261,7 @@ final class Node {
     WarmupThread.play(
         () -> {
           try {
-            Warmup.play();
+            Warmup.run();
           } finally {
             over.complete(true);
           }

@@ -58,7 +58,7 @@ public enum Rule {
    */
   RETURNER_REMEMBERS,
   /** An operator's trust in a disk covers one loss, and ends when the group commits again. */
-  VOUCH_IS_SPENT,
+  TRUST_IS_SPENT,
   /** An unproven follower receives the log, but its acknowledgements commit nothing. */
   UNPROVEN_DOES_NOT_COMMIT,
   /** An unproven follower cannot confirm a leader, since it may have forgotten a later term. */

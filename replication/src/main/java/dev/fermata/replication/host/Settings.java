@@ -46,9 +46,9 @@ public record Settings(
 
   /** These settings with one rule switched off, for tests. */
   public Settings without(Rule rule) {
-    var rest = EnumSet.copyOf(rules);
-    rest.remove(rule);
-    return with(trustDiskAfterMillis, rest);
+    var remaining = EnumSet.copyOf(rules);
+    remaining.remove(rule);
+    return with(trustDiskAfterMillis, remaining);
   }
 
   public Settings withTrustDiskAfter(long millis) {

@@ -119,11 +119,11 @@ public final class CopyReceiver {
   /** Whether the copy has timed out. With {@code aBetterSource}, a young copy times out sooner. */
   public boolean isStuck(boolean aBetterSource) {
     long taken = progressAt - beganAt;
-    long patience =
+    long timeout =
         aBetterSource && taken < MIN_TIMEOUT_MILLIS
             ? Math.max(taken, 2 * FIRST_RETRY_MILLIS)
             : timeoutAfter(taken);
-    return !writing && host.now() - progressAt > patience;
+    return !writing && host.now() - progressAt > timeout;
   }
 
   public void finish() {

@@ -38,18 +38,18 @@ public final class Diffs {
   }
 
   /** Null if it is damaged. */
-  public static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> placeOf) {
+  public static @Nullable Unpacked unpack(ByteString sealed, UnaryOperator<byte[]> diskKeyOf) {
     Diff diff = Checksummed.openInPlace(sealed, Diff.parser());
     if (diff == null || diff.getKeysCount() != diff.getValuesCount()) {
       return null;
     }
     var changes = new ArrayList<Change>(diff.getKeysCount() + diff.getDeletedCount() + 1);
     for (int i = 0; i < diff.getKeysCount(); i++) {
-      byte[] key = placeOf.apply(diff.getKeys(i).toByteArray());
+      byte[] key = diskKeyOf.apply(diff.getKeys(i).toByteArray());
       changes.add(new Change.Put(key, diff.getValues(i).toByteArray()));
     }
     for (ByteString key : diff.getDeletedList()) {
-      changes.add(new Change.Delete(placeOf.apply(key.toByteArray())));
+      changes.add(new Change.Delete(diskKeyOf.apply(key.toByteArray())));
     }
     return new Unpacked(diff.getFrom(), diff.getTo(), diff.getToTerm(), changes);
   }

@@ -130,8 +130,8 @@ public final class DurableLog {
   }
 
   /** Where this replica's log ended when it last left the group. See {@link Tombstones}. */
-  public Candidacy farewell() {
-    return head.getFarewell();
+  public Candidacy tombstone() {
+    return head.getTombstone();
   }
 
   /** The head to keep if the log is erased now. */
@@ -210,7 +210,7 @@ public final class DurableLog {
     if (!isProven() && host.enforces(Rule.OLD_HOLDER_DROPS_TOKENS)) {
       head.clearHeldTokens();
     }
-    head.setStanding(Standing.PROVEN).clearFarewell().clearOwnToken();
+    head.setStanding(Standing.PROVEN).clearTombstone().clearOwnToken();
     raiseFence(host.self, incarnation());
     write();
   }

@@ -23,7 +23,7 @@ final class Overlay implements Disk.Reader {
   }
 
   /** Replaces the map below, with one that must have the same contents. */
-  void restOn(Disk.Reader map) {
+  void rebaseOn(Disk.Reader map) {
     below = map;
   }
 

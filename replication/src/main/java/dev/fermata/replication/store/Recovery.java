@@ -36,30 +36,30 @@ public final class Recovery {
   /** Entries that were read after a gap in the files, and may since have been replaced. */
   private final List<Entry> unconfirmed = new ArrayList<>();
 
-  private final boolean founds;
+  private final boolean bootstraps;
   private long reached;
   private int reachedTerm;
   private boolean diverges;
   private String damage = "";
 
   public Recovery(
-      Host host, int group, StateHead state, @Nullable LogHead found, boolean founding) {
+      Host host, int group, StateHead state, @Nullable LogHead found, boolean bootstrap) {
     this.host = host;
     this.group = group;
     this.state = state;
     Point applied = state.getApplied();
     reached = applied.getIndex();
     reachedTerm = applied.getTerm();
-    founds = founding && found == null && reached == StateStore.GENESIS;
-    if (found != null && !Tombstones.isAllThatIsLeft(found)) {
+    bootstraps = bootstrap && found == null && reached == StateStore.GENESIS;
+    if (found != null && !Tombstones.isTombstone(found)) {
       head = found.toBuilder().clearInherited();
       checkMark(found);
     } else {
       head = LogHead.newBuilder().setFloor(reached).setLast(reached).setLastTerm(reachedTerm);
       if (found != null) {
-        head.setFarewell(found.getFarewell()).setFences(found.getFences());
+        head.setTombstone(found.getTombstone()).setFences(found.getFences());
       }
-      if (!founds) {
+      if (!bootstraps) {
         lose(reached == StateStore.GENESIS ? EMPTY : "its log is missing");
       }
     }
@@ -85,8 +85,8 @@ public final class Recovery {
   }
 
   /** Whether this is the first start of one of the group's initial members. */
-  public boolean founds() {
-    return founds;
+  public boolean bootstraps() {
+    return bootstraps;
   }
 
   /** What was found wrong, in words for an operator; empty if nothing. */
@@ -127,7 +127,7 @@ public final class Recovery {
     if (host.disk.logHasGap()) {
       log.trimUpTo(applied); // These entries were not read, so they may be replaced ones.
     }
-    if (founds || !host.enforces(Rule.DISTRUST_DISKS)) {
+    if (bootstraps || !host.enforces(Rule.DISTRUST_DISKS)) {
       log.prove();
     }
     return log;

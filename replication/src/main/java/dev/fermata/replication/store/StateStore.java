@@ -71,14 +71,14 @@ public final class StateStore implements Store {
   }
 
   /** The head of a state to which nothing has been applied. */
-  public static StateHead genesis(Host host, List<String> founders) {
+  public static StateHead genesis(Host host, List<String> initialMembers) {
     return StateHead.newBuilder()
         .setGeneration(host.uniqueNumber())
         .setApplied(
             Point.newBuilder()
                 .setIndex(GENESIS)
                 .setTerm(1)
-                .setMembers(Members.newBuilder().addAllVoters(founders)))
+                .setMembers(Members.newBuilder().addAllVoters(initialMembers)))
         .build();
   }
 
@@ -212,8 +212,8 @@ public final class StateStore implements Store {
         (key, value) ->
             changes.add(
                 value == null
-                    ? new Change.Delete(placeOf(key))
-                    : new Change.Put(placeOf(key), value)));
+                    ? new Change.Delete(diskKeyOf(key))
+                    : new Change.Put(diskKeyOf(key), value)));
     return changes;
   }
 
@@ -228,7 +228,7 @@ public final class StateStore implements Store {
     changes.add(new Change.Put(Keys.head(group), Checksummed.seal(head)));
     Runnable readable =
         () -> {
-          unsaved.restOn(onDisk);
+          unsaved.rebaseOn(onDisk);
           saving = false;
           savedIndex = applied.getIndex();
           saved.run();
@@ -254,7 +254,7 @@ public final class StateStore implements Store {
     return Keys.delete(group, generation, generation + 1);
   }
 
-  public byte[] placeOf(byte[] key) {
+  public byte[] diskKeyOf(byte[] key) {
     return Keys.of(group, generation, key);
   }
 
@@ -270,7 +270,7 @@ public final class StateStore implements Store {
     @Override
     public byte @Nullable [] get(byte[] key) {
       try {
-        return map.get(placeOf(key));
+        return map.get(diskKeyOf(key));
       } catch (Disk.UnreadableException e) {
         throw failure.apply(e);
       }
@@ -280,8 +280,8 @@ public final class StateStore implements Store {
     public void scan(byte[] from, byte[] to, Visitor visitor) {
       try {
         map.scan(
-            placeOf(from),
-            placeOf(to),
+            diskKeyOf(from),
+            diskKeyOf(to),
             (key, value) -> visitor.visit(Keys.withoutPrefix(key), value));
       } catch (Disk.UnreadableException e) {
         throw failure.apply(e);

@@ -15,20 +15,20 @@ public final class Tombstones {
   /** The head that takes the place of an erased log. */
   static LogHead after(LogHeadOrBuilder head) {
     var end = Candidacy.newBuilder().setLast(head.getLast()).setLastTerm(head.getLastTerm());
-    boolean refilled = !forbid(head.getFarewell(), end.build());
+    boolean refilled = !forbid(head.getTombstone(), end.build());
     return LogHead.newBuilder()
-        .setFarewell(refilled ? end.build() : head.getFarewell())
+        .setTombstone(refilled ? end.build() : head.getTombstone())
         .setFences(head.getFences())
         .build();
   }
 
   /** Whether a head is only a tombstone. A head that a live log wrote always has a mark. */
-  static boolean isAllThatIsLeft(LogHead head) {
-    return head.hasFarewell() && !head.hasMark();
+  static boolean isTombstone(LogHead head) {
+    return head.hasTombstone() && !head.hasMark();
   }
 
   /** Whether the erased log would have refused this candidate. */
-  public static boolean forbid(Candidacy farewell, Candidacy candidate) {
-    return LogEnds.isBehind(candidate, farewell.getLastTerm(), farewell.getLast());
+  public static boolean forbid(Candidacy tombstone, Candidacy candidate) {
+    return LogEnds.isBehind(candidate, tombstone.getLastTerm(), tombstone.getLast());
   }
 }

@@ -67,7 +67,7 @@ final class ScriptedCluster {
             new MemoryRecords(),
             loop -> counted(new SoloLogs(self.getId(), loop)),
             _ -> this::receive);
-    this.<String>done(then -> lane().admin().found(List.of(self.getPeer()), shards, 1, then));
+    this.<String>done(then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, then));
   }
 
   static CallTransport.Result status(int status) {

@@ -29,7 +29,7 @@ final class ControlHarness {
 
   ControlHarness() {
     var network = new MemoryNetwork(scheduler);
-    network.setWeather(
+    network.setConditions(
         (_, to, packet) -> {
           sent.add(new Sent(to, packet));
           return new long[0];

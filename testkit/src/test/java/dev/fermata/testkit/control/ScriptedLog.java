@@ -63,7 +63,7 @@ final class ScriptedLog<C, R> implements Log<C, R> {
   public void handOver(String node) {}
 
   @Override
-  public void vouch() {}
+  public void trustDisk() {}
 
   @Override
   public void retire() {}

@@ -127,7 +127,7 @@ class InspectorTest {
     start("w", "sell", 1);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
 
-    var summary = inspect("w").portray();
+    var summary = inspect("w").summarize();
 
     assertThat(summary.branches())
         .extracting(WorkflowSummary.BranchSummary::waitingFor)
@@ -148,7 +148,7 @@ class InspectorTest {
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
     cluster.<Status>done(then -> cluster.lane().clientService().cancel("w", then));
 
-    assertThat(inspect("w").portray().branches().getLast().waitingFor().verb()).isEqualTo("call");
+    assertThat(inspect("w").summarize().branches().getLast().waitingFor().verb()).isEqualTo("call");
     assertThat(replay("w").difference()).isEmpty();
   }
 
@@ -171,7 +171,7 @@ class InspectorTest {
         .anyMatch(
             incident ->
                 incident.getRewinds() == 1 && incident.getAt() == 0 && incident.getUndone() > 0);
-    assertThat(workflowExport.portray().journal())
+    assertThat(workflowExport.summarize().journal())
         .extracting(WorkflowSummary.Entry::outcome)
         .containsExactly("1 × {\"number\":8}", "{\"number\":950}", "");
     assertThat(replay("w").difference()).isEmpty();
@@ -208,7 +208,7 @@ class InspectorTest {
     start("w", "count", 60_500);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
 
-    var summary = inspect("w").portray();
+    var summary = inspect("w").summarize();
     assertThat(summary.from()).isEqualTo(60_000);
     assertThat(summary.until()).isEqualTo(60_500);
     assertThat(summary.branches().getFirst().waitingFor().subject())
@@ -216,7 +216,7 @@ class InspectorTest {
 
     transact("put", "tuple", "late", 3);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
-    assertThat(inspect("w").portray().until()).isEqualTo(20_000);
+    assertThat(inspect("w").summarize().until()).isEqualTo(20_000);
     var replay = replay("w");
     assertThat(replay.difference()).isEmpty();
     assertThat(replay.run().position()).isEqualTo(60_501);
@@ -228,7 +228,7 @@ class InspectorTest {
     start("w", "crowd", 2_000);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
 
-    var summary = inspect("w").portray();
+    var summary = inspect("w").summarize();
 
     assertThat(summary.forked()).isEqualTo(2_001);
     assertThat(summary.branches()).hasSize(300);
@@ -240,7 +240,7 @@ class InspectorTest {
     assertThat(replay("t0").difference()).isEmpty();
     cluster.scheduler().runFor(Duration.ofMinutes(11).toMillis());
 
-    assertThat(inspect("t0").portray()).isNull();
+    assertThat(inspect("t0").summarize()).isNull();
     assertThat(cluster.<Outcome<Export>>await(then -> inspector.export("t0", then)))
         .isInstanceOfSatisfying(
             Outcome.Refused.class,

@@ -68,7 +68,7 @@ class DetoursTest {
 
   @BeforeEach
   void keepPinging() {
-    network.setWeather(
+    network.setConditions(
         (from, to, packet) -> {
           used.add(from + to);
           scouts += packet.hasScout() ? 1 : 0;

@@ -39,11 +39,11 @@ record Contents(Map<ByteString, ByteString> records) {
   /** Replicas may differ in where they begin to look for the oldest tuple, unless one skips it. */
   private static ByteString withoutTrueHint(
       ByteString key, ByteString record, List<ByteString> ages) {
-    var own = Tables.AGES.andRaw(Tables.CHANNELS.rest(key.toByteArray()).raw());
+    var own = Tables.AGES.andRaw(Tables.CHANNELS.partsAfter(key.toByteArray()).raw());
     var channel = Stored.parse(StoredChannel.parser(), record.toByteArray()).toBuilder();
     long head = channel.getMany().getHead();
     if (ages.stream()
-        .noneMatch(age -> isIn(own, age) && own.rest(age.toByteArray()).number() < head)) {
+        .noneMatch(age -> isIn(own, age) && own.partsAfter(age.toByteArray()).number() < head)) {
       channel.getManyBuilder().clearHead();
     }
     return channel.build().toByteString();

@@ -145,7 +145,7 @@ public record IdleTraffic(
 
   private static boolean isInPlace(SimulatedCluster fleet) {
     var view = fleet.view();
-    return Views.isFounded(view)
+    return Views.isBootstrapped(view)
         && IntStream.range(0, view.getGroupsCount())
             .allMatch(
                 g ->

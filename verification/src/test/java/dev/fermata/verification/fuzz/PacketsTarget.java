@@ -158,7 +158,7 @@ final class PacketsTarget implements Target {
     time = new Scheduler(1);
     shop = new Shop();
     network = new MemoryNetwork(time);
-    network.setWeather(
+    network.setConditions(
         (_, _, packet) -> {
           sent++;
           if (packets == 0) {
@@ -172,7 +172,7 @@ final class PacketsTarget implements Target {
       start(id);
     }
     var lane = nodes.get("n1").lane(0);
-    Shop.<String>done(time, then -> lane.admin().found(peers(), SHARDS, 3, then));
+    Shop.<String>done(time, then -> lane.admin().bootstrap(peers(), SHARDS, 3, then));
     time.runFor(2_000);
     shop.open(time, lane);
 

@@ -202,7 +202,8 @@ class BackupCutTest {
     restored = new Fleet(~seed, 3);
     var peers = Fleet.peers("n1", "n2", "n3");
     this.<String>done(
-        restored, then -> restored.admin("n1").found(peers, SHARDS, 3, manifest.getOrigin(), then));
+        restored,
+        then -> restored.admin("n1").bootstrap(peers, SHARDS, 3, manifest.getOrigin(), then));
     restored.awaitRest();
     var interrupted = pieces.get(restored.random.nextInt(pieces.size()));
     for (var piece : pieces) {

@@ -63,7 +63,7 @@ final class Fleet {
     scheduler = new Scheduler(seed);
     random = scheduler.newRandom();
     network = new MemoryNetwork(scheduler);
-    network.setWeather(
+    network.setConditions(
         (from, to, packet) -> {
           observer.accept(packet);
           return delaysMicros(from, to);
@@ -154,7 +154,7 @@ final class Fleet {
 
   Outcome<String> found(String at, int shards, int replicas) {
     var peers = peers(machines.keySet().toArray(String[]::new));
-    return await(then -> admin(at).found(peers, shards, replicas, then));
+    return await(then -> admin(at).bootstrap(peers, shards, replicas, then));
   }
 
   Outcome<Integer> drain(String id) {

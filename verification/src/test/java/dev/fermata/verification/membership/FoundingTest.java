@@ -51,7 +51,7 @@ class FoundingTest {
     fleet.loss = 0.2;
     var outcomes = new ArrayList<Outcome<String>>();
     for (var id : fleet.machines.keySet()) {
-      fleet.admin(id).found(Fleet.peers("n3", "n1", "n2"), 4, 3, outcomes::add);
+      fleet.admin(id).bootstrap(Fleet.peers("n3", "n1", "n2"), 4, 3, outcomes::add);
     }
     fleet.awaitThat("all are answered", () -> outcomes.size() == 3);
     fleet.loss = 0;
@@ -86,7 +86,7 @@ class FoundingTest {
         .extracting(ClusterOverview.Group::leader)
         .containsOnlyNulls();
 
-    Outcome<List<Integer>> vouched = fleet.await(fleet.admin("n3")::vouch);
+    Outcome<List<Integer>> vouched = fleet.await(fleet.admin("n3")::trustDisk);
     assertThat(vouched).isEqualTo(new Outcome.Done<>(List.of(0, 1, 2, 3, 4)));
     fleet.awaitRest();
   }
@@ -94,7 +94,7 @@ class FoundingTest {
   @Test
   void aFounderThatRestartsDuringTheFoundingIsFilledByTheOthers() {
     var fleet = new Fleet(1, 3);
-    fleet.admin("n1").found(Fleet.peers("n1", "n2", "n3"), 4, 3, _ -> {});
+    fleet.admin("n1").bootstrap(Fleet.peers("n1", "n2", "n3"), 4, 3, _ -> {});
     fleet.scheduler.runFor(50);
     fleet.kill("n3");
     fleet.start("n3");

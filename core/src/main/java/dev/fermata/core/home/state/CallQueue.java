@@ -84,7 +84,7 @@ public final class CallQueue {
         (key, value) -> {
           var stored = new long[SECTIONS];
           ByteBuffer.wrap(value).asLongBuffer().get(stored, 0, value.length / Long.BYTES);
-          counts.put(COUNTS.rest(key).text(), stored);
+          counts.put(COUNTS.partsAfter(key).text(), stored);
           return true;
         });
   }
@@ -165,7 +165,7 @@ public final class CallQueue {
         from,
         to,
         (key, value) -> {
-          var parts = prefix.rest(key);
+          var parts = prefix.partsAfter(key);
           var _ = parts.text();
           var call = Stored.parse(QueuedCall.parser(), value);
           var item = new Item(ByteString.copyFrom(key), parts.number(), parts.text(), call);

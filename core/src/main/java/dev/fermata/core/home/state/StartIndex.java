@@ -117,7 +117,7 @@ public final class StartIndex {
         key(section, fromMillis, fromId),
         prefix.and(Long.MAX_VALUE - sinceMillis).end(),
         (key, value) -> {
-          var parts = prefix.rest(key);
+          var parts = prefix.partsAfter(key);
           long started = Long.MAX_VALUE - parts.number();
           var workflow = new String(parts.raw(), UTF_8);
           return visitor.test(

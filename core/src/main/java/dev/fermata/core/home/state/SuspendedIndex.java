@@ -63,7 +63,7 @@ public final class SuspendedIndex {
         successor(dueKey(after.time, after.workflow)),
         DUE.and(before).bytes(),
         (key, _) -> {
-          var parts = DUE.rest(key);
+          var parts = DUE.partsAfter(key);
           page.add(new Due(parts.number(), new String(parts.raw(), UTF_8)));
           return page.size() < limit;
         });
@@ -78,7 +78,7 @@ public final class SuspendedIndex {
         successor(waitKey(after)),
         WAITS.end(),
         (key, value) -> {
-          var workflow = new String(WAITS.rest(key).raw(), UTF_8);
+          var workflow = new String(WAITS.partsAfter(key).raw(), UTF_8);
           page.add(Stored.parse(Wait.parser(), value).toBuilder().setWorkflow(workflow).build());
           bytes[0] += value.length;
           return page.size() < limit && bytes[0] < MAX_PAGE_BYTES;

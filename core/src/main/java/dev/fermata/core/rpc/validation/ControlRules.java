@@ -15,9 +15,7 @@ import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 
-/**
- * Validates requests to the control group, and views.
- */
+/** Validates requests to the control group, and views. */
 final class ControlRules {
   private ControlRules() {}
 
@@ -60,9 +58,7 @@ final class ControlRules {
         && tick < Long.MAX_VALUE / CounterQuorum.MAX_VOTERS / 2;
   }
 
-  /**
- * Validates a view. A view is saved unchanged, so a bad one would survive a restart.
- */
+  /** Validates a view. A view is saved unchanged, so a bad one would survive a restart. */
   static void check(View offered, View own) {
     if (offered.getVersion() <= own.getVersion()) {
       return;
@@ -73,7 +69,7 @@ final class ControlRules {
         offered.getPendingShards() >= 0 && map.initial() >= 1 && map.initial() <= map.count(),
         "a view has no shards");
     require(
-        !Views.isFounded(own)
+        !Views.isBootstrapped(own)
             || !own.getCluster().equals(offered.getCluster())
             || (ShardMap.of(own).initial() == ShardMap.of(offered).initial()
                 && Groups.shardCount(own) <= Groups.shardCount(offered)

@@ -18,9 +18,7 @@ import dev.fermata.core.schema.Wake;
 import dev.fermata.core.schema.journal.Events;
 import java.util.List;
 
-/**
- * Validates the messages between a home, its workers and the client services.
- */
+/** Validates the messages between a home, its workers and the client services. */
 final class HomeRules {
   private HomeRules() {}
 

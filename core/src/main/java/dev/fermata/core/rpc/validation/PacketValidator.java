@@ -10,7 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops the packets that no node of this version would send. A leader logs a request almost unchanged, and an entry that cannot be applied would halt every replica, at every restart.
+ * Drops the packets that no node of this version would send. A leader logs a request almost
+ * unchanged, and an entry that cannot be applied would halt every replica, at every restart.
  */
 public final class PacketValidator {
   private static final Logger LOG = LoggerFactory.getLogger(PacketValidator.class);
@@ -23,7 +24,7 @@ public final class PacketValidator {
     this.loop = loop;
   }
 
-  public boolean clears(String node, Packet packet, View view) {
+  public boolean isValid(String node, Packet packet, View view) {
     try {
       switch (packet.getBodyCase()) {
         case REQUEST -> check(packet.getRequest(), Groups.shardGroupCount(view));
@@ -44,18 +45,19 @@ public final class PacketValidator {
   }
 
   /**
- * Validates a packet's relay header; its final receiver validates the rest. A relayed packet may not name this node, whose own packets are trusted, or be gossip, which unknown nodes may send.
- */
-  public boolean clearsDetour(String node, Packet packet, String self) {
+   * Validates a packet's relay header; its final receiver validates the rest. A relayed packet may
+   * not name this node, whose own packets are trusted, or be gossip, which unknown nodes may send.
+   */
+  public boolean hasValidRelay(String node, Packet packet, String self) {
     if (!packet.hasDetour()) {
       return true;
     }
-    var detour = packet.getDetour();
-    var end = detour.hasTo() ? detour.getTo() : detour.getFrom();
+    var header = packet.getDetour();
+    var end = header.hasTo() ? header.getTo() : header.getFrom();
     boolean sound =
         !end.isEmpty() && !end.contains(":") && !end.equals(self) && !packet.hasGossip();
     if (!sound) {
-      complain(node, "it may not take a detour to or from '%s'".formatted(end));
+      complain(node, "it may not be relayed to or from '%s'".formatted(end));
     }
     return sound;
   }

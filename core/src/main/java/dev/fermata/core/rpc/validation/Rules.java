@@ -2,13 +2,9 @@ package dev.fermata.core.rpc.validation;
 
 import dev.fermata.core.rpc.ShardMap;
 
-/**
- * Checks that the validators share. A failed check throws an {@link IllegalArgumentException}.
- */
+/** Checks that the validators share. A failed check throws an {@link IllegalArgumentException}. */
 final class Rules {
-  /**
- * Longer than any long poll, and too short to overflow a clock.
- */
+  /** Longer than any long poll, and too short to overflow a clock. */
   private static final long MAX_WAIT_MILLIS = 1L << 40;
 
   /** The sender may have a newer view, in which resharding has added that shard. */

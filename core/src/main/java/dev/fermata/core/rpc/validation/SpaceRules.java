@@ -16,9 +16,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
 
-/**
- * Validates requests to a shard's space.
- */
+/** Validates requests to a shard's space. */
 final class SpaceRules {
   private static final ByteString NO_FIELDS = ByteString.copyFromUtf8("{}");
 
@@ -93,8 +91,9 @@ final class SpaceRules {
   }
 
   /**
- * Checks a tuple now, since a shard parses it only when a pattern needs that, perhaps years later.
- */
+   * Checks a tuple now, since a shard parses it only when a pattern needs that, perhaps years
+   * later.
+   */
   private static void checkTuple(ByteString tuple) {
     require(
         tuple.equals(NO_FIELDS) || Json.parse(tuple) instanceof Json.Fields,

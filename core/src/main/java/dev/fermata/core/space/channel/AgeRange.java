@@ -41,7 +41,7 @@ final class AgeRange implements Listing {
         prefix.and(Math.max(head, fromAge)).bytes(),
         prefix.end(),
         (key, name) -> {
-          long age = prefix.rest(key).number();
+          long age = prefix.partsAfter(key).number();
           if (atHead[0]) {
             atHead[0] = false;
             head = age;

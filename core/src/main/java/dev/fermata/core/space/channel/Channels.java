@@ -108,7 +108,7 @@ public final class Channels {
     store.scan(
         named.and(fromKey).bytes(),
         named.end(),
-        (key, _) -> keys.add(named.rest(key).text()) && keys.size() < most);
+        (key, _) -> keys.add(named.partsAfter(key).text()) && keys.size() < most);
     return keys;
   }
 

@@ -157,7 +157,7 @@ final class IndexedContents implements Contents {
           tuples.end(),
           (key, record) ->
               visitor.test(
-                  TupleName.of(tuples.rest(key).raw()),
+                  TupleName.of(tuples.partsAfter(key).raw()),
                   Stored.parse(StoredTuple.parser(), record)));
       return;
     }

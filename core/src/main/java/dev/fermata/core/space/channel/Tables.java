@@ -53,7 +53,7 @@ public final class Tables {
 
   /** The channel's key in an entry of one of those tables. */
   public static String channelKeyOf(byte[] entry) {
-    var parts = CHANNELS.rest(entry);
+    var parts = CHANNELS.partsAfter(entry);
     var _ = parts.text();
     return parts.text();
   }

@@ -269,7 +269,7 @@ class PurchaseTest {
 
   /** Leaves stock and escrow as they were. */
   private void sellUntilThereAreHunches() {
-    int sales = Settings.HUNCH_AFTER + 1;
+    int sales = Settings.SPECULATE_AFTER + 1;
     cluster.put(STOCK.at("i7"), new Unit(), 2L * sales);
     cluster.put(STOCK.at("i9"), new Unit(), sales);
     cluster.put(ESCROW.at("b3"), new Unit(), sales);

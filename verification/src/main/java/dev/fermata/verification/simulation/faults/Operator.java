@@ -86,7 +86,7 @@ final class Operator {
     fleet.world.reach(CoveragePoint.VOUCH);
     fleet.all().stream()
         .filter(disks::isHonest)
-        .forEach(computer -> computer.runOnLane(lane -> lane.admin().vouch(_ -> {})));
+        .forEach(computer -> computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {})));
   }
 
   /** A group that had dropped an absent voter cannot go on without either of the other two. */

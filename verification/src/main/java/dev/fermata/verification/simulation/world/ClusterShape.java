@@ -90,7 +90,7 @@ public record ClusterShape(
 
   /** The threshold for speculative reads. In most runs it is far lower than in production. */
   int hunchAfter() {
-    return List.of(0, 1, Settings.HUNCH_AFTER).get((shards + stores) % 3);
+    return List.of(0, 1, Settings.SPECULATE_AFTER).get((shards + stores) % 3);
   }
 
   /** In a third of the runs, programs are stopped at random and go on in sandboxes. */

@@ -73,7 +73,7 @@ public final class Computer {
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
             .withDropAbsentAfterMillis(shape.dropAbsentAfterMillis())
             .withShard(new Shard.Settings(shape.homes()))
-            .withHunchAfter(shape.hunchAfter())
+            .withSpeculateAfter(shape.hunchAfter())
             .withBudgets(shape.budgets())
             .withLoader(fleet::load);
     long originMillis = random.random().nextLong(LATEST_ORIGIN_MILLIS);

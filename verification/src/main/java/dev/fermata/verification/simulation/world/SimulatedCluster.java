@@ -49,7 +49,7 @@ public final class SimulatedCluster {
     this.appliedLog = new AppliedLog(world, purges);
     this.network = new MemoryNetwork(world.scheduler);
     this.outages = new Outages(this);
-    network.setWeather(links);
+    network.setConditions(links);
     links.impose(this::checkSize);
     for (int n = 0; n < shape.stores() + shape.workers(); n++) {
       addMachine(n < shape.stores());
@@ -65,7 +65,7 @@ public final class SimulatedCluster {
   public void bootstrap(Clients clients, int shards, @Nullable Origin origin) {
     clients.<String>expectSuccess(
         "the founding",
-        (lane, then) -> lane.admin().found(addresses(), shards, shape.replicas(), origin, then),
+        (lane, then) -> lane.admin().bootstrap(addresses(), shards, shape.replicas(), origin, then),
         _ -> {});
   }
 
