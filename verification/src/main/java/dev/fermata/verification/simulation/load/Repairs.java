@@ -166,11 +166,36 @@ final class Repairs {
         });
   }
 
+  /**
+   * Code that behaves the same may be refused for one reason: it fails at a call whose failure is
+   * recorded. Then the old code must fail there too, unless a cancel comes first.
+   */
+  private void requireFailure(Submission order, MigrationResult refusal) {
+    var problem = "the same code was refused: " + refusal;
+    if (!refusal.detail().matches("The new code stops as 'failed': .*CallFailed: .*")) {
+      world.fail(Check.HONEST_ANSWERS, problem);
+      return;
+    }
+    clients.<Status>retryUntilKnown(
+        "the failure of " + order.id,
+        (lane, then) -> lane.clientService().status(order.id, 1_000, then),
+        outcome -> {
+          if (!(outcome instanceof Outcome.Done<Status>(var status))) {
+            return; // It has been purged. The checker judges the outcome that its client saw.
+          }
+          if (!status.hasEnding()) {
+            requireFailure(order, refusal);
+          } else if (!List.of("failed", "cancelled").contains(status.getEnding().getReason())) {
+            world.fail(Check.HONEST_ANSWERS, problem + ", and then ended as " + status.getEnding());
+          }
+        });
+  }
+
   private void onMigrated(Submission order, MigrationResult result, boolean mustLeaveFirstVersion) {
     world.trace(() -> result);
     if (!order.submission.type().equals(TYPE)) {
       if (result.kind() == Kind.REFUSED) {
-        world.fail(Check.HONEST_ANSWERS, "the same code was refused: " + result);
+        requireFailure(order, result);
       }
       return;
     }

@@ -31,6 +31,10 @@ public final class Services {
   static final String MUTE = "mute";
 
   private static final int LATEST_ARRIVAL_MICROS = 2_000;
+
+  /** No check can demand delivery in time from a service that might fail for ever. */
+  private static final int MAX_NOTICE_FAILURES = 15;
+
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
   private static final int REJECTED = 400;
@@ -47,6 +51,7 @@ public final class Services {
   private final double deferralRate;
   private final long slowestMillis;
   private final Set<String> keysSeen = new HashSet<>();
+  private final Map<String, Integer> noticeAttempts = new HashMap<>();
 
   /** When the outage of each after-commit operation ends. It begins with the first request. */
   private final Map<String, Long> outageEnds = new HashMap<>();
@@ -114,7 +119,7 @@ public final class Services {
             + asked.path("round").asText()
             + asked.path("subject").asText();
     boolean isQuote = post.operation().equals("quote");
-    var handling = handling(post.operation(), subject);
+    var handling = handling(post, subject);
     long value = isQuote ? random.between(1, 20) : random.chance(mishapRate) ? 0 : 1;
     return new Event.Call(
         post.workflow(),
@@ -142,14 +147,18 @@ public final class Services {
         && now < outageEnds.computeIfAbsent(operation, _ -> now + random.scale(1, 20_000));
   }
 
-  private Event.Handling handling(String operation, String subject) {
+  private Event.Handling handling(CallTransport.Post post, String subject) {
+    var operation = post.operation();
     if (subject.equals(MUTE)) {
       return Event.Handling.IGNORED;
     }
     if (operation.equals("withdraw")) {
       world.reach(CoveragePoint.CANCELLATION_NOTICE);
-      return random.pick(
-          List.of(Event.Handling.ANSWERED, Event.Handling.FAILED, Event.Handling.DROPPED));
+      var drawn =
+          random.pick(
+              List.of(Event.Handling.ANSWERED, Event.Handling.FAILED, Event.Handling.DROPPED));
+      int attempt = noticeAttempts.merge(post.idempotencyKey(), 1, Integer::sum);
+      return attempt > MAX_NOTICE_FAILURES ? Event.Handling.ANSWERED : drawn;
     }
     if (isOut(operation)) {
       return random.chance(0.8) ? Event.Handling.FAILED : random.pick(FAILURES);
