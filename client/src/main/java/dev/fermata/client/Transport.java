@@ -1,5 +1,6 @@
 package dev.fermata.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -45,7 +46,11 @@ final class Transport implements AutoCloseable {
       if (credentials.token() != null && isTls(url)) {
         built.header("Authorization", "Bearer " + credentials.token());
       }
-      return http.sendAsync(built.build(), BodyHandlers.ofByteArray());
+      var response = http.sendAsync(built.build(), BodyHandlers.ofByteArray());
+      // The JDK's timeout ends when the headers arrive, so the body gets as long again.
+      var bounded = response.copy().orTimeout(2 * request.timeout().toMillis(), MILLISECONDS);
+      Futures.whenDone(bounded, () -> response.cancel(true));
+      return response;
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
