@@ -1,5 +1,8 @@
 package dev.fermata.testkit.calls;
 
+import dev.fermata.core.port.Loop;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -47,6 +50,7 @@ final class ScriptedCluster {
   final List<Arrival> arrivals = new ArrayList<>();
   Function<CallTransport.Post, CallTransport.Result> service = _ -> status(200);
   long latencyMillis = 1;
+  long commitMillis;
   int maxInFlight;
   long commands;
 
@@ -65,7 +69,7 @@ final class ScriptedCluster {
             new MemoryNetwork(scheduler),
             Settings.of(self, List.of(), Lanes.ONE).withShard(new Shard.Settings(BRIEF)),
             new MemoryRecords(),
-            loop -> counted(new SoloLogs(self.getId(), loop)),
+            loop -> counted(new SoloLogs(self.getId(), new LogLoop(loop))),
             _ -> this::receive);
     this.<String>done(then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, then));
   }
@@ -139,6 +143,54 @@ final class ScriptedCluster {
           inFlight--;
           then.accept(result);
         });
+  }
+
+  /** The loop of the logs, on which a command is applied after {@link #commitMillis}. */
+  private final class LogLoop implements Loop {
+    private final Loop real;
+
+    LogLoop(Loop real) {
+      this.real = real;
+    }
+
+    @Override
+    public void soon(Runnable task) {
+      if (commitMillis == 0) {
+        real.soon(task);
+      } else {
+        real.after(commitMillis, task);
+      }
+    }
+
+    @Override
+    public Timer after(long millis, Runnable task) {
+      return real.after(millis, task);
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> then) {
+      real.offload(work, then);
+    }
+
+    @Override
+    public long millis() {
+      return real.millis();
+    }
+
+    @Override
+    public long wallMillis() {
+      return real.wallMillis();
+    }
+
+    @Override
+    public long lagMillis() {
+      return real.lagMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return real.random();
+    }
   }
 
   private Logs counted(SoloLogs real) {

@@ -162,13 +162,19 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   /**
-   * While a service is down, a new append now and then is a probe, and passes the calls that wait.
+   * The held calls come first, but keep only as much room as can be offered to them at once. A held
+   * call costs more log entries than one that goes at once. So if new calls queued behind a backlog
+   * while their service had room, a busy log would never work that backlog off.
+   *
+   * <p>While a service is down, a new append now and then is a probe, and passes the calls that
+   * wait.
    */
   private boolean hasRoomForNewCall(Service service, Append append) {
     if (service.health.isDown()) {
       return service.room() > 0 && service.health.admitsProbe(append.getNonce(), loop.millis());
     }
-    return service.room() > service.count(Section.HELD) - service.offered(Section.HELD);
+    long unoffered = service.count(Section.HELD) - service.offered(Section.HELD);
+    return service.room() > Math.min(unoffered, MAX_OFFERS);
   }
 
   /** Whether a call waits for shard time to pass. */
