@@ -1,6 +1,7 @@
 package dev.fermata.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The waiting tasks of one class. Flows are served round-robin (Nagle, RFC 970), and each in order
- * of arrival. A flow that has its share in progress is passed over.
+ * of arrival. A flow is passed over while the cost of its tasks in progress fills its share.
  */
 final class FairQueue {
   /** Exists while it has a task that waits or is in progress. */
@@ -47,6 +47,11 @@ final class FairQueue {
     return refusable.size() + promised.size();
   }
 
+  int waitingIn(int key) {
+    var flow = flows.get(key);
+    return flow == null ? 0 : flow.waiting.size();
+  }
+
   long refusableBytes() {
     return refusableBytes;
   }
@@ -60,9 +65,9 @@ final class FairQueue {
         || (!refusable.isEmpty() && refusable.getFirst().arrivedAtMillis < millis);
   }
 
-  void add(int key, long now, Consumer<Permit> work, Task.@Nullable Refusable terms) {
+  void add(int key, long now, int cost, Consumer<Permit> work, Task.@Nullable Refusable terms) {
     var flow = flows.computeIfAbsent(key, Flow::new);
-    var task = new Task(flow, now, work, terms);
+    var task = new Task(flow, now, cost, work, terms);
     if (flow.waiting.isEmpty()) {
       ready.add(flow);
     }
@@ -71,7 +76,7 @@ final class FairQueue {
     refusableBytes += terms == null ? 0 : terms.bytes();
   }
 
-  /** Takes the next task of a flow with fewer than {@code share} in progress, and counts it so. */
+  /** Takes the next task of a flow with less than {@code share} in progress, and counts it so. */
   @Nullable Task start(double share) {
     while (!ready.isEmpty()) {
       var flow = ready.removeFirst();
@@ -80,7 +85,7 @@ final class FairQueue {
         continue;
       }
       var task = flow.waiting.remove();
-      flow.inProgress++;
+      flow.inProgress += task.cost;
       if (!flow.waiting.isEmpty()) {
         ready.add(flow);
       }
@@ -90,8 +95,8 @@ final class FairQueue {
     return null;
   }
 
-  void finished(Flow flow) {
-    flow.inProgress--;
+  void finished(Flow flow, int cost) {
+    flow.inProgress -= cost;
     if (atShare.remove(flow)) {
       ready.add(flow);
     }

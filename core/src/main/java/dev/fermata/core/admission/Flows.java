@@ -16,10 +16,22 @@ public final class Flows {
   /** For the steps of all workflows that have already taken many. */
   public static final int LONG_RUNNING = 1;
 
-  /** For the parsing of all large request bodies. */
-  public static final int LARGE_BODIES = 2;
+  /** For all requests that cost more than one ordinary task, whoever sends them. */
+  public static final int LARGE = 2;
+
+  /** Parsing this much takes about one of the scheduler's time slices. */
+  private static final int BYTES_OF_ONE_TASK = 32 << 10;
 
   private Flows() {}
+
+  /** How many ordinary tasks a request of this size counts as. */
+  public static int cost(int bytes) {
+    return 1 + bytes / BYTES_OF_ONE_TASK;
+  }
+
+  public static boolean isLarge(int bytes) {
+    return cost(bytes) > 1;
+  }
 
   public static int of(List<Claim> claims) {
     return claims.isEmpty() ? NONE : ChannelHashes.of(claims.getFirst().getPattern().getChannel());

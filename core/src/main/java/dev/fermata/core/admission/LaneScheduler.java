@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * Jacobson) in the form that Maurer gives for servers in "Fail at Scale": a burst may wait for
  * long, but a queue that does not drain is kept short.
  *
+ * <p>A flow's share is one of cost. Large requests are one flow, in which each counts as many tasks
+ * by its size, and for longer by the {@link LargePermit time that it takes}.
+ *
  * <p>Invariant: each task is either started or refused, exactly once. See journal/scheduler.md.
  */
 public final class LaneScheduler {
@@ -57,7 +60,7 @@ public final class LaneScheduler {
     @Override
     public void release() {
       if (inProgress.remove(this)) {
-        queue.finished(flow);
+        queue.finished(flow, 1);
         serveSoon();
       }
     }
@@ -91,7 +94,12 @@ public final class LaneScheduler {
 
   /** Queues work that is never refused. Whoever submits it must bound how much there is. */
   public void submit(Priority priority, int flow, Consumer<Permit> work) {
-    queues.get(priority.ordinal()).add(flow, loop.millis(), work, null);
+    submit(priority, flow, 0, work);
+  }
+
+  /** The same, for a request of so many bytes. */
+  public void submit(Priority priority, int flow, int bytes, Consumer<Permit> work) {
+    queues.get(priority.ordinal()).add(flow, loop.millis(), costIn(flow, bytes), work, null);
     waiting++;
     serveSoon();
   }
@@ -111,15 +119,17 @@ public final class LaneScheduler {
       Consumer<Permit> work,
       Consumer<Cause> refused) {
     var queue = queues.get(priority.ordinal());
+    // Large requests leave half of the queue to the small ones.
+    long maxBytes = flow == Flows.LARGE ? budgets.queueBytes() / 2 : budgets.queueBytes();
     if (timeoutMillis <= 0) {
-      submit(priority, flow, work);
-    } else if (queue.refusableBytes() >= budgets.queueBytes()) {
+      submit(priority, flow, bytes, work);
+    } else if (queue.refusableBytes() >= maxBytes) {
       refusals.count(priority, Cause.QUEUE_FULL);
       refused.accept(Cause.QUEUE_FULL);
     } else {
       long now = loop.millis();
       var terms = new Task.Refusable(now + timeoutMillis, bytes + TASK_BYTES, refused);
-      queue.add(flow, now, work, terms);
+      queue.add(flow, now, costIn(flow, bytes), work, terms);
       waiting++;
       serveSoon();
     }
@@ -151,6 +161,10 @@ public final class LaneScheduler {
 
   public boolean isOverloaded() {
     return refusals.isOverloaded();
+  }
+
+  private static int costIn(int flow, int bytes) {
+    return flow == Flows.LARGE ? Flows.cost(bytes) : 1;
   }
 
   private void serveSoon() {
@@ -246,19 +260,39 @@ public final class LaneScheduler {
     boolean hasRoom = inProgress.size() < queue.priority.laneShare * limit.value();
     var task = hasRoom ? queue.start(queue.priority.flowShare * limit.value()) : null;
     if (task == null) {
-      limit.heldWorkBack();
+      // A lane is on time between two large requests, which does not show that it has room for
+      // both.
+      if (queue.size() > queue.waitingIn(Flows.LARGE)) {
+        limit.heldWorkBack();
+      }
       return false;
     }
     waiting--;
-    var lease = new Lease(queue, task.flow, now + PERMIT_MILLIS);
-    inProgress.add(lease);
     try {
-      task.work.accept(lease);
+      task.work.accept(task.cost > 1 ? largePermit(queue, task) : lease(queue, task, now));
     } catch (DamagedStoreException damage) {
       // Only the shard whose state is damaged stops. The permit lapses.
       damage.stopMachine();
     }
     return true;
+  }
+
+  private Lease lease(FairQueue queue, Task task, long now) {
+    var lease = new Lease(queue, task.flow, now + PERMIT_MILLIS);
+    inProgress.add(lease);
+    return lease;
+  }
+
+  /** It takes room only in its flow, or a few large requests would keep all small ones out. */
+  private Permit largePermit(FairQueue queue, Task task) {
+    var flow = task.flow;
+    int cost = task.cost;
+    return new LargePermit(
+        loop,
+        () -> {
+          queue.finished(flow, cost);
+          serveSoon();
+        });
   }
 
   private boolean refuseOldest(FairQueue queue, long now) {
@@ -274,7 +308,7 @@ public final class LaneScheduler {
       return false;
     }
     var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;
-    if (priority == Priority.START) {
+    if (priority == Priority.START && task.cost == 1) {
       lastRefusedStartAt = now;
     }
     queue.remove(task);

@@ -14,16 +14,19 @@ final class Task {
 
   final FairQueue.Flow flow;
   final long arrivedAtMillis;
+  final int cost;
   final Consumer<Permit> work;
   final @Nullable Refusable refusable;
 
   Task(
       FairQueue.Flow flow,
       long arrivedAtMillis,
+      int cost,
       Consumer<Permit> work,
       @Nullable Refusable refusable) {
     this.flow = flow;
     this.arrivedAtMillis = arrivedAtMillis;
+    this.cost = cost;
     this.work = work;
     this.refusable = refusable;
   }

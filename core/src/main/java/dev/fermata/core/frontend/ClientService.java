@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.feed.ChangeFeed;
@@ -46,9 +47,6 @@ public final class ClientService {
 
   private static final int MAX_ID_BYTES = 256;
 
-  /** Parsing this much takes about one of the scheduler's time slices. */
-  private static final int MAX_BYTES_PARSED_AT_ONCE = 32 << 10;
-
   private static final long PARSING_TIMEOUT_MILLIS = 10_000;
   private static final int SECRET_BYTES = 16;
   private static final String NOT_JOINED =
@@ -85,23 +83,18 @@ public final class ClientService {
   }
 
   /**
-   * Runs the parsing of a new request's body. A large one takes many times a time slice, so it
-   * waits its turn between other work, and is refused before any small request is.
+   * Lets a request with a {@link Flows#isLarge large} body begin, from its parsing on. It waits its
+   * turn between other work, and is refused before any small request is.
+   *
+   * @param request is to release its permit when it is answered
    */
-  public void parse(int bytes, Runnable parsing, Consumer<Outcome<Void>> refused) {
-    if (bytes <= MAX_BYTES_PARSED_AT_ONCE) {
-      parsing.run();
-      return;
-    }
+  public void admitLarge(int bytes, Consumer<Permit> request, Consumer<Outcome<Void>> refused) {
     scheduler.submit(
         Priority.READ,
-        Flows.LARGE_BODIES,
+        Flows.LARGE,
         PARSING_TIMEOUT_MILLIS,
         bytes,
-        permit -> {
-          permit.release();
-          parsing.run();
-        },
+        request,
         _ ->
             refused.accept(
                 new Outcome.Refused<>(

@@ -64,8 +64,12 @@ final class ShardAdmission implements Server {
         int flow = flowOfWorkflow.applyAsInt(home.getInput().getWorkflow());
         queueRefusable(Priority.ANSWER, flow, request, reply);
       }
-      case START ->
-          queueRefusable(Priority.START, home.getStart().getWorkflow().hashCode(), request, reply);
+      case START -> {
+        var start = home.getStart();
+        boolean large = Flows.isLarge(start.getInput().size());
+        queueRefusable(
+            Priority.START, large ? Flows.LARGE : start.getWorkflow().hashCode(), request, reply);
+      }
       // All children of one type are one flow, so however they multiply, clients get their turns.
       case CHILD -> queue(Priority.START, home.getChild().getType().hashCode(), request, reply);
       default -> leader.serve(request, reply);

@@ -1,5 +1,6 @@
 package dev.fermata.core.snapshot;
 
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Outcome;
@@ -146,7 +147,11 @@ final class PageRead {
   }
 
   private void askMoreLegs() {
-    while (unasked != null && asked.size() < LEGS_AT_ONCE) {
+    // A shard parses what arrives before its scheduler sees it, so large queries go a few at a
+    // time.
+    int queryBytes = 0;
+    while (unasked != null && asked.size() < LEGS_AT_ONCE && !Flows.isLarge(queryBytes)) {
+      queryBytes += queries.get(unasked.query).getSerializedSize();
       var _ = followsSplit(unasked);
       asked.add(unasked);
       unasked = following(unasked);

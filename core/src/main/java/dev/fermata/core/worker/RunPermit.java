@@ -5,6 +5,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.schema.Wake;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A run's place in its lane's scheduler, from a wake until it waits again or its commit ends. */
@@ -25,15 +26,20 @@ final class RunPermit {
       then.run();
     } else if (!queued) {
       queued = true;
-      boolean longRunning = wake.getRevision() > MAX_PREFERRED_REVISION;
-      scheduler.submit(
-          longRunning ? Priority.START : Priority.RESUME,
-          longRunning ? Flows.LONG_RUNNING : Flows.of(wake.getWorkflow(), wake.getFlow()),
+      Consumer<Permit> granted =
           permit -> {
             queued = false;
             held = permit;
             then.run();
-          });
+          };
+      int inputBytes = wake.getStart().getInput().size();
+      if (Flows.isLarge(inputBytes)) {
+        scheduler.submit(Priority.START, Flows.LARGE, inputBytes, granted);
+      } else if (wake.getRevision() > MAX_PREFERRED_REVISION) {
+        scheduler.submit(Priority.START, Flows.LONG_RUNNING, granted);
+      } else {
+        scheduler.submit(Priority.RESUME, Flows.of(wake.getWorkflow(), wake.getFlow()), granted);
+      }
     }
   }
 

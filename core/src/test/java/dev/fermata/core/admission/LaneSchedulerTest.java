@@ -116,6 +116,47 @@ class LaneSchedulerTest {
     assertThat(started).hasSize(100).containsOnly("promised");
   }
 
+  @Test
+  void largeRequestsThatBlockTheLaneGetHalfOfItsTime() {
+    offerLarge(20, 100, 1 << 20);
+    loop.runFor(2_000);
+    assertThat(started).hasSizeBetween(9, 11);
+    assertThat(scheduler.limit()).isLessThanOrEqualTo(BUDGETS.restingLimit());
+  }
+
+  @Test
+  void largeRequestsThatAreCheapGetNoPause() {
+    offerLarge(100, 0, 250_000);
+    loop.runFor(25);
+    assertThat(started).hasSize(100);
+  }
+
+  @Test
+  void aFloodOfLargeRequestsLeavesRoomForSmallOnes() {
+    offerLarge(200, 100, 1 << 20);
+    assertThat(refused).isNotEmpty();
+    offer(Priority.START, 7, "small", 5);
+    loop.runFor(110);
+    assertThat(started).containsExactly("large", "small");
+  }
+
+  /** Each blocks the event loop for so long, and is answered a millisecond later. */
+  private void offerLarge(int count, long blocksMillis, int bytes) {
+    for (int i = 0; i < count; i++) {
+      scheduler.submit(
+          Priority.START,
+          Flows.LARGE,
+          TIMEOUT_MILLIS,
+          bytes,
+          permit -> {
+            started.add("large");
+            loop.block(blocksMillis);
+            loop.after(1, permit::release);
+          },
+          _ -> {});
+    }
+  }
+
   /** Offers so many starts and reads in each millisecond. Each takes 10 ms. */
   private void trade(long millis, int starts, int reads) {
     for (long i = 0; i < millis; i++) {

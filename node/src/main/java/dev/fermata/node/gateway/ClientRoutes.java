@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
@@ -55,8 +56,17 @@ final class ClientRoutes {
   private Consumer<Exchange> inTurn(Consumer<Exchange> handler) {
     return exchange -> {
       var body = exchange.body();
-      clientService.parse(
-          body.size(), () -> exchange.handle(body, handler), exchange.whenDone(_ -> {}));
+      if (!Flows.isLarge(body.size())) {
+        handler.accept(exchange);
+        return;
+      }
+      clientService.admitLarge(
+          body.size(),
+          permit -> {
+            exchange.onResponse(_ -> permit.release());
+            exchange.handle(body, handler);
+          },
+          exchange.whenDone(_ -> {}));
     };
   }
 

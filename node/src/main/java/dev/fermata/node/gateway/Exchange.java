@@ -45,7 +45,7 @@ final class Exchange {
   }
 
   void onResponse(Consumer<Response> newObserver) {
-    observer = newObserver;
+    observer = observer.andThen(newObserver);
   }
 
   ByteString body() {

@@ -20,8 +20,10 @@ class HeldCallsTest {
   /** The log takes 32 held calls in each 40 ms, which is less than the 1,000 a second that come. */
   @Test
   void aBacklogEndsThoughCallsComeFasterThanHeldOnesCanBeClaimed() {
-    var settings = new ServiceSettings(Map.of("shipper", "http://a"), Map.of("shipper", 500), Set.of());
-    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(ScriptedCluster.JAR, settings, then));
+    var settings =
+        new ServiceSettings(Map.of("shipper", "http://a"), Map.of("shipper", 500), Set.of());
+    cluster.<Admin.Deployed>done(
+        then -> cluster.lane().admin().deploy(ScriptedCluster.JAR, settings, then));
     cluster.commitMillis = 40;
     cluster.latencyMillis = 2_000;
     startOneEachMillisecond(2_000);

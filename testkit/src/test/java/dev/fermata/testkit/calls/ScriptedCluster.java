@@ -1,8 +1,5 @@
 package dev.fermata.testkit.calls;
 
-import dev.fermata.core.port.Loop;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -14,6 +11,7 @@ import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.rpc.Lanes;
@@ -35,6 +33,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One node in virtual time, with a service that a test scripts, and counts of the shards' work. */

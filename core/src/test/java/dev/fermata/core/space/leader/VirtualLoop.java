@@ -27,6 +27,11 @@ public final class VirtualLoop implements Loop {
     lagMillis = millis;
   }
 
+  /** Lets time pass inside a task. The timers that fall due meanwhile are late. */
+  public void block(long millis) {
+    now += millis;
+  }
+
   public void runFor(long millis) {
     runUntil(() -> false, millis);
   }
@@ -37,13 +42,13 @@ public final class VirtualLoop implements Loop {
     while (!condition.getAsBoolean()) {
       var first = tasks.firstEntry();
       if (first == null || first.getKey() > end) {
-        now = end;
+        now = Math.max(now, end);
         return false;
       }
-      now = first.getKey();
+      now = Math.max(now, first.getKey());
       var task = first.getValue().pollFirstEntry();
       if (task == null) {
-        tasks.remove(now);
+        tasks.remove(first.getKey());
       } else {
         task.getValue().run();
       }
