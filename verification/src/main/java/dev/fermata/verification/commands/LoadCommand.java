@@ -74,6 +74,12 @@ final class LoadCommand implements Runnable {
   @Option(names = "--home", paramLabel = "SHARD", description = "Gives a crowd one coordinator.")
   @Nullable Integer home;
 
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description = "Waits for this time once the market is stocked, so that shares keep in step.")
+  long startAtSeconds;
+
   @Option(names = "--loops", description = "Event loops.")
   int loops = 2;
 
@@ -97,6 +103,7 @@ final class LoadCommand implements Runnable {
         driver.preferHomes();
       }
       var load = new LoadShare(driver, market, traffic.traffic(), part, seed);
+      driver.clock().sleepUntil(startAtSeconds * 1_000_000);
       if (crowd != null) {
         load.crowd(crowd, rates.getFirst(), ids(driver));
       } else {
