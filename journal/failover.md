@@ -1,7 +1,7 @@
 # Broken links, lost leaders and cold nodes
 
 [Three hundred nodes](three-hundred-nodes.md) left four things wrong: waits of 81 s behind a broken link, an election that took
-12 s, deaths that cost 2 to 3 s, and a control leader at its limit. [docs/scale.md](../docs/scale.md) has the results at size.
+12 s, deaths that cost 2 to 3 s, and a control leader at its limit. [earlier-scale-runs.md](earlier-scale-runs.md) has the results at size.
 Unless it says otherwise, a figure here is from one checked run on three virtual machines of 4 cores.
 
 ## A broken link

@@ -134,6 +134,6 @@ the fault tests on real processes. Adopt the counter once a drain waits for the 
 
 ## Not known
 
-The leader's ceiling lies [above 25,000 purchases a second](../docs/scale.md), and was not found. Of the rules above, random
+The leader's ceiling lies [above 25,000 purchases a second](earlier-scale-runs.md), and was not found. Of the rules above, random
 faults did not catch a leader that skips its confirmation (60 seeds), probably as it steps down before a
 successor has answered anyone. `PositionsTest` pins that rule directly.

@@ -1,7 +1,7 @@
 # Scaling out
 
 **Problem.** Three times the nodes should carry 2.2 times the purchases within 50 ms, and carried 1.7 and 1.9 times.
-[docs/scale.md](../docs/scale.md) has where that ended. Packets here are those that the machines' network interfaces sent, acknowledgements included.
+[earlier-scale-runs.md](earlier-scale-runs.md) has where that ended. Packets here are those that the machines' network interfaces sent, acknowledgements included.
 
 ## What grows
 

@@ -1,6 +1,6 @@
 # Three hundred nodes
 
-The results are in [docs/scale.md](../docs/scale.md). This is what went wrong on the way to them.
+The results are in [earlier-scale-runs.md](earlier-scale-runs.md). This is what went wrong on the way to them.
 
 ## The rig came first
 

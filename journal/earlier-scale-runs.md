@@ -1,7 +1,9 @@
-# Scale: Tidewell's peak on real machines
+# Earlier runs at scale
+
+This page is kept as it was written, before resharding and placement by load. "Final" here means `228e2bc`. [docs/scale.md](../docs/scale.md) has today's results.
 
 The peak is 5,000 purchases a second with 50,000 live, on 64 shards. **The final code, less four small fixes, ran it on 48 virtual machines.** Only earlier builds ran on
-120 and on 300. Each figure is from one run, and was [checked](promises.md). No wrong answer was found.
+120 and on 300. Each figure is from one run, and was [checked](../docs/promises.md). No wrong answer was found.
 
 | Test | Target | 48 nodes, `228e2bc` | 120 nodes, `aac9c1b` | 300 nodes, `150c695` | The latest |
 | --- | --- | --- | --- | --- | --- |
@@ -22,7 +24,7 @@ The nodes' code at `228e2bc` is that of `9f16197`, but for a comment.
 ## The machines
 
 Nodes had 4 cores, one lane, a fixed heap of 2 GB with ZGC, three zones with no added delay, and no TLS. Four machines of 8 cores ran the stubs and the load.
-The purchase is the [standard one](performance.md#method), with Zipf(0.99) items and no reads beside it. Clients and stubs asked any node, unless it says otherwise.
+The purchase is the [standard one](../docs/performance.md#method), with Zipf(0.99) items and no reads beside it. Clients and stubs asked any node, unless it says otherwise.
 
 These machines are a poor ruler. Their network is made of tunnels that cost a node as much CPU as Fermata does, their processors differ by a factor of 2 and more, and
 some lose a whole core to their hosts. During the churn, on three nodes, a round trip took 1.4 to 2.7 ms (p99: 4.8 to 6.7), and a sync 0.4 to 1.4 ms (1.7 to 7.4).
@@ -36,11 +38,11 @@ were losing over half a core to their hosts. Purchases that needed a shard which
 All nodes worked: Fermata used 54 to 88% of a core on each, or 6.6 ms a purchase. Measured from outside, the median machine used 58% of its cores, and the busiest 74%.
 
 **The control leader** led no shard and ran no workflow. It was still a gateway and a follower of four shards, and its lane was 33% busy. On 27 nodes it was 32 to 38% busy at 5,400 to 11,600 a
-second, and 23 to 26% when clients went to the homes. The [leaderless counter](../journal/positions.md#the-leaderless-counter-built-and-compared) was compared in virtual time only. It removes the stall but not the load.
+second, and 23 to 26% when clients went to the homes. The [leaderless counter](positions.md#the-leaderless-counter-built-and-compared) was compared in virtual time only. It removes the stall but not the load.
 
 **Faults.** Each victim was cut off silently, and stayed so until all returned, two minutes after the zone. Of 1,159,432 purchases none was refused, and 553 keyed calls were repeated.
 
-![Answer-to-ack through the faults on 48 nodes](scale/faults-48.svg)
+![Answer-to-ack through the faults on 48 nodes](experiments/earlier-scale/faults-48.svg)
 
 | Waits in ms | Affected | Their p50, p99, worst | Bystanders' p50, p99 |
 | --- | --- | --- | --- |
@@ -51,7 +53,7 @@ second, and 23 to 26% when clients went to the homes. The [leaderless counter](.
 | All return | All, for 50 s | 27, 101, 780 | |
 | Hot item, 17 s after that | 5,000 approved at once | The last after 538 | 37, 190 (before: 32, 103) |
 
-A zone's return had gone wrong twice. On 120 nodes, 832 purchases waited up to 21 s behind [one deaf connection](../journal/scaling-out.md#the-832-purchases). On 24, a run **failed its check**:
+A zone's return had gone wrong twice. On 120 nodes, 832 purchases waited up to 21 s behind [one deaf connection](scaling-out.md#the-832-purchases). On 24, a run **failed its check**:
 109 of a hot item's approvals had not reached the stubs when those released the rest, and never ended. Neither happened again, here or in a run on 27 nodes, whose worst wait was 1.6 s.
 
 ## Scaling
@@ -64,10 +66,10 @@ was held for 10 s, and was 1.1 times the last. Machines that lost most time to t
 | **Final, `9f16197`** | Any node | 826 | 2,034 | 5,952 | **2.5, 2.9** |
 | **Final** | The home | 1,219 | 3,206 | 5,359 | **2.6, 1.7** |
 | `bae45b7`, on the first set | Any node | 1,112 | 2,668 | 5,446 | **2.4, 2.0** |
-| `304630d`, before [this work](../journal/scaling-out.md), on the same | Any node | 1,086 | 2,980 | 4,919 | 2.7, 1.7 |
+| `304630d`, before [this work](scaling-out.md), on the same | Any node | 1,086 | 2,980 | 4,919 | 2.7, 1.7 |
 | `fda1d7c`: 2 cores and two shards a node | Any node | 1,150 | 1,912 | 3,675 | 1.7, 1.9 |
 
-![p99 by load](scale/scaling-final.svg)
+![p99 by load](experiments/earlier-scale/scaling-final.svg)
 
 **We do not count the target as met.** The curves are so flat near 50 ms that the machines' noise decides where they cross it.
 
@@ -77,7 +79,7 @@ was held for 10 s, and was 1.1 times the last. Machines that lost most time to t
 - Most of the gain over the last row is the set-up's, and not the code's.
 - The hottest item is not the limit. At 11,600 a second the busiest lane was 83% busy, and the mean one 71%.
 
-[All steps](scale/steps-final.csv) are there, with two sets that the table leaves out: nodes of 2 cores, which never came within 50 ms, and a build that gave one of three nodes two shards. A pass of that build on 9 and 27 nodes was not checked, as we lost part of its history.
+[All steps](experiments/earlier-scale/steps-final.csv) are there, with two sets that the table leaves out: nodes of 2 cores, which never came within 50 ms, and a build that gave one of three nodes two shards. A pass of that build on 9 and 27 nodes was not checked, as we lost part of its history.
 
 ## Sizing
 
@@ -101,7 +103,7 @@ Their nodes had 3 cores and one lane.
 
 ### Faults on 120 nodes
 
-![Answer-to-ack through the faults on 120 nodes](scale/faults-120.svg)
+![Answer-to-ack through the faults on 120 nodes](experiments/earlier-scale/faults-120.svg)
 
 | Waits in ms | Affected: p50, p99, worst | Bystanders' p50, p99 | On 300 nodes: affected |
 | --- | --- | --- | --- |
@@ -113,15 +115,15 @@ Their nodes had 3 cores and one lane.
 ### 300 nodes
 
 Those runs had 7.7 million commits, and broke no promise. Founding took 2.5 s, and with a million branches parked the median node used 2.7% of a core.
-In the [churn](scale/churn.svg), a round trip took 1.1 ms and a sync 0.7 ms on the hottest leader. Measured from outside, the median machine used 32% of its cores, and the busiest 80%.
+In the [churn](experiments/earlier-scale/churn.svg), a round trip took 1.1 ms and a sync 0.7 ms on the hottest leader. Measured from outside, the median machine used 32% of its cores, and the busiest 80%.
 
-![CPU by node](scale/cpu.svg)
+![CPU by node](experiments/earlier-scale/cpu.svg)
 
 - **The control group's ceiling was not found.** At 25,000 purchases a second its leader's lane was 48% busy, and the p99 254 ms.
 - **Lost coordinator.** With 2,204 commits open on one home, its leader was frozen. All had committed 1.5 s later.
-- **[Faults](scale/faults.svg) cost too much.** The network had holes, which that build did not route around: waits reached 81 s, 563 purchases were refused, and the hot item took 34 s. Once, a shard elected nobody for 12 s, and
-  that cause is not proved. The journal tells [what broke](../journal/three-hundred-nodes.md), and [what was done about it](../journal/failover.md).
-- Scaling on nodes of 2 cores gave [1.7 and 2.2](scale/scaling.svg), at a third of the [later rates](scale/scaling-later.svg).
+- **[Faults](experiments/earlier-scale/faults.svg) cost too much.** The network had holes, which that build did not route around: waits reached 81 s, 563 purchases were refused, and the hot item took 34 s. Once, a shard elected nobody for 12 s, and
+  that cause is not proved. The journal tells [what broke](three-hundred-nodes.md), and [what was done about it](failover.md).
+- Scaling on nodes of 2 cores gave [1.7 and 2.2](experiments/earlier-scale/scaling.svg), at a third of the [later rates](experiments/earlier-scale/scaling-later.svg).
 
 ## What breaks first at 3,000 nodes
 
@@ -136,19 +138,7 @@ On paper, in this order:
 5. **Holes become the rule.** Among 4.5 million pairs, some cannot talk at any time. Each takes half a second to mend.
 6. **Shards are fixed when the cluster is founded,** and one item lives on one lane.
 
-## Repeat it
-
-Unpack `fermata-verification.tar.gz`, which `./fermata dist` makes, on each machine, and start the nodes as in [Operating](operating.md). Give each node's
-name for the stubs the address of one load machine. `CLOCK` is a stubs process that does nothing else.
-
-```sh
-./fermata stubs --host load3 --cluster http://n1:7100 --clock http://CLOCK:7000 --history stubs3.history
-./fermata load --cluster http://n1:7100 --clock http://CLOCK:7000 --market churn --share 3/12 --rate 5000 --ramp 70 --duration 300 --approval-ms 10000
-./fermata check histories --shards 64 --waits waits.csv
-```
-
-For the parked run, tell the stubs to hold their answers, and give `load` the flags `--crowd 50000 --suppliers 18`. Each fault needs a
-`Fault` line in a history, or the checker will not excuse the calls that it repeats.
+## What the runs cost
 
 | Run | Core-hours |
 | --- | --- |
@@ -158,5 +148,5 @@ For the parked run, tell the stubs to hold their answers, and give `load` the fl
 | Scaling before and after them, and a zone's return on 27 nodes | 112 |
 | The final code: the peak on 48 nodes; scaling | 63; 38 |
 
-The checker's last lines are in [summaries.jsonl](scale/summaries.jsonl), and the plots' tables beside it: [faults on 48](scale/faults-48.csv), [on 120](scale/faults-120.csv) and
-[on 300](scale/faults.csv), [churn](scale/churn.csv), [CPU](scale/cpu.csv), and the [first](scale/steps.csv) and [later](scale/steps-later.csv) steps.
+The checker's last lines are in [summaries.jsonl](experiments/earlier-scale/summaries.jsonl), and the plots' tables beside it: [faults on 48](experiments/earlier-scale/faults-48.csv), [on 120](experiments/earlier-scale/faults-120.csv) and
+[on 300](experiments/earlier-scale/faults.csv), [churn](experiments/earlier-scale/churn.csv), [CPU](experiments/earlier-scale/cpu.csv), and the [first](experiments/earlier-scale/steps.csv) and [later](experiments/earlier-scale/steps-later.csv) steps.
