@@ -32,7 +32,7 @@ public final class InitCommand implements Runnable {
       description = "The peer addresses of the first nodes. Others can join later.")
   private List<String> peers = new ArrayList<>();
 
-  @Option(names = "--shards", description = "Fixed for the life of the cluster.")
+  @Option(names = "--shards", description = "How many to begin with. 'reshard' adds more.")
   private int shards = 8;
 
   @Option(names = "--replicas", description = "Of each shard: 1, 3 or 5.")

@@ -25,7 +25,7 @@ public final class UpCommand implements Runnable {
   @Option(names = "--nodes", description = "Default: 3, or one for each of several hosts.")
   private @Nullable Integer nodes;
 
-  @Option(names = "--shards", description = "Fixed for the life of the cluster.")
+  @Option(names = "--shards", description = "How many to begin with. 'reshard' adds more.")
   private int shards = 8;
 
   @Option(names = "--replicas", description = "1, 3 or 5. Default: 3, if there are 3 nodes.")
