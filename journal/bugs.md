@@ -74,6 +74,7 @@
 | A worker was given up while its home had no majority. Twelve seconds later that reclaim was applied, although the worker had since sent the calls again, so they were sent a third time. No recorded answer was fetched again. | Seed 2096122; then `ReclaimTest` | Sending again voids every older suspicion of the sender. |
 | A read that was late parsed and hashed all later deltas again, and so made the next one later. | A benchmark that collapsed once; then reading | [They are kept parsed](overload.md#late-reads). It is not shown to be the cure. |
 | A worker whose view was older than a deploy knew no address for its service, and failed the call. The workflow aborted without a reason. | Seed 2153688 | The worker fetches the view before it says so. |
+| Two runs of one workflow, one of them outdated, displaced each other in a shard's conflict queue, and each asked again at once. On one node that is a busy loop. | Eight of 100,000 seeds never returned, such as 3019579 at `f5c4bf8` | A refused run waits before it asks again (`ConflictRetryTest`). |
 
 ## A review of the protocols
 

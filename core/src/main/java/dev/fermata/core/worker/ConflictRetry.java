@@ -1,6 +1,6 @@
 package dev.fermata.core.worker;
 
-import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Conflict;
@@ -22,13 +22,21 @@ final class ConflictRetry {
   /** The wait doubles up to this, or a slow line would be slowed further by its own asking. */
   private static final long MAX_WAIT_MILLIS = 60_000;
 
+  /**
+   * The wait after a refusal. A shard refuses at once when its queue is full, or when an outdated
+   * run of the same workflow asks too. Without a wait, two such runs displace each other for ever.
+   */
+  private static final long REFUSED_MILLIS = 100;
+
+  private final Loop loop;
   private final Router router;
   private Contender contender;
   private @Nullable Conflict conflict;
   private @Nullable Part turn;
-  private @Nullable PendingRequest queueing;
+  private Runnable stopQueueing = () -> {};
 
-  ConflictRetry(String workflow, Router router) {
+  ConflictRetry(String workflow, Loop loop, Router router) {
+    this.loop = loop;
     this.router = router;
     this.contender = Contender.newBuilder().setWorkflow(workflow).build();
   }
@@ -85,10 +93,8 @@ final class ConflictRetry {
 
   /** Nobody may keep a turn while waiting for something outside. */
   void leave() {
-    if (queueing != null) {
-      queueing.cancel();
-      queueing = null;
-    }
+    stopQueueing.run();
+    stopQueueing = () -> {};
     if (turn != null) {
       var done = Turn.newBuilder().setContender(contender).setPart(turn).setDone(true);
       router.askSpace(turn.getShard(), SpaceRequest.newBuilder().setTurn(done), 0, _ -> {});
@@ -99,13 +105,13 @@ final class ConflictRetry {
   private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
     turn = part; // A place in the line must be given up too, or it would become an unused turn.
     var ask = Turn.newBuilder().setContender(contender).setPart(part);
-    queueing =
+    var request =
         router.askSpace(
             part.getShard(),
             SpaceRequest.newBuilder().setTurn(ask.setWaitMillis(waitMillis)),
             waitMillis,
             response -> {
-              queueing = null;
+              stopQueueing = () -> {};
               if (response.getTurn().getGranted()) {
                 var stale = response.getTurn().getStaleList();
                 granted.accept(
@@ -113,9 +119,12 @@ final class ConflictRetry {
                         .filter(claim -> stale.contains(claim.getPattern()))
                         .toList());
               } else {
-                keepQueueing(part, Math.min(2 * waitMillis, MAX_WAIT_MILLIS), granted);
+                long longer = Math.min(2 * waitMillis, MAX_WAIT_MILLIS);
+                stopQueueing =
+                    loop.after(REFUSED_MILLIS, () -> keepQueueing(part, longer, granted))::cancel;
               }
             });
+    stopQueueing = request::cancel;
   }
 
   private Part.Builder partOf(String key, Map<Integer, Part.Builder> parts) {

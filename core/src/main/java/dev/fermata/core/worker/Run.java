@@ -71,7 +71,7 @@ final class Run {
     this.id = id;
     this.worker = worker;
     this.supervision = worker.supervisor.supervise(id);
-    this.conflictRetry = new ConflictRetry(id, worker.router);
+    this.conflictRetry = new ConflictRetry(id, worker.loop, worker.router);
     this.spaceReads = new SpaceReads(worker.router, worker.speculativeReads);
   }
 
