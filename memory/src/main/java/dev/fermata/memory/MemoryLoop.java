@@ -2,6 +2,7 @@ package dev.fermata.memory;
 
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Timings;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -147,6 +148,11 @@ public final class MemoryLoop implements Loop {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public Timings timings() {
+    return scheduler.timings();
   }
 
   @Override

@@ -46,7 +46,13 @@ public final class MemoryNode {
       Function<Loop, CallTransport> callTransport,
       Function<Loop, Isolation> isolation) {
     var self = settings.self();
-    nodeState = new NodeState(settings, scheduler.newRandom().nextLong(), records, new Listener());
+    nodeState =
+        new NodeState(
+            settings,
+            scheduler.timings(),
+            scheduler.newRandom().nextLong(),
+            records,
+            new Listener());
     socket =
         network.plugIn(self.getId(), self.getPeer(), settings.lanes(), () -> view().getCluster());
     for (int index = 0; index < settings.lanes().count(); index++) {

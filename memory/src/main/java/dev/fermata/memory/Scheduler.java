@@ -1,6 +1,7 @@
 package dev.fermata.memory;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Timings;
 import java.util.ArrayList;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -38,9 +39,19 @@ public final class Scheduler {
   private final SplittableRandom random;
   private long micros;
   private long scheduled;
+  private Timings timings = Timings.DEFAULT;
 
   public Scheduler(long seed) {
     this.random = new SplittableRandom(seed);
+  }
+
+  /** Sets the timings of all its loops. Call it before any of them runs a node. */
+  public void setTimings(Timings newTimings) {
+    timings = newTimings;
+  }
+
+  public Timings timings() {
+    return timings;
   }
 
   public long millis() {

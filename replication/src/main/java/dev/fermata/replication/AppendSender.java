@@ -75,7 +75,7 @@ final class AppendSender {
     long sent = follower.sentIndex;
     if (follower.proven
         && !follower.loading
-        && follower.isUp(host.now())
+        && follower.isUp(host)
         && sent > follower.matchIndex
         && sent < log.last()
         && sent - follower.matchIndex < MAX_AHEAD
@@ -96,14 +96,15 @@ final class AppendSender {
    * Restarts the pipeline's timeout. If it expires without progress, the entries are sent again.
    */
   void restartPipelineTimeout(FollowerProgress follower) {
-    follower.pipelineDeadline = host.now() + Host.TIMEOUT_MILLIS / 2;
+    follower.pipelineDeadline = host.now() + host.timings.leaderTimeoutMillis() / 2;
   }
 
   /**
    * Sends the entries above an index, which is 0 if the follower's match index is not known yet.
    */
   private void sendAbove(FollowerProgress follower, long index, int count, long flow) {
-    if (follower.loading || follower.silentMillis(host.now()) >= Host.TIMEOUT_MILLIS) {
+    if (follower.loading
+        || follower.silentMillis(host.now()) >= host.timings.leaderTimeoutMillis()) {
       return;
     }
     InFlightAppend inFlightAppend = follower.inFlightAppend;

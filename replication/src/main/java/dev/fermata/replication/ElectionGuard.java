@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * every voter has voted for it. Pre-voting is from Ongaro's dissertation on Raft.
  */
 final class ElectionGuard {
-  /** Unanswered requests are resent this often, because the election timeout backs off. */
-  private static final long REPEAT_MILLIS = 75;
 
   private final Guard guard;
   private final Host host;
@@ -173,7 +171,7 @@ final class ElectionGuard {
     int from = request.getTerm() - (request instanceof PreVoteRequest ? 1 : 0);
     if (engine.leader() != null || from != log.term()) {
       campaign = null;
-    } else if (host.now() - askedAt >= REPEAT_MILLIS && log.isTermDurable()) {
+    } else if (host.now() - askedAt >= host.timings.raftResendMillis() && log.isTermDurable()) {
       List.copyOf(unanswered).forEach(voter -> ask(voter, request));
     }
   }

@@ -3,6 +3,7 @@ package dev.fermata.replication;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Invariants;
+import dev.fermata.core.port.Timings;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Members;
@@ -83,10 +84,11 @@ final class Engine {
             .build();
   }
 
-  private static RaftConfig config(int uncommitted) {
+  private RaftConfig config(int uncommitted) {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
-        .setLeaderHeartbeatTimeoutSecs(Host.TIMEOUT_MILLIS * EngineTasks.TIME_SCALE / 1000)
+        .setLeaderHeartbeatTimeoutSecs(
+            host.timings.leaderTimeoutMillis() / Timings.HEARTBEAT_MILLIS)
         .setLeaderElectionTimeoutMillis(EngineTasks.ELECTION_MILLIS)
         .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
         .setMaxPendingLogEntryCount(MAX_UNCOMMITTED + uncommitted)
@@ -123,7 +125,7 @@ final class Engine {
 
   /** Acts as if the leader had been silent for too long. Its next message undoes that. */
   void timeOutLeader() {
-    tasks.skip(Host.TIMEOUT_MILLIS);
+    tasks.skip(host.timings.leaderTimeoutMillis());
     tick();
   }
 

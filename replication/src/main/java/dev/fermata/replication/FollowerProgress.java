@@ -82,8 +82,8 @@ final class FollowerProgress {
   }
 
   /** Whether the follower has answered within the timeout. */
-  boolean isUp(long now) {
-    return now - answeredAt < Host.TIMEOUT_MILLIS;
+  boolean isUp(Host host) {
+    return host.now() - answeredAt < host.timings.leaderTimeoutMillis();
   }
 
   long silentMillis(long now) {

@@ -36,9 +36,6 @@ final class Leadership {
    */
   private static final long MAX_UNHEARD_MILLIS = 200;
 
-  /** A leader steps down if its own disk is stuck for this long. */
-  private static final long MAX_STALL_MILLIS = 5000;
-
   /** A flow control number that matches no append, so MicroRaft keeps waiting for its own. */
   private static final long NO_FLOW = -1;
 
@@ -145,9 +142,11 @@ final class Leadership {
     guard.elections.leavers().forEach(leaver -> pingIfQuiet(follower(leaver)));
     guard.wantedAbove = lowestIndexNeeded();
     boolean lostQuorum =
-        reachedByMajority(Long.MAX_VALUE, f -> f.countedAt) < host.now() - Host.TIMEOUT_MILLIS
+        reachedByMajority(Long.MAX_VALUE, f -> f.countedAt)
+                < host.now() - host.timings.leaderTimeoutMillis()
             && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
-    if (lostQuorum || (log.stalledMillis() > MAX_STALL_MILLIS && !engine.isLoneVoter())) {
+    if (lostQuorum
+        || (log.stalledMillis() > host.timings.diskStallMillis() && !engine.isLoneVoter())) {
       endTerm();
     }
   }
@@ -337,7 +336,7 @@ final class Leadership {
   /** The followers that are up, and have the log as far as this index. */
   Stream<String> holdersOf(long index) {
     return followers.values().stream()
-        .filter(follower -> follower.isUp(host.now()) && follower.heldIndex >= index)
+        .filter(follower -> follower.isUp(host) && follower.heldIndex >= index)
         .map(follower -> follower.name);
   }
 
@@ -350,9 +349,7 @@ final class Leadership {
     long lowest = Long.MAX_VALUE;
     for (FollowerProgress follower : followers.values()) {
       boolean usesLog =
-          follower.matchIndex == 0
-              || follower.matchIndex >= log.floor()
-              || follower.isUp(host.now());
+          follower.matchIndex == 0 || follower.matchIndex >= log.floor() || follower.isUp(host);
       if (usesLog && follower.silentMillis(host.now()) < host.settings.absenceMillis()) {
         lowest = Math.min(lowest, Math.max(follower.matchIndex, log.floor()));
       }

@@ -31,17 +31,6 @@ final class MembershipChanger {
   /** A replica that lacks no more entries than this has caught up. */
   private static final int NEAR_ENTRIES = 64;
 
-  /** How long a leadership transfer may block new entries. */
-  private static final long HAND_OVER_MILLIS = 400;
-
-  private static final long GONE_MILLIS = 2 * Host.TIMEOUT_MILLIS;
-
-  /**
-   * How long a voter must be silent to be dropped. This outlasts a restart, because a group that
-   * has dropped a voter tolerates one failure fewer.
-   */
-  private static final long VOTER_GONE_MILLIS = 8_000;
-
   private record Step(String member, MembershipChangeMode mode) {}
 
   private final Guard guard;
@@ -84,7 +73,7 @@ final class MembershipChanger {
         && isFit(node)) {
       transferTarget = node;
       targetTold = false;
-      handOverUntil = host.now() + HAND_OVER_MILLIS;
+      handOverUntil = host.now() + host.timings.handOverMillis();
     }
   }
 
@@ -148,6 +137,7 @@ final class MembershipChanger {
       leadership.follower(step.member);
     }
     engine.changeMembers(step.member, step.mode);
+    host.count(ReplicaEvent.MEMBERS_CHANGED);
     LOG.info(
         "Group {}: the voters become {}, and the learners {}",
         guard.group,
@@ -192,7 +182,7 @@ final class MembershipChanger {
     for (String node : target) {
       if (!engine.isMember(node) && learners().size() < MAX_LEARNERS) {
         FollowerProgress candidate = leadership.follower(node);
-        if (candidate.isUp(host.now())) {
+        if (candidate.isUp(host)) {
           return Optional.of(new Step(node, ADD_LEARNER));
         }
         leadership.pingIfQuiet(candidate);
@@ -239,7 +229,7 @@ final class MembershipChanger {
   }
 
   private boolean allWhoStayAreUp() {
-    return othersWhoStay().allMatch(voter -> voter.isUp(host.now()));
+    return othersWhoStay().allMatch(voter -> voter.isUp(host));
   }
 
   private Stream<FollowerProgress> othersWhoStay() {
@@ -260,7 +250,7 @@ final class MembershipChanger {
     return engine.voters().stream()
         .filter(voter -> !voter.equals(host.self))
         .map(leadership::follower)
-        .anyMatch(voter -> voter.isUp(host.now()) && !voter.proven);
+        .anyMatch(voter -> voter.isUp(host) && !voter.proven);
   }
 
   private List<String> learners() {
@@ -275,14 +265,15 @@ final class MembershipChanger {
   private boolean isNear(String node) {
     FollowerProgress follower = leadership.follower(node);
     long needed = Math.max(leadership.firstIndex, engine.commit() - NEAR_ENTRIES);
-    return follower.isUp(host.now()) && follower.heldIndex >= needed;
+    return follower.isUp(host) && follower.heldIndex >= needed;
   }
 
   private boolean isGone(String node) {
-    return leadership.follower(node).silentMillis(host.now()) >= GONE_MILLIS;
+    return leadership.follower(node).silentMillis(host.now())
+        >= 2 * host.timings.leaderTimeoutMillis();
   }
 
   private boolean isLongGone(String node) {
-    return leadership.follower(node).silentMillis(host.now()) >= VOTER_GONE_MILLIS;
+    return leadership.follower(node).silentMillis(host.now()) >= host.timings.dropVoterMillis();
   }
 }

@@ -20,11 +20,6 @@ final class ProposalBatcher<C extends MessageLite, R> {
    */
   private static final int SMALL_DIFF_BYTES = 16 << 10;
 
-  /**
-   * The minimum time between pipelined entries. Commits must take twice as long to be pipelined.
-   */
-  private static final long PIPELINE_GAP_MILLIS = 6;
-
   final Leadership leadership;
 
   private final Guard guard;
@@ -132,7 +127,8 @@ final class ProposalBatcher<C extends MessageLite, R> {
   }
 
   private void pipeline() {
-    long waitMillis = appendedAtMillis + PIPELINE_GAP_MILLIS - guard.host.loop.millis();
+    long waitMillis =
+        appendedAtMillis + guard.host.timings.pipelineGapMillis() - guard.host.loop.millis();
     if (waitMillis <= 0) {
       appendIfAny();
       leadership.sendAhead();
@@ -154,7 +150,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
    */
   private boolean mayPipeline() {
     int inFlight = proposals.entriesInFlight();
-    return commitMillis > 2 * PIPELINE_GAP_MILLIS
+    return commitMillis > 2 * guard.host.timings.pipelineGapMillis()
         && !awaitingGap
         && inFlight < AppendSender.MAX_AHEAD
         && inFlight == guard.log.last() - applier.index()

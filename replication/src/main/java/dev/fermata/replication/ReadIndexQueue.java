@@ -70,7 +70,7 @@ final class ReadIndexQueue {
     pingedAt = now;
     for (String voter : guard.engine.voters()) {
       // A voter that is down is pinged on the tick.
-      if (!voter.equals(guard.host.self) && leadership.follower(voter).isUp(now)) {
+      if (!voter.equals(guard.host.self) && leadership.follower(voter).isUp(guard.host)) {
         leadership.ping(leadership.follower(voter));
       }
     }

@@ -32,15 +32,12 @@ import org.slf4j.LoggerFactory;
 final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-  /** How long the other initial members leave the first election to the first in the list. */
-  private static final long HEAD_START_MILLIS = 1500;
-
   /**
    * A replica without a usable state does not campaign until the group has had no leader for this
    * long. It must campaign eventually, since it may have the best log while no peer has a state new
    * enough to copy. It then leads only until its log is committed, and thus on a majority.
    */
-  private static final long CAMPAIGN_WITHOUT_STATE_MILLIS = 5 * Host.TIMEOUT_MILLIS;
+  private static final int TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE = 5;
 
   private static final long CONGESTED_BYTES = 32 << 20;
 
@@ -86,7 +83,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.applier = applier;
     this.appliers = appliers;
     startedAt = host.now();
-    campaignsWithoutStateAt = startedAt + CAMPAIGN_WITHOUT_STATE_MILLIS;
+    campaignsWithoutStateAt =
+        startedAt + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.leaderTimeoutMillis();
     sender = new CopySender(host, group);
     repair = new StateRepair(host, group);
     flushes = new FlushSchedule(host);
@@ -98,7 +96,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
     if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {
-      guard.elections.holdBack(HEAD_START_MILLIS);
+      guard.elections.holdBack(host.timings.headStartMillis());
       givesHeadStart = true;
     }
   }
@@ -207,7 +205,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     repair.check(applier.store);
     if (leader() != null || canLead()) {
-      campaignsWithoutStateAt = host.now() + CAMPAIGN_WITHOUT_STATE_MILLIS;
+      campaignsWithoutStateAt =
+          host.now() + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.leaderTimeoutMillis();
     }
     if (!canLead() && host.now() < campaignsWithoutStateAt) {
       guard.elections.holdBack(2 * Host.TICK_MILLIS);

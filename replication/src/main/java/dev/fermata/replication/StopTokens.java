@@ -29,13 +29,8 @@ import org.slf4j.LoggerFactory;
 final class StopTokens {
   private static final Logger LOG = LoggerFactory.getLogger(StopTokens.class);
 
-  private static final long REPEAT_MILLIS = 75;
-
-  /** A voter that is silent for this long is taken to be down. */
-  private static final long PROBE_MILLIS = Host.TIMEOUT_MILLIS;
-
-  /** After this long the replica stops without a token. */
-  private static final long MAX_STOP_MILLIS = 3 * PROBE_MILLIS;
+  /** After this many Raft timeouts the replica stops without a token. */
+  private static final int MAX_TIMEOUTS = 3;
 
   /** A stop that is under way. */
   private static final class Stop {
@@ -96,7 +91,7 @@ final class StopTokens {
   }
 
   void tick() {
-    if (host.now() - sentAt < REPEAT_MILLIS) {
+    if (host.now() - sentAt < host.timings.raftResendMillis()) {
       return;
     }
     sentAt = host.now();
@@ -110,9 +105,10 @@ final class StopTokens {
 
   private void continueStop(Stop current) {
     long millis = host.now() - current.since;
-    if (millis < PROBE_MILLIS) {
+    if (millis < host.timings.leaderTimeoutMillis()) {
       current.silent.forEach(voter -> send(voter, Kind.PROBE, 0));
-    } else if (current.candidate == null || millis >= MAX_STOP_MILLIS) {
+    } else if (current.candidate == null
+        || millis >= MAX_TIMEOUTS * host.timings.leaderTimeoutMillis()) {
       stop = null;
       current.done.run();
     } else {

@@ -134,6 +134,13 @@ class ReplicasTest {
   }
 
   @Test
+  void aFounderThatIsHandedTheLeadDoesNotWaitForTheFirstOnesHeadStart() {
+    s = new Script(3, Settings.DEFAULT, false, 400);
+    assertThat(millisUntil("elections", () -> s.a.hashMachine.log.handOver("C"))).isLessThan(25);
+    assertThat(s.leaders()).containsExactly(s.c);
+  }
+
+  @Test
   void aCommandMayBeHuge() {
     s = new Script(3, Settings.DEFAULT);
     s.a.hashMachine.write(1, 16 << 20);

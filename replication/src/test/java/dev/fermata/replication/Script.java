@@ -28,13 +28,17 @@ final class Script extends World {
   }
 
   Script(int size, Settings settings, boolean savesAlike) {
+    this(size, settings, savesAlike, 2000);
+  }
+
+  Script(int size, Settings settings, boolean savesAlike, long foundingMillis) {
     super(1, size, 6 - size, settings);
     this.savesAlike = savesAlike;
     for (Server server : servers) {
       server.holdsGroup = initialMembers.contains(server.name);
       server.start(true);
     }
-    runFor(2000);
+    runFor(foundingMillis);
     if (!a.leads() || !write(a)) {
       fail("A does not lead");
     }

@@ -2,6 +2,7 @@ package dev.fermata.core.admission;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.NodeEvent;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ final class Refusals {
     lastAt = loop.millis();
     if (!isOverloaded()) {
       startedAt = lastAt;
+      monitor.count(NodeEvent.OVERLOAD_STARTED);
       LOG.warn(
           "Lane {} is overloaded: it refused a {} ({}), and its event loop is {} ms late",
           lane,
@@ -63,6 +65,7 @@ final class Refusals {
         lane,
         lastAt - startedAt,
         counts.toString());
+    monitor.count(NodeEvent.OVERLOAD_ENDED);
     counts.clear();
   }
 }

@@ -252,6 +252,8 @@ public final class Membership {
   private void adopt(NodeRecord saved) {
     if (!Views.isBootstrapped(nodeState.view())) {
       LOG.info("Joined cluster {}", saved.getView().getCluster());
+    } else {
+      MemberChanges.report(nodeState.view(), saved.getView(), router.monitor());
     }
     if (saved.getView().getFormat() != nodeState.view().getFormat()) {
       LOG.info("The cluster writes format {}", saved.getView().getFormat());

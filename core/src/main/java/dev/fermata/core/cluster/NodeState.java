@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.NodeRecords;
+import dev.fermata.core.port.Timings;
 import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.CrashSuspects;
@@ -60,13 +61,14 @@ public final class NodeState {
    *
    * @param start a random number that names this start of the process
    */
-  public NodeState(Settings settings, long start, NodeRecords records, Listener listener) {
+  public NodeState(
+      Settings settings, Timings timings, long start, NodeRecords records, Listener listener) {
     this.settings = settings;
     this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
     this.records = records;
     this.programs = new ProgramCache(settings.loader());
     this.listener = listener;
-    this.routing = new Router.Shared(settings.shard().monitor());
+    this.routing = new Router.Shared(timings, settings.shard().monitor());
     this.saved = readRecord(records::read, self.getNode());
     if (saved.hasView()) {
       listener.viewChanged(saved.getView());

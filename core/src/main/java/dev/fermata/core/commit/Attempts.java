@@ -1,5 +1,7 @@
 package dev.fermata.core.commit;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Attempt;
@@ -64,7 +66,14 @@ public final class Attempts {
     return attempt;
   }
 
+  /** Drops an attempt that every shard has settled. It is absent if its append was refused. */
   public void forget(AttemptId id) {
+    var attempt = attempts.get(id);
+    invariant(attempt == null || attempt.getDecided(), "attempt %s is forgotten undecided", id);
+    remove(id);
+  }
+
+  private void remove(AttemptId id) {
     attempts.remove(id);
     changed.remove(id);
     if (stored.remove(id)) {
@@ -90,7 +99,7 @@ public final class Attempts {
 
   /** For a home that has left its cluster, and so has no shards to tell. */
   public void forgetAll() {
-    List.copyOf(attempts.keySet()).forEach(this::forget);
+    List.copyOf(attempts.keySet()).forEach(this::remove);
   }
 
   boolean contains(AttemptId id) {

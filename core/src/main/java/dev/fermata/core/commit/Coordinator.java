@@ -1,5 +1,7 @@
 package dev.fermata.core.commit;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
@@ -41,9 +43,6 @@ public final class Coordinator {
 
   /** Attempts pile up behind a shard without a majority, and must not slow the others down. */
   private static final int MAX_VOTINGS_IN_A_TICK = 4_096;
-
-  /** A forget shares the entry of each tick's first decision. Without one, it waits this long. */
-  private static final long MAX_FORGET_GAP_MILLIS = 2_000;
 
   private final int home;
   private final long term;
@@ -159,7 +158,7 @@ public final class Coordinator {
         open.prepare.tick(now);
       }
     }
-    if (now - forgotAtMillis >= MAX_FORGET_GAP_MILLIS) {
+    if (now - forgotAtMillis >= router.timings().forgetGapMillis()) {
       forgetSettled();
     }
     tickedAtMillis = now;
@@ -181,7 +180,8 @@ public final class Coordinator {
 
   private OpenCommit track(Attempt attempt) {
     var open = new OpenCommit(attempt);
-    opens.put(attempt.getId(), open);
+    var earlier = opens.put(attempt.getId(), open);
+    invariant(earlier == null, "attempt %s was begun twice", attempt.getId());
     workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
     attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).expect(attempt.getId()));
     return open;
@@ -202,6 +202,7 @@ public final class Coordinator {
 
   private void settle(Decision decision) {
     var open = Objects.requireNonNull(opens.get(decision.getAttempt()));
+    invariant(open.decision == null, "an attempt was decided twice, lastly as %s", decision);
     stopVoting(open);
     open.decision = decision;
     open.attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).tell(decision));
@@ -209,6 +210,7 @@ public final class Coordinator {
 
   private void onSettled(AttemptId id) {
     var open = Objects.requireNonNull(opens.get(id));
+    invariant(open.decision != null, "attempt %s was settled before its decision", id);
     if (--open.unsettledShards == 0) {
       opens.remove(id);
       workflows.computeIfPresent(

@@ -1,5 +1,7 @@
 package dev.fermata.core.commit;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.AttemptId;
@@ -29,6 +31,9 @@ final class DecisionSender {
   private final Queue<Decision> untold = new ArrayDeque<>();
   private @Nullable PendingRequest telling;
 
+  /** The last low-water mark sent. The shard drops every hold below it. */
+  private AttemptId lowWater = AttemptId.getDefaultInstance();
+
   DecisionSender(int shard, Router router, Consumer<AttemptId> settled) {
     this.shard = shard;
     this.router = router;
@@ -37,6 +42,11 @@ final class DecisionSender {
 
   /** Must be called in the attempts' order, and before the shard is asked to prepare. */
   void expect(AttemptId attempt) {
+    invariant(
+        AttemptIds.ORDER.compare(lowWater, attempt) < 0,
+        "attempt %s is below the low-water mark %s",
+        attempt,
+        lowWater);
     unsettled.add(attempt);
   }
 
@@ -55,11 +65,13 @@ final class DecisionSender {
     if (telling != null || untold.isEmpty()) {
       return;
     }
-    var batch = Settle.newBuilder().setLowWater(unsettled.getFirst());
+    lowWater = unsettled.getFirst();
+    var batch = Settle.newBuilder().setLowWater(lowWater);
     while (!untold.isEmpty() && batch.getDecisionsCount() < LARGEST_BATCH) {
       var decision = untold.remove();
       batch.addDecisions(decision);
-      unsettled.remove(decision.getAttempt());
+      boolean expected = unsettled.remove(decision.getAttempt());
+      invariant(expected, "a shard would be told %s twice, or without a prepare", decision);
     }
     addRanges(batch);
     var settle = batch.build();

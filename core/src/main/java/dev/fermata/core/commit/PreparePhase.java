@@ -1,5 +1,7 @@
 package dev.fermata.core.commit;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
@@ -24,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one attempt from its prepares to the decision that the home should log. */
 final class PreparePhase {
-  /** Longer than an election, which is not worth giving up holds for. */
-  private static final long TIMEOUT_MILLIS = 1_500;
 
   private final Attempt attempt;
   private final Router router;
@@ -91,7 +91,7 @@ final class PreparePhase {
     if (holdingSince == 0) {
       holdingSince = now;
     }
-    if (now - holdingSince >= TIMEOUT_MILLIS) {
+    if (now - holdingSince >= router.timings().prepareTimeoutMillis()) {
       asked.keySet().stream()
           .filter(this::isLeaderless)
           .findFirst()
@@ -106,7 +106,8 @@ final class PreparePhase {
   }
 
   private void onVote(int shard, SpaceResponse vote) {
-    asked.remove(shard);
+    var request = asked.remove(shard);
+    invariant(request != null, "attempt %s got a vote that it did not wait for", attempt.getId());
     if (vote.getVerdict() != Verdict.GRANTED) {
       abort(shard, vote.getVerdict());
       return;
@@ -141,12 +142,17 @@ final class PreparePhase {
 
   private void commit(Position position) {
     if (!over) {
+      invariant(
+          asked.isEmpty() && unasked.isEmpty(),
+          "attempt %s commits without all of its holds",
+          attempt.getId());
       stop();
       conclude.accept(Decide.newBuilder().setDecision(decision().setPosition(position)).build());
     }
   }
 
   private void abort(int shard, Verdict verdict) {
+    invariant(!over, "attempt %s aborts after its conclusion", attempt.getId());
     stop();
     var conflict = Conflict.newBuilder().setShard(shard).setVerdict(verdict);
     conclude.accept(Decide.newBuilder().setDecision(decision()).setConflict(conflict).build());

@@ -38,9 +38,6 @@ public final class Positions implements Sequencer {
    */
   private static final long SECOND_ROUND_MILLIS = 1;
 
-  /** After this long without a position, a request is sent again and the view is refreshed. */
-  private static final long RESEND_MILLIS = 200;
-
   private final Router router;
   private final Loop loop;
   private final Map<Long, Batch> inFlight = new HashMap<>();
@@ -143,7 +140,7 @@ public final class Positions implements Sequencer {
 
     void start() {
       increment(replicas(), askers.size());
-      resend = loop.after(RESEND_MILLIS, this::onTimeout);
+      resend = loop.after(loop.timings().positionResendMillis(), this::onTimeout);
     }
 
     void onOffer(String node, Offer offer) {
@@ -168,7 +165,7 @@ public final class Positions implements Sequencer {
     /** Writes the choice back, or asks again while a change of members is spreading. */
     private void beginSecondRound(CounterQuorum offers) {
       secondRound = null;
-      secondRoundMillis = Math.min(2 * secondRoundMillis, RESEND_MILLIS);
+      secondRoundMillis = Math.min(2 * secondRoundMillis, loop.timings().positionResendMillis());
       var choice = offers.choice();
       if (choice != null && byMembership.size() == 1) {
         increment(offers.behind(choice), 0);

@@ -83,7 +83,13 @@ public final class Lane implements Network.Receiver {
     this.logs = logs;
     this.relayNetwork =
         new RelayNetwork(
-            nodeState.self().getNode(), index, loop, network, nodeState::view, new Arrivals());
+            nodeState.self().getNode(),
+            index,
+            loop,
+            network,
+            nodeState::view,
+            nodeState.routing().monitor(),
+            new Arrivals());
     this.router =
         new Router(
             nodeState.self(),

@@ -28,6 +28,11 @@ public interface Loop {
   /** Randomness that outsiders cannot predict. In a simulation it comes from the seed. */
   RandomGenerator random();
 
+  /** The protocols' timeouts. Only a simulation has others than the defaults. */
+  default Timings timings() {
+    return Timings.DEFAULT;
+  }
+
   /** Runs a task after those that are ready now, which lets work gather into batches. */
   void soon(Runnable task);
 

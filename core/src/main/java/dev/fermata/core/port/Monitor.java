@@ -71,6 +71,14 @@ public interface Monitor {
 
   default void deposed(int shard) {}
 
+  default void count(NodeEvent event) {}
+
+  /** A worker has answered a read by speculation, without asking the shard. */
+  default void speculated() {}
+
+  /** A check has found a speculative read wrong, and its workflow is rewound. */
+  default void speculatedWrongly() {}
+
   /** This node has become the leader of a group. */
   default void elected(ElectionCause cause) {}
 

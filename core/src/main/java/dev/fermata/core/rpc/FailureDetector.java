@@ -1,6 +1,7 @@
 package dev.fermata.core.rpc;
 
 import dev.fermata.core.port.ElectionCause;
+import dev.fermata.core.port.Timings;
 import dev.fermata.core.schema.Owner;
 import java.util.Map;
 import java.util.Set;
@@ -20,12 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class FailureDetector {
   static final long TICK_MILLIS = 25;
 
-  /** The minimum time for which a ping is unanswered before its node is suspected. */
-  private static final long MIN_TIMEOUT_MILLIS = 125;
-
-  /** Raft's own timeout, beyond which waiting would gain nothing. */
-  private static final long MAX_TIMEOUT_MILLIS = 600;
-
   /** The timeout is this many times the longest recent wait for an answer. */
   private static final double MARGIN = 1.5;
 
@@ -36,18 +31,6 @@ public final class FailureDetector {
    * code.
    */
   private static final double FIRST_WAIT_MILLIS = 170;
-
-  /**
-   * The silence after which a process is given up. It is long, since that loses the process's once
-   * calls.
-   */
-  private static final long GONE_MILLIS = 1_750;
-
-  /**
-   * The same limit for a process whose connection broke, or that a majority has replaced as a
-   * leader.
-   */
-  private static final long CONFIRMED_GONE_MILLIS = 650;
 
   /** Silence counts only while some lane pings the node at least this often. */
   private static final long MAX_PING_GAP_MILLIS = 250;
@@ -71,15 +54,23 @@ public final class FailureDetector {
     long start;
     long startAsOfMillis = Long.MIN_VALUE;
 
-    double timeoutMillis() {
-      return Math.clamp(MARGIN * longestWaitMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+    double timeoutMillis(Timings timings) {
+      return Math.clamp(
+          MARGIN * longestWaitMillis,
+          (double) timings.suspectMillis(),
+          (double) timings.leaderTimeoutMillis());
     }
   }
 
+  private final Timings timings;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Set<String> suspects = Set.of();
   private long tickedAtMillis = NEVER;
   private long now;
+
+  FailureDetector(Timings timings) {
+    this.timings = timings;
+  }
 
   boolean isSuspect(String node) {
     var peer = peers.get(node);
@@ -95,7 +86,7 @@ public final class FailureDetector {
   synchronized boolean isGone(Owner owner, long knownAtMillis) {
     var peer = peer(owner.getNode());
     boolean restarted = peer.startAsOfMillis > knownAtMillis && peer.start != owner.getStart();
-    long limit = peer.confirmed ? CONFIRMED_GONE_MILLIS : GONE_MILLIS;
+    long limit = peer.confirmed ? timings.confirmedGoneMillis() : timings.goneMillis();
     return restarted || (!peer.heard && peer.unansweredMillis >= limit);
   }
 
@@ -106,7 +97,7 @@ public final class FailureDetector {
   /** Why a leader on this node may just have been replaced. */
   synchronized ElectionCause causeOfReplacing(String node) {
     var peer = peer(node);
-    if (now - peer.suspectedAt > MAX_TIMEOUT_MILLIS) {
+    if (now - peer.suspectedAt > timings.leaderTimeoutMillis()) {
       return ElectionCause.TIMEOUT;
     }
     return peer.disconnected ? ElectionCause.DISCONNECTION : ElectionCause.SILENCE;
@@ -197,7 +188,7 @@ public final class FailureDetector {
     }
     peer.heard = false;
     // A longer wait was an outage, and says nothing about pauses.
-    if (peer.unansweredMillis <= MAX_TIMEOUT_MILLIS) {
+    if (peer.unansweredMillis <= timings.leaderTimeoutMillis()) {
       peer.longestWaitMillis = Math.max(peer.longestWaitMillis, (double) peer.unansweredMillis);
     }
     peer.heardAt = now;
@@ -216,7 +207,7 @@ public final class FailureDetector {
       return;
     }
     peer.unansweredMillis += elapsed;
-    if (!peer.suspect && peer.unansweredMillis >= peer.timeoutMillis()) {
+    if (!peer.suspect && peer.unansweredMillis >= peer.timeoutMillis(timings)) {
       peer.suspect = true;
       peer.disconnected = false;
     }

@@ -1,7 +1,9 @@
 package dev.fermata.core.rpc;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
+import dev.fermata.core.port.NodeEvent;
 import dev.fermata.core.schema.Detour;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
@@ -14,6 +16,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A network that routes around broken links. When a node stops answering, a lane sends it probes,
@@ -23,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * sends almost nothing.
  */
 public final class RelayNetwork implements Network, Network.Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(RelayNetwork.class);
+
   /**
    * The silence after which a link is suspected. It exceeds the gap between a leader's heartbeats.
    */
@@ -55,17 +61,25 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private final Loop loop;
   private final Network network;
   private final Supplier<View> view;
+  private final Monitor monitor;
   private final User user;
   private final Map<String, PeerRoute> routes = new LinkedHashMap<>();
   private long ticks;
 
   public RelayNetwork(
-      String self, int lane, Loop loop, Network network, Supplier<View> view, User user) {
+      String self,
+      int lane,
+      Loop loop,
+      Network network,
+      Supplier<View> view,
+      Monitor monitor,
+      User user) {
     this.self = self;
     this.lane = lane;
     this.loop = loop;
     this.network = network;
     this.view = view;
+    this.monitor = monitor;
     this.user = user;
     loop.every(Router.TICK_MILLIS, this::tick);
   }
@@ -195,7 +209,18 @@ public final class RelayNetwork implements Network, Network.Receiver {
     if (!Objects.equals(route.relay, relay)) {
       route.relay = relay;
       route.relayProvenAt = ticks;
+      report(node, relay);
       user.rerouted(node);
+    }
+  }
+
+  private void report(String node, @Nullable String relay) {
+    if (relay == null) {
+      LOG.info("Lane {} reaches {} directly again", lane, node);
+      monitor.count(NodeEvent.RELAY_ENDED);
+    } else {
+      LOG.info("Lane {} reaches {} through {}, since the direct link is silent", lane, node, relay);
+      monitor.count(NodeEvent.RELAY_STARTED);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
+import dev.fermata.core.port.Timings;
 import dev.fermata.core.schema.Elected;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
@@ -36,14 +37,13 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   /** What the routers of one node's lanes share. */
   public record Shared(FailureDetector detector, Measurements measurements, Monitor monitor) {
-    public Shared(Monitor monitor) {
-      this(new FailureDetector(), new Measurements(), monitor);
+    public Shared(Timings timings, Monitor monitor) {
+      this(new FailureDetector(timings), new Measurements(), monitor);
     }
   }
 
   static final long TICK_MILLIS = 50;
 
-  private static final long FIRST_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_DOUBLINGS = 3;
 
   /** The slowest link allowed for, before a large request is sent again. */
@@ -57,6 +57,7 @@ public final class Router {
   private final Lanes lanes;
   private final int lane;
   private final Loop loop;
+  private final Monitor monitor;
   private final Network network;
   private final FailureDetector detector;
   private final Measurements measurements;
@@ -79,7 +80,7 @@ public final class Router {
 
   /** A router that shares nothing with other lanes. */
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network) {
-    this(self, lanes, lane, loop, network, new Shared(Monitor.NONE));
+    this(self, lanes, lane, loop, network, new Shared(loop.timings(), Monitor.NONE));
   }
 
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network, Shared shared) {
@@ -87,6 +88,7 @@ public final class Router {
     this.lanes = lanes;
     this.lane = lane;
     this.loop = loop;
+    this.monitor = shared.monitor();
     this.network = network;
     this.detector = shared.detector();
     this.measurements = shared.measurements();
@@ -101,6 +103,14 @@ public final class Router {
 
   public Owner self() {
     return self;
+  }
+
+  public Monitor monitor() {
+    return monitor;
+  }
+
+  public Timings timings() {
+    return loop.timings();
   }
 
   public Pinger pinger() {
@@ -352,7 +362,7 @@ public final class Router {
   }
 
   private void startTimeout(PendingRequest ask) {
-    long timeout = FIRST_TIMEOUT_MILLIS << Math.min(ask.timeouts, MAX_DOUBLINGS);
+    long timeout = timings().requestResendMillis() << Math.min(ask.timeouts, MAX_DOUBLINGS);
     long transfer = ask.request.getSerializedSize() / BYTES_PER_MILLI;
     ask.resendAt = loop.millis() + ask.holdMillis + transfer + timeout;
   }

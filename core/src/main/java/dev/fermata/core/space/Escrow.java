@@ -1,5 +1,7 @@
 package dev.fermata.core.space;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Verdict;
@@ -86,13 +88,29 @@ public final class Escrow {
   }
 
   void remove(long number, ChannelPart channelPart, boolean committed) {
-    channelParts.remove(number);
+    var held = channelParts.remove(number);
+    invariant(held != null, "a hold is released from %s, where it has no part", channel);
     var nets = tallies.nets(channelPart);
     count(channelPart, nets, -1);
     if (committed) {
+      channelPart.claims().forEach(this::checkStillTrue);
       nets.forEach(PatternSums::committed);
     }
     forEachPattern(channelPart, this::release);
+    invariant(
+        !channelParts.isEmpty() || (gains == 0 && netLoss == 0 && netGain == 0 && changers == 0),
+        "the sums of %s outlive its holds",
+        channel);
+  }
+
+  /** The promise of a hold: its claims are true of the committed tuples when it commits. */
+  private void checkStillTrue(Pattern pattern, Bounds claimed) {
+    long count = sums(pattern).count(channels);
+    invariant(
+        claimed.min() <= count && count <= claimed.max(),
+        "a hold on %s commits although its claim of %s is false",
+        channel,
+        claimed);
   }
 
   private boolean isTolerated(ChannelPart channelPart) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.space;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AttemptId;
@@ -104,7 +106,8 @@ public final class Holds {
 
   void add(Prepare prepare, List<ChannelPart> channelParts) {
     var hold = new Hold(++lastNumber, prepare, channelParts);
-    byAttempt.put(hold.attempt(), hold);
+    var earlier = byAttempt.put(hold.attempt(), hold);
+    invariant(earlier == null, "attempt %s holds twice", hold.attempt());
     byNumber.put(hold.number(), hold);
     for (var channelPart : channelParts) {
       escrows
@@ -115,7 +118,8 @@ public final class Holds {
 
   /** Drops a hold, and applies its changes if it has committed. */
   void release(Hold hold, boolean committed) {
-    byAttempt.remove(hold.attempt());
+    var held = byAttempt.remove(hold.attempt());
+    invariant(held != null, "the hold of attempt %s is released twice", hold.attempt());
     byNumber.remove(hold.number());
     if (hold.number() <= lastSaved) {
       store.delete(keyOf(hold));

@@ -36,10 +36,15 @@ public final class PatternSums {
 
   /** The counts that may come true, depending on which holds commit. */
   Bounds possible(Channels channels) {
+    return swing().plus(count(channels));
+  }
+
+  /** How many committed tuples match. */
+  long count(Channels channels) {
     if (count == UNCOUNTED) {
       count = channels.count(pattern);
     }
-    return swing().plus(count);
+    return count;
   }
 
   /** Whether the claims stay true beside one more hold, which changes the count by this much. */

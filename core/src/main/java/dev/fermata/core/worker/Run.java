@@ -1,5 +1,7 @@
 package dev.fermata.core.worker;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
@@ -36,12 +38,40 @@ final class Run {
   private static final long STALE_LOAD_MILLIS = 50;
   private static final int MAX_APPEND_BYTES = 12 << 20;
 
+  /** What the home knows of the workflow, as of the last accepted append or load. */
+  private enum Phase {
+    /** The program may go on. */
+    RUNNING,
+    /** The home knows that every branch waits. The next wake ends this. */
+    PARKED,
+    /** The home is trying to commit. A conflict or a reload ends this. */
+    COMMITTING
+  }
+
+  /** Whether the run can take a step. */
+  private enum Activity {
+    READY,
+    /** It waits for one callback: a read, a check, a load or an append. */
+    AWAITING,
+    /** The worker has forgotten it, and late callbacks are ignored. This is final. */
+    STOPPED
+  }
+
+  /** Its place in the worker's queues. */
+  enum Scheduling {
+    UNQUEUED,
+    /** It has used up a time slice, so it will be queued behind the lane's other work. */
+    YIELDED,
+    QUEUED
+  }
+
   final String id;
   final Inbox inbox = new Inbox();
   final Supervision supervision;
   final RunPermit permit = new RunPermit();
-  boolean scheduled;
-  boolean yielded;
+  Scheduling scheduling = Scheduling.UNQUEUED;
+
+  /** The worker asks it to append its progress as soon as every branch waits. */
   boolean parkNow;
 
   private final Worker worker;
@@ -53,16 +83,14 @@ final class Run {
   private Runnable cancelSnapshotLook = () -> {};
   private String trace = "";
   private long revision;
-  private boolean busy;
-  private boolean stopped;
-  private boolean committing;
+  private Phase phase = Phase.RUNNING;
+  private Activity activity = Activity.READY;
+
+  /** Set during a step that the worker takes from its queue of yielded runs. */
   private boolean betweenOtherWork;
 
   /** Loads what the last load did, but from an earlier checkpoint. */
   private Consumer<Execution.DamagedCheckpoint> skipCheckpoint = _ -> {};
-
-  /** The home knows that every branch waits. */
-  private boolean parked;
 
   /** It was told to look again, which may be because its claims no longer hold. */
   private boolean doubtful;
@@ -76,7 +104,7 @@ final class Run {
   }
 
   void stop() {
-    stopped = true;
+    activity = Activity.STOPPED;
     permit.release();
     conflictRetry.leave();
     spaceReads.stop();
@@ -85,9 +113,8 @@ final class Run {
   }
 
   void advance() {
-    scheduled = false;
-    yielded = false;
-    if (!busy && !stopped) {
+    scheduling = Scheduling.UNQUEUED;
+    if (activity == Activity.READY) {
       guarded(this::step);
     }
   }
@@ -107,8 +134,8 @@ final class Run {
 
   private void step() {
     var wake = inbox.newest();
-    if (committing && wake.getRevision() == revision + 1 && wake.hasConflict()) {
-      committing = false;
+    if (phase == Phase.COMMITTING && wake.getRevision() == revision + 1 && wake.hasConflict()) {
+      phase = Phase.RUNNING;
       revision++;
       conflictRetry.met(wake.getConflict());
     }
@@ -117,7 +144,7 @@ final class Run {
       open(History.newBuilder().setStart(wake.getStart()).build(), null);
     } else if (execution == null || wake.getRevision() > revision) {
       load(Load.newBuilder());
-    } else if (committing) {
+    } else if (phase == Phase.COMMITTING) {
       worker.rest(this);
     } else {
       feed(execution);
@@ -126,7 +153,9 @@ final class Run {
   }
 
   private void feed(ExecutionHandle execution) {
-    parked &= !inbox.takeWoken();
+    if (inbox.takeWoken()) {
+      phase = Phase.RUNNING;
+    }
     for (var answer : inbox.takeAnswers()) {
       pendingAppend.saw(answer);
       execution.answer(answer);
@@ -138,7 +167,8 @@ final class Run {
   }
 
   private void proceed(ExecutionHandle execution) {
-    if (parked) {
+    invariant(phase != Phase.COMMITTING, "%s runs on while it commits", id);
+    if (phase == Phase.PARKED) {
       permit.release();
       worker.rest(this);
       return;
@@ -161,7 +191,7 @@ final class Run {
       case Pause.Preempted() -> yieldLane();
       case Pause.Looking(var find) -> look(execution, find);
       case Pause.Yielded() -> {
-        yielded = true;
+        markYielded();
         checkAndAppend(execution, false, Append.newBuilder());
       }
       case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
@@ -170,8 +200,14 @@ final class Run {
     }
   }
 
+  private void markYielded() {
+    if (scheduling == Scheduling.UNQUEUED) {
+      scheduling = Scheduling.YIELDED;
+    }
+  }
+
   private void yieldLane() {
-    yielded = true;
+    markYielded();
     worker.schedule(this);
   }
 
@@ -371,9 +407,15 @@ final class Run {
       worker.forget(this);
     } else {
       revision++;
-      parked = append.getParked();
-      committing = append.getPartsCount() > 0;
+      phase = phaseAfter(append);
     }
+  }
+
+  private static Phase phaseAfter(Append append) {
+    if (append.getPartsCount() > 0) {
+      return Phase.COMMITTING;
+    }
+    return append.getParked() ? Phase.PARKED : Phase.RUNNING;
   }
 
   private void load(Load.Builder load) {
@@ -427,7 +469,6 @@ final class Run {
       return;
     }
     revision = loaded.getRevision();
-    committing = false;
     pendingAppend.sawInstead(loaded.getUnseenList());
     conflictRetry.restore(loaded.getContender());
     if (loaded.hasConflict() && !load.hasUntil()) {
@@ -439,7 +480,7 @@ final class Run {
   /** Builds the execution. {@code load} is what fetched the history, if anything did. */
   private void open(History history, Load.@Nullable Builder load) {
     trace = history.getStart().getTrace();
-    parked = false;
+    phase = Phase.RUNNING;
     long at = history.getCheckpoint().getAt();
     skipCheckpoint =
         damage -> {
@@ -469,13 +510,16 @@ final class Run {
 
   /** Makes the run busy until the returned callback is called, and has it go on after that. */
   private <T> Consumer<T> then(Consumer<T> action) {
-    busy = true;
+    if (activity == Activity.READY) {
+      activity = Activity.AWAITING;
+    }
     return value -> {
-      busy = false;
-      if (!stopped) {
-        guarded(() -> action.accept(value));
+      if (activity == Activity.STOPPED) {
+        return;
       }
-      if (!stopped && !busy) {
+      activity = Activity.READY;
+      guarded(() -> action.accept(value));
+      if (activity == Activity.READY) {
         worker.schedule(this);
       }
     };

@@ -44,6 +44,7 @@ final class SpaceReads {
     if (hunch != null) {
       guessed.add(find.getPattern());
       unproven.add(find.getPattern());
+      router.monitor().speculated();
     }
     return hunch;
   }
@@ -73,6 +74,7 @@ final class SpaceReads {
   boolean refuted(List<Claim> stale) {
     var wrong = stale.stream().map(Claim::getPattern).filter(unproven::contains).toList();
     unproven.removeAll(wrong);
+    wrong.forEach(_ -> router.monitor().speculatedWrongly());
     wrong.forEach(pattern -> speculativeReads.doubt(pattern.getChannel().getName()));
     return wrong.size() == stale.size();
   }

@@ -27,10 +27,6 @@ public final class Worker {
   /** A worker that leaves does not wait for a service for longer than this after the last send. */
   private static final long SLOW_CALL_MILLIS = 4_000;
 
-  /** Answers that follow each other within this time cost no append of their own. */
-  private static final long PARK_AFTER_MILLIS = 2_000;
-
-  private static final long FORGET_AFTER_MILLIS = 30_000;
   private static final int MAX_RESTING = 10_000;
 
   final Router router;
@@ -124,11 +120,12 @@ public final class Worker {
 
   void schedule(Run run) {
     resting.remove(run);
-    if (run.scheduled) {
+    var before = run.scheduling;
+    if (before == Run.Scheduling.QUEUED) {
       return;
     }
-    run.scheduled = true;
-    if (!run.yielded) {
+    run.scheduling = Run.Scheduling.QUEUED;
+    if (before == Run.Scheduling.UNQUEUED) {
       loop.soon(run::advance);
     } else if (lengthy.add(run) && !lengthyIsDue) {
       lengthyIsDue = true;
@@ -168,7 +165,7 @@ public final class Worker {
   }
 
   private void tick() {
-    while (isOlder(unparked, PARK_AFTER_MILLIS)) {
+    while (isOlder(unparked, loop.timings().parkAfterMillis())) {
       var run = unparked.pollFirstEntry().getKey();
       run.parkNow = true;
       schedule(run);
@@ -179,7 +176,7 @@ public final class Worker {
           .toList()
           .forEach(this::forget);
     }
-    while (resting.size() > MAX_RESTING || isOlder(resting, FORGET_AFTER_MILLIS)) {
+    while (resting.size() > MAX_RESTING || isOlder(resting, loop.timings().evictAfterMillis())) {
       forget(resting.firstEntry().getKey());
     }
   }

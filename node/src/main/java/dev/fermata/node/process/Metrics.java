@@ -2,11 +2,14 @@ package dev.fermata.node.process;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.NodeEvent;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.Slowness.Indicator;
@@ -54,6 +57,9 @@ final class Metrics implements Monitor {
   private final Timer answerToAck;
   private final Counter conflicts;
   private final Counter commands;
+  private final Counter speculativeReads;
+  private final Counter wrongSpeculativeReads;
+  private final Map<NodeEvent, Counter> events = new EnumMap<>(NodeEvent.class);
   private final List<LongSupplier> counted = new ArrayList<>();
   private final Map<String, Counters> types = new ConcurrentHashMap<>();
   private final Map<Integer, Census> censuses = new ConcurrentHashMap<>();
@@ -77,6 +83,28 @@ final class Metrics implements Monitor {
               .description("Elections that this node has won")
               .tag("cause", cause.name().toLowerCase(Locale.ROOT))
               .register(registry));
+    }
+    for (var event : NodeEvent.values()) {
+      events.put(
+          event,
+          Counter.builder("fermata.node.events")
+              .description("Changes of members, relays and overload that this node has seen")
+              .tag("event", event.name().toLowerCase(Locale.ROOT))
+              .register(registry));
+    }
+    speculativeReads =
+        Counter.builder("fermata.speculative.reads")
+            .description("Reads that a worker answered without asking the shard")
+            .register(registry);
+    wrongSpeculativeReads =
+        Counter.builder("fermata.speculative.reads.wrong")
+            .description("Speculative reads that a check found wrong")
+            .register(registry);
+    // A counter that first appears at 1 shows no increase, so all of them start at 0.
+    for (var work : Priority.values()) {
+      for (var cause : Cause.values()) {
+        refusalsOf(work.label(), cause.label());
+      }
     }
     answerToAck =
         Timer.builder("fermata.answer.to.ack")
@@ -196,6 +224,21 @@ final class Metrics implements Monitor {
   }
 
   @Override
+  public void count(NodeEvent event) {
+    Objects.requireNonNull(events.get(event)).increment();
+  }
+
+  @Override
+  public void speculated() {
+    speculativeReads.increment();
+  }
+
+  @Override
+  public void speculatedWrongly() {
+    wrongSpeculativeReads.increment();
+  }
+
+  @Override
   public void measured(List<Measurement> latest) {
     measurements = latest;
   }
@@ -257,15 +300,17 @@ final class Metrics implements Monitor {
 
   @Override
   public void refused(String work, String cause) {
-    refusals
-        .computeIfAbsent(
-            List.of(work, cause),
-            _ ->
-                Counter.builder("fermata.refusals")
-                    .description("Requests that a lane refused for overload")
-                    .tags("work", work, "cause", cause)
-                    .register(registry))
-        .increment();
+    refusalsOf(work, cause).increment();
+  }
+
+  private Counter refusalsOf(String work, String cause) {
+    return refusals.computeIfAbsent(
+        List.of(work, cause),
+        _ ->
+            Counter.builder("fermata.refusals")
+                .description("Requests that a lane refused for overload")
+                .tags("work", work, "cause", cause)
+                .register(registry));
   }
 
   /** Adds the gauges of a lane's scheduler. They are read from another thread, and may lag. */

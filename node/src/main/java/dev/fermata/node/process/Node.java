@@ -7,6 +7,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Timings;
 import dev.fermata.core.schema.View;
 import dev.fermata.http.Port;
 import dev.fermata.http.Server;
@@ -113,7 +114,9 @@ final class Node {
         new Containment(options.data, options.sandboxes(), outcomeOf(metering).registry());
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
-    nodeState = new NodeState(settings, new SecureRandom().nextLong(), storage, news(storage));
+    nodeState =
+        new NodeState(
+            settings, Timings.DEFAULT, new SecureRandom().nextLong(), storage, news(storage));
     nodeState.setWarming(options.runsWarmup());
     tracing = options.tracing.start(options.id, this::clusterId, outcomeOf(metering).registry());
     if (tracing != null) {

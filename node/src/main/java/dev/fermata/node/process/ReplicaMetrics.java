@@ -19,7 +19,7 @@ final class ReplicaMetrics implements Consumer<ReplicaEvent> {
       counters.put(
           event,
           Counter.builder("fermata.replica.events")
-              .description("Changes in which replicas count, by kind")
+              .description("Changes of members, copies of state and proofs of disks, by kind")
               .tag("event", event.name().toLowerCase(Locale.ROOT))
               .register(registry));
     }

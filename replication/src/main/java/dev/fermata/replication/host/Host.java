@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Timings;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.schema.Envelope;
 import java.util.function.Consumer;
@@ -14,11 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   public static final long TICK_MILLIS = 25;
 
-  /** How long a leader or a follower may be silent before it is considered dead. */
-  public static final long TIMEOUT_MILLIS = 600;
-
   public final String self;
   public final Loop loop;
+  public final Timings timings;
   public final Disk disk;
   public final Settings settings;
   public final LogWriter writer;
@@ -33,6 +32,7 @@ public final class Host {
   public Host(String self, Loop loop, Disk disk, Settings settings) {
     this.self = self;
     this.loop = loop;
+    this.timings = loop.timings();
     this.disk = disk;
     this.settings = settings;
     this.writer = new LogWriter(loop, disk);

@@ -2,6 +2,14 @@ package dev.fermata.replication.host;
 
 /** What replicas count for operators. Each is also logged where it happens. */
 public enum ReplicaEvent {
+  /** This leader has added, promoted or removed a member of its group. */
+  MEMBERS_CHANGED,
+  /** This replica has received the first chunk of another's state. */
+  COPY_STARTED,
+  /** This replica has received all of that state, and installs it. */
+  COPY_FINISHED,
+  /** This replica has given up a copy that had started: it stalled, or is no longer needed. */
+  COPY_ABANDONED,
   /** This leader has admitted a replica under a new incarnation. */
   ADMITTED,
   /** A message came from an incarnation that has been superseded. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.schema.Chunk;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Fetch;
@@ -11,6 +12,8 @@ import dev.fermata.replication.schema.StateHead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Receives a copy of another replica's state (Raft's snapshot transfer) into a new generation,
@@ -18,6 +21,8 @@ import java.util.function.Consumer;
  * any size needs one chunk of heap.
  */
 public final class CopyReceiver {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);
+
   private static final long FIRST_RETRY_MILLIS = 400;
   private static final long MIN_TIMEOUT_MILLIS = 10_000;
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
@@ -34,6 +39,7 @@ public final class CopyReceiver {
   private long appliedIndex;
   private long progressAt;
   private long retryAt;
+  private long receivedBytes;
   private boolean writing;
   private boolean ended;
 
@@ -66,6 +72,11 @@ public final class CopyReceiver {
       return;
     }
     appliedIndex = chunk.getApplied().getIndex();
+    if (receivedBytes == 0) {
+      LOG.info("Group {}: copying the state at index {} from {}", group, appliedIndex, source);
+      host.count(ReplicaEvent.COPY_STARTED);
+    }
+    receivedBytes += sealed.size();
     var changes = new ArrayList<Change>(chunk.getKeysCount());
     for (int i = 0; i < chunk.getKeysCount(); i++) {
       byte[] key = Keys.of(group, generation, chunk.getKeys(i).toByteArray());
@@ -127,12 +138,27 @@ public final class CopyReceiver {
   }
 
   public void finish() {
+    end("finished", ReplicaEvent.COPY_FINISHED);
+  }
+
+  /** A source that never answered is not reported, since a replica keeps trying such sources. */
+  private void end(String how, ReplicaEvent event) {
     ended = true;
     host.copies.stopReceiving();
+    if (receivedBytes > 0) {
+      LOG.info(
+          "Group {}: {} the copy from {}, after {} KiB and {} ms",
+          group,
+          how,
+          source,
+          receivedBytes >> 10,
+          host.now() - beganAt);
+      host.count(event);
+    }
   }
 
   public void abandon() {
-    finish();
+    end("abandoned", ReplicaEvent.COPY_ABANDONED);
     host.disk.writeState(List.of(Keys.delete(group, generation, generation + 1)), () -> {});
   }
 }

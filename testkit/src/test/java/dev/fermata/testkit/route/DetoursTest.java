@@ -2,6 +2,7 @@ package dev.fermata.testkit.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.RelayNetwork;
 import dev.fermata.core.schema.NodeInfo;
@@ -42,7 +43,7 @@ class DetoursTest {
       NAMES.forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id)));
       var loop = scheduler.newLoop();
       var socket = network.plugIn(name, name + ":1", Lanes.ONE, () -> "");
-      relayNetwork = new RelayNetwork(name, 0, loop, socket, view::build, this);
+      relayNetwork = new RelayNetwork(name, 0, loop, socket, view::build, Monitor.NONE, this);
       socket.listen(0, loop, relayNetwork);
     }
 

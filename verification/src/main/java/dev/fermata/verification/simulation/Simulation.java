@@ -19,6 +19,7 @@ import dev.fermata.verification.simulation.world.ClusterShape;
 import dev.fermata.verification.simulation.world.Computer;
 import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.LogWatch;
+import dev.fermata.verification.simulation.world.RandomTimings;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
@@ -73,6 +74,7 @@ public final class Simulation {
   /** Runs a seed, and tells the trace of every fault, request, command and event. */
   public static Report run(long seed, @Nullable Consumer<String> trace) {
     var world = new World(seed, trace);
+    world.scheduler.setTimings(RandomTimings.draw(seed));
     var simulation = new Simulation(world, ClusterShape.draw(SeededRandom.of(world)));
     LogWatch.over(world, simulation::runPhases);
     return simulation.judge(seed);

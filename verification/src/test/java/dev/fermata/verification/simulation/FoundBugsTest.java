@@ -31,12 +31,10 @@ import dev.fermata.memory.MemoryStore;
 import dev.fermata.memory.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * What the simulation has found; journal/bugs.md tells more. A seed's story changes whenever the
- * code does, so the bugs are also pinned directly, here or beside the code that had them.
+ * Bugs that the simulation has found, each pinned by its own steps. A seed cannot pin a bug, since
+ * its run changes whenever the code does. See journal/bugs.md.
  */
 class FoundBugsTest {
   private static final ByteString CALL = ByteString.copyFromUtf8("sixteen bytes...");
@@ -45,16 +43,6 @@ class FoundBugsTest {
 
   private final MemoryStore store = new MemoryStore();
   private Home home = new Home(store);
-
-  @ParameterizedTest
-  @ValueSource(
-      longs = {
-        19, 60, 236, 287, 660, 1063, 1398, 2140, 2985, 3875, 5132, 14394, 121917, 503042, 716247,
-        748435
-      })
-  void aSeedThatOnceFailedPasses(long seed) {
-    assertThat(Simulation.run(seed).failures()).isEmpty();
-  }
 
   @Test
   void aLateReportOfABrokenConnectionLeavesTheCallWithItsNewOwner() {

@@ -44,7 +44,6 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   /** Offers that the log has yet to apply. A slow log thus slows the draining of a backlog. */
   private static final int MAX_OFFERS = 32;
 
-  private static final long OFFER_TIMEOUT_MILLIS = 1_000;
   private static final long FORGET_SERVICE_MILLIS = 60_000;
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
@@ -209,7 +208,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   public void tick() {
     long now = loop.millis();
     for (var service : services.values()) {
-      service.offers.values().removeIf(offer -> now - offer.madeAt >= OFFER_TIMEOUT_MILLIS);
+      service
+          .offers
+          .values()
+          .removeIf(offer -> now - offer.madeAt >= loop.timings().callResendMillis());
       if (service.hasQueued() || service.inFlight() + service.count(Section.DETACHED_FAILED) > 0) {
         service.usedAt = now;
       }

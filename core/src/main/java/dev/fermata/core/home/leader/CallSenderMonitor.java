@@ -16,7 +16,6 @@ import java.util.Set;
 
 /** Watches the processes that are sending calls, and has a worker reclaim those of a lost one. */
 final class CallSenderMonitor implements LeaderTask {
-  private static final long REPEAT_AFTER_MILLIS = 1_000;
 
   private static final class Sender {
     final long knownAt;
@@ -63,7 +62,7 @@ final class CallSenderMonitor implements LeaderTask {
           // An older backup may have after-commit calls whose owner is nobody.
           boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, charge.knownAt);
           if (gone && loop.millis() >= charge.nextReclaimAt) {
-            charge.nextReclaimAt = loop.millis() + REPEAT_AFTER_MILLIS;
+            charge.nextReclaimAt = loop.millis() + loop.timings().callResendMillis();
             charge.workflows.forEach(workflow -> reclaim(workflow, owner));
           }
         });

@@ -22,8 +22,6 @@ import java.util.Set;
  * second worker is always safe, since only one of them can append.
  */
 final class WorkflowScheduler implements LeaderTask {
-  /** Well over the time for which a worker may put off parking a workflow. */
-  private static final long REMIND_AFTER_MILLIS = 5_000;
 
   /** The pause doubles up to this, since a workflow that waits for its turn is quiet too. */
   private static final long REMIND_AT_LAST_MILLIS = 40_000;
@@ -43,10 +41,11 @@ final class WorkflowScheduler implements LeaderTask {
     boolean lookAgain;
     long revision;
     long activeAt;
-    long timeoutMillis = REMIND_AFTER_MILLIS;
+    long timeoutMillis;
 
-    Assignment(String worker) {
+    Assignment(String worker, long timeoutMillis) {
       this.worker = worker;
+      this.timeoutMillis = timeoutMillis;
     }
   }
 
@@ -74,7 +73,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (assignment != null && assignment.revision != workflow.revision()) {
       assignment.revision = workflow.revision();
       assignment.activeAt = loop.millis();
-      assignment.timeoutMillis = REMIND_AFTER_MILLIS;
+      assignment.timeoutMillis = loop.timings().remindAfterMillis();
       assignment.lookAgain = false;
       assignment.woken &= workflow.conflict() == null;
       // A timer can be answered again after it was cancelled.
@@ -185,7 +184,8 @@ final class WorkflowScheduler implements LeaderTask {
   private Assignment assign(WorkflowState workflow) {
     var assignment = assignments.get(workflow.id());
     if (assignment == null) {
-      assignment = new Assignment(workerPool.workerFor(workflow.id()));
+      assignment =
+          new Assignment(workerPool.workerFor(workflow.id()), loop.timings().remindAfterMillis());
       assignment.revision = workflow.revision();
       assignment.activeAt = loop.millis();
       assignments.put(workflow.id(), assignment);
@@ -205,7 +205,7 @@ final class WorkflowScheduler implements LeaderTask {
       return;
     }
     assignment.woken = true;
-    assignment.timeoutMillis = REMIND_AFTER_MILLIS;
+    assignment.timeoutMillis = loop.timings().remindAfterMillis();
     wake.setWorkflow(workflow.id()).setRevision(workflow.revision());
     wake.setLookAgain(assignment.lookAgain).setFlow(workflow.flow());
     if (workflow.isNew()) {

@@ -31,8 +31,6 @@ import java.util.function.Predicate;
  * counter.
  */
 final class ConflictQueue {
-  /** Time to check, rewind and prepare. Only a worker that has died uses it all. */
-  static final long TURN_MILLIS = 300;
 
   private static final long ASIDE_MILLIS = 500;
 
@@ -138,7 +136,7 @@ final class ConflictQueue {
       move(
           queueEntry,
           queueEntry.wasExclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
-          TURN_MILLIS);
+          deadlines.timings().conflictTurnMillis());
     }
   }
 
@@ -189,7 +187,7 @@ final class ConflictQueue {
       move(
           queueEntry,
           exclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
-          TURN_MILLIS);
+          deadlines.timings().conflictTurnMillis());
       queueEntry.grant(stalePatterns(queueEntry));
     }
   }

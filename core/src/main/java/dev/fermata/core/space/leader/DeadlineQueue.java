@@ -1,6 +1,7 @@
 package dev.fermata.core.space.leader;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Timings;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -38,6 +39,10 @@ final class DeadlineQueue {
 
   DeadlineQueue(Loop loop) {
     this.loop = loop;
+  }
+
+  Timings timings() {
+    return loop.timings();
   }
 
   long millis() {

@@ -20,7 +20,6 @@ import java.util.TreeMap;
  * own, and a prepare that arrives after its home has given up on it is followed by no settle.
  */
 final class InDoubtResolver {
-  private static final long SWEEP_MILLIS = 250;
   private static final int SWEEPS_UNTIL_ASKING = 3;
   private static final int SWEEPS_UNTIL_STUCK = 8;
   private static final int MAX_ATTEMPTS = 4_096;
@@ -61,7 +60,7 @@ final class InDoubtResolver {
       if (marks.size() > SWEEPS_UNTIL_STUCK) {
         marks.removeLast();
       }
-      deadlines.after(SWEEP_MILLIS, this::sweep);
+      deadlines.after(router.timings().inDoubtSweepMillis(), this::sweep);
     }
   }
 
