@@ -80,7 +80,7 @@ move done. Views arrive late, which leaves three ways to delete a replica that i
    that have saved the group's last change.
 
 All three were found by reasoning. Random faults are too blunt for them: with the first two rules
-taken out, 60 seeds still passed. `StewardTest` pins those two, and `PlacementTest` the third.
+taken out, 60 seeds still passed. `GroupReconcilerTest` pins those two, and `PlacementTest` the third.
 
 With all three in, 2,000 seeds of `MovingTest.movesSurviveFaults` (kills, a wipe, partitions and
 drains, with 2% loss) lost no write, kept positions in order, and came to rest.

@@ -7,7 +7,7 @@ import dev.fermata.replication.memory.MemoryDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Followers take what their leader saves, and apply commands only when they must. */
+/** Followers write their leader's diffs, and apply commands only when they must. */
 class DiffsTest {
   private Script s = new Script(3, Settings.DEFAULT, true);
 

@@ -10,8 +10,8 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * A machine whose hash depends on every command and on what its store answers, so that a fault in
- * the log, the overlay or a copy shows as a difference between replicas.
+ * A state machine whose hash depends on every command and on what its store returns, so that a
+ * fault in the log, the overlay or a copy shows as a difference between replicas.
  */
 final class HashMachine implements StateMachine<BytesValue, Long> {
   private static final byte[] TOTALS = {0};
@@ -44,7 +44,10 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
     savedCount = count;
   }
 
-  /** How many commands its replica's state has, which may have gone on without this machine. */
+  /**
+   * How many commands the replica's state includes. Diffs may have taken it past this state
+   * machine.
+   */
   long count() {
     byte[] saved = store.get(TOTALS);
     if (saved == null || !savesAlike()) {
@@ -65,7 +68,7 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
     return Math.max(count, stored);
   }
 
-  /** Each save moves it, so a diff deletes only the one that its own base has. */
+  /** A key that each save replaces. A diff written on the wrong base leaves an old one behind. */
   private static byte[] bookmark(long count) {
     return ByteBuffer.allocate(9).put(BOOKMARKS).putLong(count).array();
   }

@@ -11,7 +11,10 @@ import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/** MicroRaft logs the exceptions of its own tasks and carries on. This logger hands them over. */
+/**
+ * A logger that passes MicroRaft's errors to the test. MicroRaft logs its tasks' exceptions and
+ * goes on.
+ */
 public final class LibraryErrors extends LegacyAbstractLogger implements SLF4JServiceProvider {
   static final ThreadLocal<Consumer<Throwable>> HANDLER =
       ThreadLocal.withInitial(() -> Throwable::printStackTrace);

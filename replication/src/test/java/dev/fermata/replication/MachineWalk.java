@@ -56,24 +56,27 @@ final class MachineWalk extends World {
   }
 
   private void step(Server server) {
-    int dice = random.nextInt(10);
-    trace("step " + dice + " on " + server.name);
-    if (dice < 4) {
+    int choice = random.nextInt(10);
+    trace("step " + choice + " on " + server.name);
+    if (choice < 4) {
       cutOff = random.nextInt(3) == 0 ? null : server;
       cutsOffNextChange = random.nextInt(3) == 0;
-    } else if (dice < 6) {
+    } else if (choice < 6) {
       server.stopCleanly(MemoryDisk::crash);
       runUntil(() -> !server.isUp(), 4000);
       images.get(server).add(server.disk.image());
       server.restart(random.nextBoolean() ? MemoryDisk::cutPower : MemoryDisk::crash);
-    } else if (dice < 7) {
+    } else if (choice < 7) {
       server.restart(MemoryDisk::cutPower);
     } else {
       changeMachine(suspect == null ? server : suspect);
     }
   }
 
-  /** Often the node that was cut off, and knows least, then changes places with another. */
+  /**
+   * Moves a node to another machine. Often another node is then cut off instead of the one that
+   * lags.
+   */
   private void changeMachine(Server server) {
     suspect = server;
     var old = oldMachines.get(server);

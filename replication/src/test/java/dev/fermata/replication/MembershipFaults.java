@@ -14,22 +14,22 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Random faults that lie in wait for changes of members. Those of the {@link Simulation} are short
- * and blind, and so never leave a replica behind for a whole move. Here some fall asleep just as a
- * change is sent, and wake only to meet damaged disks, while those who know better are away.
+ * Random faults that are timed to changes of members. Those of the {@link Simulation} are short and
+ * untimed, and so never leave a replica behind for a whole move. Here some servers are cut off just
+ * as a change is sent. They return when others have damaged disks and the up-to-date ones are away.
  */
 final class MembershipFaults extends World {
   private static final int ROUNDS = 6;
 
-  private final Set<Server> asleep = new HashSet<>();
+  private final Set<Server> isolated = new HashSet<>();
   private final Set<Server> damaged = new HashSet<>();
   private final Map<Server, List<Image>> images = new HashMap<>();
   private List<String> wanted = initialMembers;
   private Log.Report latest =
       new Log.Report(0, null, initialMembers, List.of(), true, 0, "", "", Map.of());
 
-  /** How many more changes pass before somebody falls asleep. */
-  private int changesUntilAmbush = -1;
+  /** How many more changes of members pass before some servers are cut off. */
+  private int changesUntilCutOff = -1;
 
   private long lastChange;
 
@@ -48,22 +48,22 @@ final class MembershipFaults extends World {
     runFor(2000);
     for (int round = 0; round < ROUNDS && failures.isEmpty(); round++) {
       List<String> before = wanted;
-      moveUnderAmbush(before);
+      moveWithCutOff(before);
       if (random.nextBoolean()) {
         moveBack(before);
       }
-      meetInTheDark(before);
+      reconnectAmongDamagedDisks(before);
       heal();
     }
     return failures;
   }
 
-  private void moveUnderAmbush(List<String> before) {
+  private void moveWithCutOff(List<String> before) {
     Server leaver = server(pick(wanted));
-    changesUntilAmbush = random.nextInt(4);
+    changesUntilCutOff = random.nextInt(4);
     replace(leaver, pick(spares()));
     if (random.nextInt(3) == 0) {
-      asleep.add(leaver);
+      isolated.add(leaver);
     }
     for (int moves = 1 + random.nextInt(3); moves > 0; moves--) {
       servers.forEach(server -> images.get(server).add(server.disk.image()));
@@ -73,7 +73,7 @@ final class MembershipFaults extends World {
         moveBack(before);
       }
     }
-    changesUntilAmbush = -1;
+    changesUntilCutOff = -1;
   }
 
   /** Begins another move, if the last is over; to a server that has just left, if there is one. */
@@ -84,14 +84,16 @@ final class MembershipFaults extends World {
     }
   }
 
-  /** The sleepers wake, the damaged come back, and by chance others stay to outvote them or not. */
-  private void meetInTheDark(List<String> before) {
-    List<Server> awake = servers.stream().filter(server -> !asleep.contains(server)).toList();
-    asleep.clear();
+  /**
+   * Reconnects the isolated servers, damages a minority, and isolates a random set of the others.
+   */
+  private void reconnectAmongDamagedDisks(List<String> before) {
+    List<Server> awake = servers.stream().filter(server -> !isolated.contains(server)).toList();
+    isolated.clear();
     boolean newcomersAway = random.nextBoolean();
     awake.stream()
         .filter(server -> newcomersAway ? !before.contains(server.name) : random.nextInt(3) == 0)
-        .forEach(asleep::add);
+        .forEach(isolated::add);
     while (damaged.size() < initialMembers.size() / 2) {
       damage(pick(awake));
     }
@@ -115,7 +117,7 @@ final class MembershipFaults extends World {
 
   private void heal() {
     trace("heal");
-    asleep.clear();
+    isolated.clear();
     long goal = highestSeen + 1;
     if (!runUntil(() -> isWhole(goal), 60_000) && failures.isEmpty()) {
       trace("stuck");
@@ -166,7 +168,7 @@ final class MembershipFaults extends World {
     } else if (server.holdsGroup
         && !wanted.contains(server.name)
         && hasArrived()
-        && !asleep.contains(server)) {
+        && !isolated.contains(server)) {
       server.retire();
     }
   }
@@ -177,14 +179,14 @@ final class MembershipFaults extends World {
     long last = append.getPriorIndex() + append.getEntriesCount();
     if (last > lastChange && append.getEntriesList().stream().anyMatch(Entry::hasMembers)) {
       lastChange = last;
-      if (changesUntilAmbush-- == 0) {
+      if (changesUntilCutOff-- == 0) {
         for (int i = random.nextInt(initialMembers.size() / 2); i >= 0; i--) {
-          asleep.add(server(pick(latest.voters())));
+          isolated.add(server(pick(latest.voters())));
         }
-        trace("ambush");
+        trace("cut off");
       }
     }
-    if (!asleep.contains(from) && !asleep.contains(to)) {
+    if (!isolated.contains(from) && !isolated.contains(to)) {
       scheduler.afterMicros(100 + random.nextInt(2000), deliver);
     }
   }

@@ -90,7 +90,7 @@ class ReplicasTest {
   @Test
   void followersThatSeeTheirLinksBreakWaitForNoTimeout() {
     s = new Script(3, Settings.DEFAULT);
-    s.runFor(2000); // Until the first founder's head start is over.
+    s.runFor(2000); // Until the first member's head start is over.
     s.a.stop(MemoryDisk::crash);
     s.runFor(2);
     s.b.loseLinkTo(s.a);
@@ -112,7 +112,7 @@ class ReplicasTest {
   }
 
   @Test
-  void aLeaderWhoseLoopIsVeryBusyStaysInOffice() {
+  void aLeaderWhoseLoopIsVeryBusyKeepsTheLead() {
     s = new Script(3, Settings.DEFAULT);
     s.a.slowness = 12;
     s.runFor(10_000);
@@ -313,14 +313,14 @@ class ReplicasTest {
   }
 
   @Test
-  void emptyDisksFoundNothing() {
+  void emptyDisksBootstrapNothing() {
     s = new Script(3, Settings.TINY);
     s.servers.forEach(server -> server.restart(MemoryDisk::wipe));
     assertThat(s.writeOn("ABC")).isFalse();
   }
 
   @Test
-  void anOperatorCanVouchForTheLastDisk() {
+  void anOperatorCanTrustTheLastDisk() {
     s = new Script(3, Settings.TINY);
     s.a.restart(MemoryDisk::wipe);
     s.b.restart(MemoryDisk::wipe);
@@ -332,7 +332,7 @@ class ReplicasTest {
   }
 
   @Test
-  void anOperatorCanVouchForAMajorityAfterAPowerCut() {
+  void anOperatorCanTrustAMajorityAfterAPowerCut() {
     s = new Script(3, Settings.TINY);
     s.a.stop(MemoryDisk::cutPower);
     s.b.restart(MemoryDisk::cutPower);

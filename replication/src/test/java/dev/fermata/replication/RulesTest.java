@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** For each rule, a history that goes wrong without it. Random faults rarely find some of them. */
 class RulesTest {
-  private record Story(int size, Consumer<Script> script, String harm) {
+  private record Scenario(int size, Consumer<Script> script, String harm) {
     Set<String> play(Settings settings) {
       var world = new Script(size, settings);
       script.accept(world);
@@ -27,58 +27,64 @@ class RulesTest {
   @ParameterizedTest
   @EnumSource(Rule.class)
   void isNeeded(Rule rule) {
-    Story story = storyOf(rule);
-    assertThat(story.play(Settings.TINY)).as("with all rules").isEmpty();
-    assertThat(story.play(Settings.TINY.without(rule))).as("without it").contains(story.harm);
+    Scenario scenario = scenarioOf(rule);
+    assertThat(scenario.play(Settings.TINY)).as("with all rules").isEmpty();
+    assertThat(scenario.play(Settings.TINY.without(rule))).as("without it").contains(scenario.harm);
   }
 
-  private static Story storyOf(Rule rule) {
+  private static Scenario scenarioOf(Rule rule) {
     return switch (rule) {
-      case DISTRUST_DISKS -> new Story(3, RulesTest::laggardMeetsEmptyDisk, "lost write");
-      case REFUSE_OLD_INCARNATIONS -> new Story(3, RulesTest::laggardMeetsOldMachine, "lost write");
+      case DISTRUST_DISKS -> new Scenario(3, RulesTest::laggardMeetsEmptyDisk, "lost write");
+      case REFUSE_OLD_INCARNATIONS ->
+          new Scenario(3, RulesTest::laggardMeetsOldMachine, "lost write");
       case FENCES_REACH_LATER_MEMBERS ->
-          new Story(3, RulesTest::laterMemberMeetsOldMachine, "lost write");
+          new Scenario(3, RulesTest::laterMemberMeetsOldMachine, "lost write");
       case CANDIDATE_TAKES_AN_INCARNATION ->
-          new Story(3, RulesTest::copyIsElectedAndOriginalReturns, "lost write");
+          new Scenario(3, RulesTest::copyIsElectedAndOriginalReturns, "lost write");
       case EVEN_UNANIMITY_HEARS_LEAVERS ->
-          new Story(3, RulesTest::uncommittedRemovalMeetsEmptyDisk, "lost write");
-      case TOKEN_REPLACES_MARK -> new Story(3, RulesTest::stoppedMachineMeetsItsCopy, "lost write");
-      case TOKEN_IS_SPENT -> new Story(3, RulesTest::stoppedDiskIsUsedTwice, "lost write");
-      case DEPOSIT_IS_FRESH -> new Story(3, RulesTest::depositIsDeliveredAgain, "lost write");
+          new Scenario(3, RulesTest::uncommittedRemovalMeetsEmptyDisk, "lost write");
+      case TOKEN_REPLACES_MARK ->
+          new Scenario(3, RulesTest::stoppedMachineMeetsItsCopy, "lost write");
+      case TOKEN_IS_SPENT -> new Scenario(3, RulesTest::stoppedDiskIsUsedTwice, "lost write");
+      case DEPOSIT_IS_FRESH -> new Scenario(3, RulesTest::depositIsDeliveredAgain, "lost write");
       case NEW_INCARNATION_DROPS_TOKEN ->
-          new Story(3, RulesTest::diskIsCopiedDuringItsAdmission, "lost write");
+          new Scenario(3, RulesTest::diskIsCopiedDuringItsAdmission, "lost write");
       case OLD_HOLDER_DROPS_TOKENS ->
-          new Story(3, RulesTest::holderForgetsASpentToken, "lost write");
+          new Scenario(3, RulesTest::holderForgetsASpentToken, "lost write");
       case UNPROVEN_VOTES_NEED_UNANIMITY ->
-          new Story(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
-      case LOST_MAJORITY_WAITS -> new Story(3, RulesTest::bothCopiesAreWiped, "lost write");
+          new Scenario(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
+      case LOST_MAJORITY_WAITS -> new Scenario(3, RulesTest::bothCopiesAreWiped, "lost write");
       case EVEN_UNANIMITY_HEARS_LEARNERS ->
-          new Story(3, RulesTest::promoterLosesItsDisk, "lost write");
+          new Scenario(3, RulesTest::promoterLosesItsDisk, "lost write");
       case FIFTH_VOTER_WAITS_FOR_ALL ->
-          new Story(3, RulesTest::sleeperMeetsTwoOldDisks, "lost write");
-      case RETURNER_REMEMBERS -> new Story(3, RulesTest::laggardMeetsReturner, "lost write");
-      case TRUST_IS_SPENT -> new Story(3, RulesTest::bothAreWipedLongAfterAVouch, "lost write");
+          new Scenario(3, RulesTest::isolatedVoterMeetsTwoOldDisks, "lost write");
+      case RETURNER_REMEMBERS -> new Scenario(3, RulesTest::laggardMeetsReturner, "lost write");
+      case TRUST_IS_SPENT ->
+          new Scenario(3, RulesTest::bothAreWipedLongAfterADiskWasTrusted, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->
-          new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
+          new Scenario(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
       case UNPROVEN_DOES_NOT_CONFIRM ->
-          new Story(3, RulesTest::deposedLeaderMeetsOldDisk, "stale read");
-      case ADMISSION_HEARS_EVERYONE -> new Story(5, RulesTest::forgottenVote, "stale read");
-      case VOTE_ONCE -> new Story(3, RulesTest::winnerForgetsItsTerm, "term led twice");
+          new Scenario(3, RulesTest::deposedLeaderMeetsOldDisk, "stale read");
+      case ADMISSION_HEARS_EVERYONE -> new Scenario(5, RulesTest::forgottenVote, "stale read");
+      case VOTE_ONCE -> new Scenario(3, RulesTest::winnerForgetsItsTerm, "term led twice");
       case NEW_TERM_AFTER_ROLLBACK, SKIP_TO_COMMIT_INDEX ->
-          new Story(3, RulesTest::wipeInIdleGroup, "never whole again");
+          new Scenario(3, RulesTest::wipeInIdleGroup, "never whole again");
       case LEADER_NEEDS_PROVEN_MAJORITY ->
-          new Story(3, RulesTest::bothFollowersReboot, "never whole again");
+          new Scenario(3, RulesTest::bothFollowersReboot, "never whole again");
       case TRUE_MAJORITY_WHEN_EVEN ->
-          new Story(4, RulesTest::halfCommitsDuringRemoval, "lost write");
-      case ONLY_VOTERS_STAND -> new Story(4, RulesTest::formerVoterCampaigns, "lost write");
-      case LEARNER_YIELDS -> new Story(3, RulesTest::learnerHasTheBestLog, "no progress");
-      case LEARN_TERM_FROM_PRE_VOTE -> new Story(3, RulesTest::bestLogHasLowerTerm, "no progress");
-      case ROOM_FOR_NEW_TERMS -> new Story(3, RulesTest::anHourOfBarrenTerms, "no progress");
-      case SYNC_BEFORE_REPLY -> new Story(3, s -> twoDisksFail(s, s.b, s.c), "ack without sync");
+          new Scenario(4, RulesTest::halfCommitsDuringRemoval, "lost write");
+      case ONLY_VOTERS_STAND -> new Scenario(4, RulesTest::formerVoterCampaigns, "lost write");
+      case LEARNER_YIELDS -> new Scenario(3, RulesTest::learnerHasTheBestLog, "no progress");
+      case LEARN_TERM_FROM_PRE_VOTE ->
+          new Scenario(3, RulesTest::bestLogHasLowerTerm, "no progress");
+      case ROOM_FOR_NEW_TERMS ->
+          new Scenario(3, RulesTest::anHourOfTermsWithoutCommits, "no progress");
+      case SYNC_BEFORE_REPLY -> new Scenario(3, s -> twoDisksFail(s, s.b, s.c), "ack without sync");
       case LEADER_COUNTS_ONLY_SYNCED ->
-          new Story(3, s -> twoDisksFail(s, s.a, s.b), "ack without sync");
-      case TRIM_ONLY_FLUSHED -> new Story(3, RulesTest::allCrashUnderLoad, "never whole again");
-      case KEEP_LOG_FOR_COPIES -> new Story(3, RulesTest::slowCopyUnderLoad, "never whole again");
+          new Scenario(3, s -> twoDisksFail(s, s.a, s.b), "ack without sync");
+      case TRIM_ONLY_FLUSHED -> new Scenario(3, RulesTest::allCrashUnderLoad, "never whole again");
+      case KEEP_LOG_FOR_COPIES ->
+          new Scenario(3, RulesTest::slowCopyUnderLoad, "never whole again");
     };
   }
 
@@ -262,8 +268,8 @@ class RulesTest {
   }
 
   /**
-   * Only A's disk is damaged. C sleeps while D takes B's place; B erases its replica, and is wanted
-   * again. To C and to A's old disk the group is still A, B and C, and all three are there.
+   * Only A's disk is damaged. C is cut off while D takes B's place; B erases its replica, and is
+   * added again. To C and to A's old disk the group is still A, B and C, and all three are there.
    */
   private static void laggardMeetsReturner(Script s) {
     Image old = s.a.disk.image();
@@ -286,20 +292,20 @@ class RulesTest {
   }
 
   /**
-   * C sleeps from the first promotion on, and wakes only if the growth waits for it. Once there are
-   * five, A and B come back with disks from when there were three.
+   * C is cut off from the first promotion on, and returns only if the growth waits for it. Once
+   * there are five, A and B come back with disks from when there were three.
    */
-  private static void sleeperMeetsTwoOldDisks(Script s) {
+  private static void isolatedVoterMeetsTwoOldDisks(Script s) {
     Image oldA = s.a.disk.image();
     Image oldB = s.b.disk.image();
-    boolean[] asleep = {false};
+    boolean[] isolated = {false};
     s.d.open(false);
     s.e.open(false);
     s.keepMovingTo("ABCDE");
     // Neither newcomer is admitted without C, so this has both admitted at the same time.
     s.connect("ABDE");
     s.runFor(500);
-    s.links = (from, to, sent) -> !(asleep[0] |= promotesD(sent)) || (from != s.c && to != s.c);
+    s.links = (from, to, sent) -> !(isolated[0] |= promotesD(sent)) || (from != s.c && to != s.c);
     if (!s.runUntil(() -> s.a.report().voters().size() == 5, 10_000)) {
       s.connectAll();
       s.runUntil(() -> s.a.report().voters().size() == 5, 10_000);
@@ -317,7 +323,7 @@ class RulesTest {
     s.expectWhole("ABCDE");
   }
 
-  private static void bothAreWipedLongAfterAVouch(Script s) {
+  private static void bothAreWipedLongAfterADiskWasTrusted(Script s) {
     s.c.hashMachine.log.trustDisk();
     s.write(s.a);
     s.runFor(1000);
@@ -402,7 +408,8 @@ class RulesTest {
   }
 
   /**
-   * No disk is damaged. D is removed and taken back as a learner, but still thinks it can stand.
+   * No disk is damaged. D is removed and added again as a learner, but still thinks it can
+   * campaign.
    */
   private static void formerVoterCampaigns(Script s) {
     s.a.hashMachine.log.moveTo(Script.names("ABC"));
@@ -470,7 +477,7 @@ class RulesTest {
   }
 
   /** Votes get through and nothing else does, so each term adds an entry that is not committed. */
-  private static void anHourOfBarrenTerms(Script s) {
+  private static void anHourOfTermsWithoutCommits(Script s) {
     s.links = (_, _, sent) -> !sent.hasAppend() && !sent.hasPing();
     s.runFor(3_600_000);
     s.connectAll();

@@ -6,7 +6,9 @@ import dev.fermata.replication.schema.Envelope;
 import java.util.Arrays;
 import java.util.List;
 
-/** A world for telling one story, with a millisecond between servers. It starts with A leading. */
+/**
+ * A world for one scripted scenario, with a millisecond between servers. It starts with A leading.
+ */
 final class Script extends World {
   interface Links {
     boolean pass(Server from, Server to, Envelope envelope);

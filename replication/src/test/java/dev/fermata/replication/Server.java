@@ -28,11 +28,11 @@ final class Server {
 
   boolean holdsGroup = true;
 
-  /** Its clock counts one tick in this many. */
+  /** The replica's clock counts only one tick in this many. */
   int slowness = 1;
 
-  /** The process dies instead of sending one more than this many messages; negative for never. */
-  int fuse = -1;
+  /** The process dies after sending this many more messages; negative for never. */
+  int sendsUntilCrash = -1;
 
   private final World world;
   private Replicas replicas;
@@ -49,7 +49,7 @@ final class Server {
     replicas.countWith(event -> world.count(event.name()));
     replicas.connect(
         (to, _, message, _) -> {
-          if (fuse >= 0 && fuse-- == 0) {
+          if (sendsUntilCrash >= 0 && sendsUntilCrash-- == 0) {
             world.scheduler.after(0, () -> kill(own));
           }
           world.transmit(this, world.route(this, to), message);
@@ -90,7 +90,7 @@ final class Server {
     }
     loop = null;
     hashMachine = null;
-    fuse = -1;
+    sendsUntilCrash = -1;
     fate.accept(disk);
   }
 

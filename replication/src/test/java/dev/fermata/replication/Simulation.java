@@ -46,7 +46,7 @@ final class Simulation extends World {
   private final Set<Server> damaged = new HashSet<>();
   private final Map<Server, List<Image>> images = new HashMap<>();
   private List<String> wanted = initialMembers;
-  private List<String> settled = initialMembers;
+  private List<String> lastArrived = initialMembers;
   private Log.Report latest =
       new Log.Report(0, null, initialMembers, List.of(), true, 0, "", "", Map.of());
   private boolean healed;
@@ -98,13 +98,15 @@ final class Simulation extends World {
     endTwins();
     cutLinks.clear();
     for (Server server : servers) {
-      server.fuse = -1;
+      server.sendsUntilCrash = -1;
       server.slowness = 1;
       server.disk.setSyncMillis(1);
     }
   }
 
-  /** Those cut off in one round lag in the next, when the majority needs them. */
+  /**
+   * Cuts off a random minority. Those servers lag in the next round, when the majority needs them.
+   */
   private void demandProgressWithoutAMinority() {
     cutLinks.clear();
     var rest = new ArrayList<>(wanted);
@@ -173,11 +175,11 @@ final class Simulation extends World {
   /** Replaces any member, the leader too, or gives up a replacement that is under way. */
   private void changeWanted() {
     if (!hasArrived()) {
-      wanted = settled;
+      wanted = lastArrived;
       return;
     }
     count("moves");
-    settled = wanted;
+    lastArrived = wanted;
     var next = new ArrayList<>(wanted);
     var spares = servers.stream().filter(server -> !wanted.contains(server.name)).toList();
     next.set(random.nextInt(next.size()), pick(spares).name);
@@ -218,31 +220,31 @@ final class Simulation extends World {
     }
     scheduler.after(random.nextInt(faultGap), this::fault);
     Server victim = pick(servers);
-    int dice = random.nextInt(100);
-    trace("fault " + dice + " on " + victim.name);
+    int choice = random.nextInt(100);
+    trace("fault " + choice + " on " + victim.name);
     if (changesMachines && random.nextInt(4) == 0) {
       machineFault(victim);
-    } else if (dice < 25) {
+    } else if (choice < 25) {
       partition();
-    } else if (dice < 43) {
+    } else if (choice < 43) {
       cutLinks.clear();
-    } else if (dice < 53) {
-      victim.fuse = random.nextInt(12);
-    } else if (dice < 57) {
+    } else if (choice < 53) {
+      victim.sendsUntilCrash = random.nextInt(12);
+    } else if (choice < 57) {
       victim.stop(MemoryDisk::cutPower);
-    } else if (dice < 59) {
+    } else if (choice < 59) {
       count("power cuts");
       servers.forEach(server -> server.stop(MemoryDisk::cutPower));
-    } else if (dice < 64) {
+    } else if (choice < 64) {
       pause(victim);
-    } else if (dice < 69) {
+    } else if (choice < 69) {
       leaders().forEach(leader -> leader.hashMachine.log.handOver(victim.name));
-    } else if (dice < 74) {
+    } else if (choice < 74) {
       victim.disk.setSyncMillis(random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(8));
-    } else if (dice < 76) {
+    } else if (choice < 76) {
       victim.disk.onFailure(() -> victim.stop(MemoryDisk::crash));
       victim.disk.failSyncs();
-    } else if (dice < 83) {
+    } else if (choice < 83) {
       servers.forEach(server -> images.get(server).add(server.disk.image()));
     } else if (damages && victim != twin) {
       damage(victim);
@@ -274,24 +276,27 @@ final class Simulation extends World {
   }
 
   private void machineFault(Server victim) {
-    int dice = random.nextInt(10);
-    if (dice < 5) {
+    int choice = random.nextInt(10);
+    if (choice < 5) {
       victim.stopCleanly(random.nextBoolean() ? MemoryDisk::cutPower : MemoryDisk::crash);
     } else if (twin != null) {
       sendersToTwin.clear();
       servers.stream().filter(_ -> random.nextBoolean()).forEach(s -> sendersToTwin.add(s.name));
-      if (dice < 8) {
+      if (choice < 8) {
         endTwins();
       }
     } else if (mayDamage(victim)) {
       startTwin(victim);
-      if (dice < 7) {
+      if (choice < 7) {
         endTwins();
       }
     }
   }
 
-  /** Its machine is one that the node has left, or a new one with a blank or a copied disk. */
+  /**
+   * Starts a second machine under a node's id: one that the node has left, or a new one with a
+   * blank or a copied disk.
+   */
   private void startTwin(Server original) {
     count("twins");
     damaged.add(original);

@@ -63,7 +63,7 @@ class SimulationTest {
 
   @ParameterizedTest(name = "{0} replicas")
   @ValueSource(ints = {3, 5})
-  void norWhenSleepersMeetOldDisksAfterAMove(int size) {
+  void norWhenIsolatedVotersMeetOldDisksAfterAMove(int size) {
     var failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
             .parallel()

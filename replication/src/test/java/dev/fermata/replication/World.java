@@ -41,7 +41,7 @@ abstract class World {
   private final Map<String, Integer> votes = new HashMap<>();
   private boolean broken;
 
-  /** The servers are named A, B, C and so on, and the first {@code size} found the group. */
+  /** The servers are named A, B, C and so on, and the first {@code size} bootstrap the group. */
   World(long seed, int size, int spares, Settings settings) {
     scheduler = new Scheduler(seed);
     random = scheduler.newRandom();

@@ -15,17 +15,21 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 
-/** Real replicas, which note the trouble that they meet, with the time. */
+/** Wraps real replicas, and records each failure event that they meet, with its time. */
 record EventRecorder(Loop loop, Logs real, BiConsumer<String, Long> notes) implements Logs {
   @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
-      List<String> founders,
-      boolean founding,
+      List<String> initialMembers,
+      boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     return real.open(
-        group, founders, founding, commands, machines.andThen(it -> watch(it, group, !founding)));
+        group,
+        initialMembers,
+        bootstrap,
+        commands,
+        machines.andThen(it -> watch(it, group, !bootstrap)));
   }
 
   private void hear(HomeCommand command, HomeResponse response) {

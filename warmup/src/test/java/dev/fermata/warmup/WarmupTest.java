@@ -15,15 +15,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A script that no longer met its trouble would still end, so this counts what it meets. Reads
- * leave no mark in a log, but the script ends only if each one is answered.
+ * Counts the failure events that the warm-up meets, since it would also end without meeting any.
+ * Reads leave no trace in a log, but the warm-up ends only if each one is answered.
  */
 class WarmupTest {
   /** When each thing happened. */
   private static final Map<String, List<Long>> MET = new TreeMap<>();
 
   @BeforeAll
-  static void play() {
+  static void runWarmup() {
     Warmup.run((loop, logs) -> new EventRecorder(loop, logs, WarmupTest::note));
   }
 

@@ -41,8 +41,9 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     "30, 5, 64, 5, 5",
     "300, 3, 64, 3, 5"
   })
-  void aCharterIsEvenAndNeedsNoMoves(int nodes, int zones, int shards, int replicas, int control) {
-    found(nodes, zones, shards, replicas);
+  void anInitialViewIsEvenAndNeedsNoMoves(
+      int nodes, int zones, int shards, int replicas, int control) {
+    bootstrap(nodes, zones, shards, replicas);
 
     assertThat(view.getGroups(0).getFoundersList()).hasSize(control);
     for (var shard : view.getGroupsList().subList(1, shards + 1)) {
@@ -50,14 +51,14 @@ class PlacementTest implements RebalancePlanner.SavedViews {
       assertThat(zones(shard)).hasSize(zones == 0 ? 1 : replicas);
     }
     assertEven();
-    var charter = view;
-    settle();
-    assertThat(view).isEqualTo(charter);
+    var initial = view;
+    rebalance();
+    assertThat(view).isEqualTo(initial);
   }
 
   @Test
-  void aCharterPutsAllOfANodesShardsOnTheSameThreeNodes() {
-    found(27, 3, 64, 3);
+  void anInitialViewPutsAllOfANodesShardsOnTheSameThreeNodes() {
+    bootstrap(27, 3, 64, 3);
 
     var shards = view.getGroupsList().stream().skip(1);
     assertThat(shards.map(shard -> Set.copyOf(shard.getReplicasList())).distinct()).hasSize(9);
@@ -66,7 +67,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   @ParameterizedTest
   @CsvSource({"9, 8", "27, 26", "48, 64", "120, 64"})
   void theControlLeaderLeadsNoShardIfThatMakesNoOtherNodeTheBusiest(int nodes, int shards) {
-    found(nodes, 3, shards, 3);
+    bootstrap(nodes, 3, shards, 3);
 
     var leaders = view.getGroupsList().stream().map(GroupInfo::getPreferredLeader).toList();
     assertThat(leaders).containsOnlyOnce(leaders.getFirst());
@@ -76,7 +77,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   @ParameterizedTest
   @CsvSource({"3, 0, 3", "3, 3, 3", "3, 0, 12", "9, 3, 18", "27, 3, 27"})
   void shardsThatDivideEvenlyAreLedEvenly(int nodes, int zones, int shards) {
-    found(nodes, zones, shards, 3);
+    bootstrap(nodes, zones, shards, 3);
 
     var leads =
         view.getGroupsList().stream()
@@ -97,7 +98,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   })
   void noLaneLeadsMoreThanItsShare(int nodes, int lanes, int shards) {
     this.lanes = lanes;
-    found(nodes, 3, shards, 3);
+    bootstrap(nodes, 3, shards, 3);
 
     int share = Math.ceilDiv(shards, nodes * lanes);
     assertThat(shardsByLane().values()).allMatch(led -> led.size() <= share);
@@ -109,10 +110,10 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   void anyTwoHotShardsEachGetALaneOfTheirOwn(int nodes, int shards) {
     lanes = 4;
     for (int other = 2; other <= shards; other++) {
-      found(nodes, 3, shards, 3);
+      bootstrap(nodes, 3, shards, 3);
       var hot = List.of(1, other);
       edit(draft -> hot.forEach(group -> draft.setWeight(group, 6)));
-      settle();
+      rebalance();
 
       assertThat(shardsByLane().values()).contains(List.of(1), List.of(other));
     }
@@ -120,7 +121,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @Test
   void weightsFollowLastingLoadButNeitherNoiseNorABurstNorAnIdleNight() {
-    found(3, 0, 5, 3);
+    bootstrap(3, 0, 5, 3);
     var loads = new ShardLoads();
     report(loads, 100, 1_000, 1_100, 900, 1_600, 4_000);
     assertThat(weights()).containsExactly(1, 1, 1, 1, 4);
@@ -138,7 +139,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @Test
   void withNodesToSpareEachZoneLeadsItsShare() {
-    found(300, 3, 64, 3);
+    bootstrap(300, 3, 64, 3);
 
     var leaders = view.getGroupsList().stream().map(GroupInfo::getPreferredLeader).toList();
     var leadsByZone =
@@ -150,23 +151,23 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @Test
   void aLostZoneIsRebuiltInTheOthersAndFilledAgainWhenItReturns() {
-    found(300, 3, 64, 3);
+    bootstrap(300, 3, 64, 3);
     var zone = view.getNodesList().stream().filter(node -> node.getZone().equals("z0")).toList();
 
     zone.forEach(node -> lose(node.getId()));
-    settle();
+    rebalance();
     assertThat(view.getGroupsList()).allSatisfy(g -> assertThat(zones(g)).containsOnly("z1", "z2"));
     assertThat(maxAtOnce).isLessThanOrEqualTo(34);
 
     edit(draft -> zone.forEach(node -> draft.enter(node.getId(), null, true)));
-    settle();
+    rebalance();
     assertThat(view.getGroupsList()).allSatisfy(group -> assertThat(zones(group)).hasSize(3));
     assertEven();
   }
 
   @Test
   void aLostNodeIsNoReasonForAControlGroupOfFive() {
-    found(4, 0, 8, 3);
+    bootstrap(4, 0, 8, 3);
     edit(draft -> draft.enter("n4", node(4, 0), true));
     edit(draft -> new RebalancePlanner(draft, this).plan());
     assertThat(view.getGroups(0).getWantedList()).hasSize(5);
@@ -178,9 +179,9 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @Test
   void newNodesGetTheirShareWithFewMovesToSpare() {
-    found(3, 0, 64, 3);
+    bootstrap(3, 0, 64, 3);
     edit(draft -> IntStream.range(3, 9).forEach(i -> draft.enter("n" + i, node(i, 0), true)));
-    settle();
+    rebalance();
 
     assertEven();
     assertThat(view.getGroups(0).getWantedList()).hasSize(5);
@@ -190,29 +191,29 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @Test
   void nothingMovesWithoutASpareOrWithoutAMajority() {
-    found(3, 0, 8, 3);
+    bootstrap(3, 0, 8, 3);
     lose("n0");
-    settle();
+    rebalance();
     assertThat(moves).isZero();
 
     lose("n1");
     edit(draft -> draft.enter("n3", node(3, 0), true));
-    settle();
+    rebalance();
     assertThat(moves).isZero();
   }
 
   @Test
   void theOnlyReplicaOfAShardIsNeverGivenUp() {
-    found(4, 0, 8, 1);
+    bootstrap(4, 0, 8, 1);
     var before = Views.groupsOn(view, "n3");
     lose("n3");
-    settle();
+    rebalance();
     assertThat(Views.groupsOn(view, "n3")).isEqualTo(before).isNotEmpty();
   }
 
   @Test
   void aNodeIsNotPickedBeforeItHasSavedTheGroupsLastChange() {
-    found(4, 0, 8, 3);
+    bootstrap(4, 0, 8, 3);
     lose("n0");
     assertThat(edit(draft -> new RebalancePlanner(draft, (_, _) -> false).plan())).isFalse();
     assertThat(edit(draft -> new RebalancePlanner(draft, (_, _) -> true).plan())).isTrue();
@@ -220,10 +221,10 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @Test
   void drainingEmptiesANodeButNeverLeavesTooFew() {
-    found(5, 0, 16, 3);
+    bootstrap(5, 0, 16, 3);
     for (var node : List.of("n0", "n1")) {
       edit(draft -> assertThat(draft.drain(drain(node))).isNull());
-      settle();
+      rebalance();
       assertThat(Views.groupsOn(view, node)).isEmpty();
     }
     assertThat(view.getGroups(0).getWantedList()).containsOnly("n2", "n3", "n4");
@@ -232,7 +233,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @Test
   void aLateRepeatOfADeployDoesNotUndoALaterOne() {
-    found(1, 0, 1, 1);
+    bootstrap(1, 0, 1, 1);
     var first = Deploy.newBuilder().putServices("credit", "http://a").setAfter(1).build();
     edit(draft -> assertThat(draft.deploy(first)).isNull());
     edit(draft -> assertThat(draft.deploy(first)).isNull());
@@ -248,9 +249,9 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     return version <= view.getVersion();
   }
 
-  private void found(int nodes, int zones, int shards, int replicas) {
-    var founders = IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
-    view = InitialView.of("c", founders, shards, replicas);
+  private void bootstrap(int nodes, int zones, int shards, int replicas) {
+    var initialNodes = IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
+    view = InitialView.of("c", initialNodes, shards, replicas);
   }
 
   private NodeInfo node(int index, int zones) {
@@ -279,7 +280,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     return changed;
   }
 
-  private void settle() {
+  private void rebalance() {
     while (edit(draft -> new RebalancePlanner(draft, this).plan())) {
       var moving =
           IntStream.range(0, view.getGroupsCount()).filter(g -> view.getGroups(g).getMoving());

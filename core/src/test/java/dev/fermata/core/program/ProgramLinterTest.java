@@ -15,8 +15,8 @@ class ProgramLinterTest {
   private static final Set<String> NONE = Set.of();
 
   @Test
-  void aRecordThatCannotTravelIsNamedWithItsLineAndField() throws Program.Refused {
-    assertThat(proofread(Unfit.class, Set.of("scales"), NONE).errors())
+  void aRecordThatJsonCannotHoldIsNamedWithItsLineAndField() throws Program.Refused {
+    assertThat(lint(Unfit.class, Set.of("scales"), NONE).errors())
         .allMatch(
             error -> error.matches("ProgramLinterTest.java:\\d+: .* cannot travel as JSON. Use .*"))
         .satisfiesExactlyInAnyOrder(
@@ -30,7 +30,7 @@ class ProgramLinterTest {
 
   @Test
   void soIsAnInputAResultOrARequest() throws Program.Refused {
-    assertThat(proofread(Vague.class, Set.of("bank"), NONE).errors())
+    assertThat(lint(Vague.class, Set.of("bank"), NONE).errors())
         .satisfiesExactly(
             error -> assertThat(error).contains("Vague.guess: in its input", "Object cannot"),
             error -> assertThat(error).contains("Vague.guess: in its result", "long[] cannot"),
@@ -39,7 +39,7 @@ class ProgramLinterTest {
 
   @Test
   void aMisspeltServiceIsAnError() throws Program.Refused {
-    assertThat(proofread(Payer.class, Set.of("bnak"), NONE).errors())
+    assertThat(lint(Payer.class, Set.of("bnak"), NONE).errors())
         .satisfiesExactly(
             error -> assertThat(error).contains("never calls 'bnak'", "[bank]"),
             error -> assertThat(error).contains("--service bank=URL"));
@@ -47,32 +47,32 @@ class ProgramLinterTest {
 
   @Test
   void aMissingOrAnUnusedAddressAloneIsAWarning() throws Program.Refused {
-    assertOnlyWarns(proofread(Payer.class, NONE, NONE), "--service bank=URL");
-    assertOnlyWarns(proofread(Payer.class, Set.of("bnak"), Set.of("bank")), "never calls 'bnak'");
+    assertOnlyWarns(lint(Payer.class, NONE, NONE), "--service bank=URL");
+    assertOnlyWarns(lint(Payer.class, Set.of("bnak"), Set.of("bank")), "never calls 'bnak'");
   }
 
   @Test
   void theAddressesOfEarlierDeploysCount() throws Program.Refused {
-    var reading = proofread(Payer.class, Set.of("post"), Set.of("bank", "post"));
+    var linter = lint(Payer.class, Set.of("post"), Set.of("bank", "post"));
 
-    assertThat(reading.errors()).isEmpty();
-    assertThat(reading.warnings()).isEmpty();
+    assertThat(linter.errors()).isEmpty();
+    assertThat(linter.warnings()).isEmpty();
   }
 
   @Test
   void aProgramThatChoosesItsServiceMayCallAny() throws Program.Refused {
-    var reading = proofread(Chooser.class, Set.of("bank"), NONE);
+    var linter = lint(Chooser.class, Set.of("bank"), NONE);
 
-    assertThat(reading.errors()).isEmpty();
-    assertThat(reading.warnings()).isEmpty();
+    assertThat(linter.errors()).isEmpty();
+    assertThat(linter.warnings()).isEmpty();
   }
 
-  private static void assertOnlyWarns(ProgramLinter reading, String warning) {
-    assertThat(reading.errors()).isEmpty();
-    assertThat(reading.warnings()).singleElement().asString().contains(warning);
+  private static void assertOnlyWarns(ProgramLinter linter, String warning) {
+    assertThat(linter.errors()).isEmpty();
+    assertThat(linter.warnings()).singleElement().asString().contains(warning);
   }
 
-  private static ProgramLinter proofread(Class<?> workflows, Set<String> given, Set<String> known)
+  private static ProgramLinter lint(Class<?> workflows, Set<String> given, Set<String> known)
       throws Program.Refused {
     return new ProgramLinter(Program.load(Program.pack(List.of(workflows))), given, known);
   }

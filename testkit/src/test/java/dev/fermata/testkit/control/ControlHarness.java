@@ -42,10 +42,10 @@ final class ControlHarness {
 
   void answer(int index, ControlResponse.Builder response) {
     asked.get(index).reply().accept(Response.newBuilder().setControl(response).build());
-    settle();
+    runPending();
   }
 
-  void settle() {
+  void runPending() {
     scheduler.runFor(0);
   }
 }

@@ -66,7 +66,7 @@ class CounterReplicaTest {
 
   private void enrolAt(long term, long index) {
     counter.enrolIfNeeded();
-    stage.settle();
+    stage.runPending();
     assertThat(stage.asked.getLast().request().getEnrol()).isTrue();
     stage.answer(stage.asked.size() - 1, ControlResponse.newBuilder().setEpoch(epoch(term, index)));
   }

@@ -33,9 +33,9 @@ class PositionsTest {
   void aLatecomerNeitherJoinsARequestThatHasLeftNorWaitsForIt() {
     ask("a");
     ask("b");
-    stage.settle();
+    stage.runPending();
     ask("late");
-    stage.settle();
+    stage.runPending();
     assertThat(increments("x")).extracting(Increment::getTicks).containsExactly(2, 1);
 
     agree(0, 11);
@@ -45,7 +45,7 @@ class PositionsTest {
   }
 
   @Test
-  void thoseAtLeisureWaitForTheRequestThatIsOutOrForSomebodyInAHurry() {
+  void batchedCallersWaitForTheRequestInFlightOrForAnUnbatchedCaller() {
     askBatched("first");
     askBatched("b");
     askBatched("c");
@@ -55,7 +55,7 @@ class PositionsTest {
     assertThat(got).containsExactly("first 1:10y");
     askBatched("d");
     ask("hurried");
-    stage.settle();
+    stage.runPending();
     assertThat(increments("x")).extracting(Increment::getTicks).containsExactly(1, 2, 2);
   }
 
@@ -63,7 +63,7 @@ class PositionsTest {
   void whileTheReplicasAreSilentAskersGatherIntoOneRequest() {
     for (int i = 0; i < 100; i++) {
       ask("asker");
-      stage.settle();
+      stage.runPending();
     }
     int inFlight = increments("x").size();
     assertThat(inFlight).isLessThan(20);
@@ -128,7 +128,7 @@ class PositionsTest {
 
   private void askBatched(String name) {
     positions.nextBatched(position -> note(name, position.getTerm(), position.getCounter()));
-    stage.settle();
+    stage.runPending();
   }
 
   private void note(String name, long epoch, long value) {
@@ -163,6 +163,6 @@ class PositionsTest {
   private void offer(int request, String node, Offer.Builder offer) {
     var packet = Packet.newBuilder().setId(sentTo(node).get(request).getId());
     positions.onOffer(node, packet.setOffer(offer.setVoter(REPLICAS.indexOf(node))).build());
-    stage.settle();
+    stage.runPending();
   }
 }

@@ -6,7 +6,7 @@ import dev.fermata.testkit.inspect.Wares.Job;
 import dev.fermata.testkit.inspect.Wares.Ticket;
 import java.time.Duration;
 
-/** Programs to look at. */
+/** Programs to inspect. */
 public final class Shop {
   private Shop() {}
 

@@ -12,8 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The two rules that keep a deleted replica from being counted on again. */
-class StewardTest {
+/** The two rules that keep a leader from adding a deleted replica again. */
+class GroupReconcilerTest {
   private static final int GROUP = 1;
 
   private final ControlHarness stage = new ControlHarness();
@@ -46,7 +46,7 @@ class StewardTest {
     assertThat(stage.asked).noneMatch(asked -> asked.request().hasMoved());
 
     log.confirmations.forEach(Runnable::run);
-    stage.settle();
+    stage.runPending();
     assertThat(stage.asked.getLast().request().getMoved().getSince()).isEqualTo(2);
   }
 
@@ -80,7 +80,7 @@ class StewardTest {
 
   private void tick() {
     reconciler.tick(log, false);
-    stage.settle();
+    stage.runPending();
   }
 
   private static View moving(long version, String... wanted) {
