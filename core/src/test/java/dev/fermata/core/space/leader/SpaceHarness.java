@@ -49,6 +49,9 @@ public final class SpaceHarness {
   /** What the homes will tell an inquiry. */
   final Map<AttemptId, Decision> decided = new HashMap<>();
 
+  /** If set, a batched command waits without end for something to send it. */
+  boolean keepsBatches;
+
   private final List<Replica> replicas = new ArrayList<>();
   private long lastPosition;
   private long lastAttempt;
@@ -58,6 +61,7 @@ public final class SpaceHarness {
     final CountingStore store;
     final Space space;
     final SpaceLeader leader;
+    final List<Runnable> batch = new ArrayList<>();
     long lastDue;
     boolean deposed;
 
@@ -90,6 +94,30 @@ public final class SpaceHarness {
     @Override
     public void propose(SpaceCommand command, Consumer<Verdict> applied) {
       confirm(() -> applied.accept(space.apply(command, loop.millis())));
+    }
+
+    @Override
+    public void proposeBatched(SpaceCommand command, Consumer<Verdict> applied) {
+      batch.add(() -> propose(command, applied));
+      if (!keepsBatches) {
+        proposeBatchNow();
+      }
+    }
+
+    @Override
+    public void proposeBatchNow() {
+      batch.forEach(Runnable::run);
+      batch.clear();
+    }
+
+    @Override
+    public void afterBatch(Runnable then) {
+      if (batch.isEmpty()) {
+        then.run();
+      } else {
+        proposeBatchNow();
+        confirm(then);
+      }
     }
 
     @Override
