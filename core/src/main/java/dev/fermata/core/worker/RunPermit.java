@@ -4,6 +4,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.schema.Wake;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ final class RunPermit {
    * often than this may never end, so all such workflows together take turns with the starts, as in
    * a multilevel feedback queue.
    */
-  private static final long MAX_PREFERRED_REVISION = 32;
+  private static final long MAX_PREFERRED_REVISIONS = 32;
 
   private @Nullable Permit held;
   private boolean queued;
@@ -35,7 +36,7 @@ final class RunPermit {
       int inputBytes = wake.getStart().getInput().size();
       if (Flows.isLarge(inputBytes)) {
         scheduler.submit(Priority.START, Flows.LARGE, inputBytes, granted);
-      } else if (wake.getRevision() > MAX_PREFERRED_REVISION) {
+      } else if (WorkflowState.revisionCount(wake.getRevision()) > MAX_PREFERRED_REVISIONS) {
         scheduler.submit(Priority.START, Flows.LONG_RUNNING, granted);
       } else {
         scheduler.submit(Priority.RESUME, Flows.of(wake.getWorkflow(), wake.getFlow()), granted);

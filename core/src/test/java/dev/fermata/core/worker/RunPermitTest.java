@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.space.leader.CountingStore;
 import dev.fermata.core.space.leader.VirtualLoop;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,20 @@ class RunPermitTest {
     scheduler.submit(Priority.START, 7, 10_000, 0, _ -> served.add("start"), _ -> {});
     var purchase = Wake.newBuilder().setWorkflow("purchase").setRevision(3).build();
     new RunPermit().acquire(scheduler, purchase, () -> served.add("purchase"));
+    loop.runFor(10);
+
+    assertThat(served).containsExactly("purchase", "start");
+  }
+
+  @Test
+  void aWorkflowThatStartedLateInItsShardsLifeIsNotLongRunning() {
+    var start = Start.newBuilder().setWorkflow("purchase").build();
+    long revision = new WorkflowTable(new CountingStore()).create(start, 86_400_000).revision();
+
+    var served = new ArrayList<String>();
+    scheduler.submit(Priority.START, 7, 10_000, 0, _ -> served.add("start"), _ -> {});
+    var wake = Wake.newBuilder().setWorkflow("purchase").setRevision(revision).build();
+    new RunPermit().acquire(scheduler, wake, () -> served.add("purchase"));
     loop.runFor(10);
 
     assertThat(served).containsExactly("purchase", "start");

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * once its sequel has happened it is finished, and only waits to be purged.
  */
 public final class WorkflowState {
+  private static final int REVISION_COUNT_BITS = 16;
+
   private static final int MAX_INCIDENTS = 32;
 
   /** What the record keeps of a program's log, for the console. The node's log has all of it. */
@@ -97,7 +99,13 @@ public final class WorkflowState {
             .setStartedWallMillis(start.getWallMillis());
     // Revisions begin at the time, so an append meant for a purged namesake can match none.
     var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
-    return new WorkflowState(store, queue, record.setRevision((time << 16) + 1).build());
+    return new WorkflowState(
+        store, queue, record.setRevision((time << REVISION_COUNT_BITS) + 1).build());
+  }
+
+  /** How many revisions a workflow has had up to this one. The count wraps at 65,536. */
+  public static long revisionCount(long revision) {
+    return revision & ((1 << REVISION_COUNT_BITS) - 1);
   }
 
   public String id() {

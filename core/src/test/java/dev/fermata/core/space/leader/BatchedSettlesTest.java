@@ -35,7 +35,8 @@ class BatchedSettlesTest {
 
   @Test
   void aFindSeesACommitWhoseSettleWasKeptBack() {
-    var find = SpaceRequest.newBuilder().setFind(Find.newBuilder().setPattern(ANY).setCountOnly(true));
+    var find =
+        SpaceRequest.newBuilder().setFind(Find.newBuilder().setPattern(ANY).setCountOnly(true));
     SpaceResponse response = rig.await(then -> rig.ask(0, find, then));
     assertThat(response.getFound().getTotal()).isEqualTo(1);
   }
