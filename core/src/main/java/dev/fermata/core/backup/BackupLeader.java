@@ -39,7 +39,7 @@ public final class BackupLeader {
   /** The tail grows only until the seal, which waits for the commits that are open. */
   private static final long MAX_TAIL_BYTES = 64 << 20;
 
-  private static final long BETWEEN_LOOKS_MILLIS = 10;
+  private static final long SEAL_POLL_MILLIS = 10;
 
   private final int shard;
   private final Images images;
@@ -118,7 +118,7 @@ public final class BackupLeader {
       backup.seal(seal.getPosition());
       reply.accept(BackupResponse.getDefaultInstance());
     } else {
-      loop.after(BETWEEN_LOOKS_MILLIS, () -> sealOnce(ready, seal, reply));
+      loop.after(SEAL_POLL_MILLIS, () -> sealOnce(ready, seal, reply));
     }
   }
 }

@@ -46,7 +46,7 @@ public final class Backups {
       BackupRequest step,
       Consumer<Outcome<BackupResponse>> then,
       Consumer<Runnable> atEnd) {
-    new Backups(router, positions, then, atEnd).take(step);
+    new Backups(router, positions, then, atEnd).dispatch(step);
   }
 
   /** How a backup is named to people: CLUSTER@POSITION, and +INITIAL_SHARDS after a resharding. */
@@ -80,7 +80,7 @@ public final class Backups {
     return BackupResponse.newBuilder().setRefusal(why).build();
   }
 
-  private void take(BackupRequest step) {
+  private void dispatch(BackupRequest step) {
     var view = router.view();
     if (step.hasFinish()) {
       finish(step.getFinish());

@@ -26,10 +26,10 @@ final class LogTail {
   void note(Command command, Object result) {
     var home = command.getHome();
     // Replayed without the decision that beat it, a cancel would win.
-    boolean vain =
+    boolean lostCancel =
         home.hasCancel() && ((HomeResponse) result).getStatus().getEnding().hasPosition();
     // The child's shard may have been sealed before the child came. Starting it again is harmless.
-    if (!vain && !command.hasWriteMode() && !home.hasChildrenStarted()) {
+    if (!lostCancel && !command.hasWriteMode() && !home.hasChildrenStarted()) {
       commands.add(command);
       bytes += command.getSerializedSize();
     }

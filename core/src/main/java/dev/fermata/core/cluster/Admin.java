@@ -192,7 +192,7 @@ public final class Admin {
    * the groups concerned. If the disk does not, acknowledged commits can be lost.
    */
   public void trustDisk(Consumer<Outcome<List<Integer>>> then) {
-    var probe = Probe.newBuilder().setVouchForStart(jobs.nodeState.self().getStart()).build();
+    var probe = Probe.newBuilder().setTrustStart(jobs.nodeState.self().getStart()).build();
     ReplicaSurvey.ofThisNode(
         jobs,
         probe,

@@ -203,7 +203,7 @@ public final class LocalReplicas {
       report.setWaitingFor("this node has not opened its replica yet");
     } else {
       var probe = packet.getProbe();
-      if (probe.hasVouchForStart() && probe.getVouchForStart() == nodeState.self().getStart()) {
+      if (probe.hasTrustStart() && probe.getTrustStart() == nodeState.self().getStart()) {
         localReplica.log().trustDisk();
       }
       var state = localReplica.log().report();

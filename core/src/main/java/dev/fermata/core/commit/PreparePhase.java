@@ -114,8 +114,8 @@ final class PreparePhase {
     }
     mayHold = true;
     footprint =
-        footprint != null && vote.hasFootprint()
-            ? SerialOrder.later(footprint, vote.getFootprint())
+        footprint != null && vote.hasLatestAccess()
+            ? SerialOrder.later(footprint, vote.getLatestAccess())
             : null;
     if (asked.isEmpty() && !unasked.isEmpty()) {
       prepare();

@@ -56,7 +56,7 @@ public final class ClientService {
   private final Loop loop;
   private final LaneScheduler scheduler;
   private final PendingBytes pending;
-  private final BiConsumer<ByteString, Consumer<Program>> library;
+  private final BiConsumer<ByteString, Consumer<Program>> programLoader;
   private final Supervisor supervisor;
   private final Snapshots snapshots;
   private final ChangeFeed feed;
@@ -66,7 +66,7 @@ public final class ClientService {
       Router router,
       Loop loop,
       LaneScheduler scheduler,
-      BiConsumer<ByteString, Consumer<Program>> library,
+      BiConsumer<ByteString, Consumer<Program>> programLoader,
       Supervisor supervisor,
       Snapshots snapshots,
       ChangeFeed feed,
@@ -75,7 +75,7 @@ public final class ClientService {
     this.loop = loop;
     this.scheduler = scheduler;
     this.pending = new PendingBytes(scheduler);
-    this.library = library;
+    this.programLoader = programLoader;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
     this.feed = feed;
@@ -315,7 +315,7 @@ public final class ClientService {
         () -> {
           var hash = router.view().getTypesMap().get(type);
           if (hash != null) {
-            library.accept(hash, then);
+            programLoader.accept(hash, then);
             return;
           }
           var types = router.view().getTypesMap().keySet().stream().sorted().toList();

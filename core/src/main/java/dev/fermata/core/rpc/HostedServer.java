@@ -30,7 +30,7 @@ final class HostedServer {
     @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        answer(Packet.newBuilder().setResponse(response).setUnhurried(batched));
+        answer(Packet.newBuilder().setResponse(response).setBatched(batched));
       }
     }
 
@@ -49,7 +49,7 @@ final class HostedServer {
    */
   void serve(String node, Packet packet) {
     var asker = new Asker(node, packet.getReplyLane(), packet.getId());
-    var reply = new Open(asker, packet.getUnhurried());
+    var reply = new Open(asker, packet.getBatched());
     if (open.putIfAbsent(asker, reply) == null) {
       served++;
       server.serve(packet.getRequest(), reply);

@@ -4,7 +4,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.port.NodeEvent;
-import dev.fermata.core.schema.Detour;
+import dev.fermata.core.schema.Relay;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
@@ -128,8 +128,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   private void transmit(String node, @Nullable String relay, Packet packet, boolean bulk) {
     if (relay != null) {
-      var header = Detour.newBuilder().setTo(node).setBulk(bulk);
-      transmit(relay, null, packet.toBuilder().setDetour(header).build(), bulk);
+      var header = Relay.newBuilder().setTo(node).setBulk(bulk);
+      transmit(relay, null, packet.toBuilder().setRelay(header).build(), bulk);
     } else if (bulk) {
       network.sendBulk(node, packet);
     } else {
@@ -139,13 +139,13 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   @Override
   public void receive(String node, Packet packet) {
-    var header = packet.getDetour();
-    if (node.equals(self) && !packet.hasDetour()) {
+    var header = packet.getRelay();
+    if (node.equals(self) && !packet.hasRelay()) {
       user.receive(node, packet); // From another lane. This node must not be recorded as a relay.
-    } else if (!packet.hasDetour()) {
+    } else if (!packet.hasRelay()) {
       arrive(node, null, packet);
     } else if (header.hasTo()) {
-      var onward = packet.toBuilder().setDetour(Detour.newBuilder().setFrom(node));
+      var onward = packet.toBuilder().setRelay(Relay.newBuilder().setFrom(node));
       transmit(header.getTo(), null, onward.build(), header.getBulk());
     } else {
       arrive(header.getFrom(), node, packet);

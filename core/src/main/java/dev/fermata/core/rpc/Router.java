@@ -373,7 +373,7 @@ public final class Router {
     }
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
     // A settle may wait for a batch, since its commit has been acknowledged already.
-    packet.setUnhurried(ask.request.getSpace().hasSettle());
+    packet.setBatched(ask.request.getSpace().hasSettle());
     send(node, packet.setRequest(ask.requestAt(loop.millis())).build());
   }
 

@@ -51,11 +51,11 @@ public final class Retries {
    * @param chance any number that is the same on all replicas
    */
   public static long delayMillis(
-      RetryPolicy policy, int failures, long retryAfterMillis, long chance) {
+      RetryPolicy policy, int failures, long retryAfterMillis, long jitterSeed) {
     long first = orDefault(policy.getFirstBackoffMillis(), DEFAULT.firstBackoff());
     long longest = orDefault(policy.getLongestBackoffMillis(), DEFAULT.longestBackoff());
     long step = (long) Math.min(Math.scalb((double) first, failures - 1), (double) longest);
-    long backoff = step - Math.floorMod(chance, step / 2 + 1);
+    long backoff = step - Math.floorMod(jitterSeed, step / 2 + 1);
     // Shard time is in whole milliseconds, so one more keeps the retry from being early.
     return Math.clamp(retryAfterMillis, backoff, MAX_DELAY_MILLIS) + 1;
   }

@@ -27,7 +27,7 @@ final class ShardLeader implements Server {
   private final Term term;
   private final SpaceLeader space;
   private final HomeLeader home;
-  private final JarStoreLeader shelf;
+  private final JarStoreLeader jarStore;
   private final BackupLeader backup;
   private final SplitCleaner cleaner;
   private final ShardAdmission admission;
@@ -42,7 +42,7 @@ final class ShardLeader implements Server {
     space =
         new SpaceLeader(
             shard.space, shard.loop, shard.scheduler, shard.router, shard.positions, term);
-    shelf = new JarStoreLeader(shard.jarStore, term);
+    jarStore = new JarStoreLeader(shard.jarStore, term);
     home =
         new HomeLeader(
             shard.number,
@@ -87,7 +87,7 @@ final class ShardLeader implements Server {
               r -> reply.accept(response.setSpace(r).build()));
       case HOME -> home.serve(request.getHome(), r -> reply.accept(response.setHome(r).build()));
       case PROGRAM ->
-          shelf.serve(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
+          jarStore.serve(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
       case INQUIRY ->
           reply.accept(response.setDecisions(home.answer(request.getInquiry())).build());
       case INSPECT ->

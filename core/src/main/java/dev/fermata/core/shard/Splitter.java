@@ -196,7 +196,7 @@ final class Splitter implements Server {
     if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft()) {
       phase = Phase.DRAINING_ATTEMPTS;
       pausedAt = shard.loop.millis();
-      pauseLimit = shard.loop.after(MAX_PAUSE_MILLIS, this::putOff);
+      pauseLimit = shard.loop.after(MAX_PAUSE_MILLIS, this::postpone);
       drain();
     }
   }
@@ -229,17 +229,17 @@ final class Splitter implements Server {
 
   private void onStopped() {
     if (copy == null || !isDrained()) {
-      putOff();
+      postpone();
       return;
     }
     phase = Phase.SENDING_LAST_WRITES;
     long left = pausedAt + MAX_PAUSE_MILLIS - shard.loop.millis();
-    pauseLimit = shard.loop.after(Math.max(1, left), this::putOff);
+    pauseLimit = shard.loop.after(Math.max(1, left), this::postpone);
     shard.save();
     copy.resume();
   }
 
-  private void putOff() {
+  private void postpone() {
     LOG.info("shard {}: its split is put off, since it took too long at {}", shard.number, phase);
     phase = Phase.COPYING;
     retryAt = shard.loop.millis() + RETRY_MILLIS;

@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 /** One leader's use of the shard's log: it stamps each command with shard time. */
 final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
-  private static final long LEISURE_MILLIS = 8;
+  private static final long BATCH_WINDOW_MILLIS = 8;
 
   private record Proposal(Command.Builder command, Consumer<Object> applied) {}
 
@@ -29,8 +29,8 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   private final Loop loop;
 
   private final LongSupplier clock;
-  private final List<Proposal> unhurried = new ArrayList<>();
-  private boolean leisureEndsSoon;
+  private final List<Proposal> batched = new ArrayList<>();
+  private boolean windowIsOpen;
 
   private long lastStamp;
   private boolean over;
@@ -78,33 +78,33 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   }
 
   private void batch(Command.Builder command, Consumer<Object> applied) {
-    unhurried.add(new Proposal(command, applied));
-    if (!leisureEndsSoon) {
-      leisureEndsSoon = true;
-      loop.after(LEISURE_MILLIS, this::endLeisure);
+    batched.add(new Proposal(command, applied));
+    if (!windowIsOpen) {
+      windowIsOpen = true;
+      loop.after(BATCH_WINDOW_MILLIS, this::closeWindow);
     }
   }
 
   @Override
   public void afterBatch(Runnable then) {
-    if (unhurried.isEmpty()) {
+    if (batched.isEmpty()) {
       then.run();
     } else {
-      var last = unhurried.removeLast();
-      unhurried.add(new Proposal(last.command, last.applied.andThen(_ -> then.run())));
+      var last = batched.removeLast();
+      batched.add(new Proposal(last.command, last.applied.andThen(_ -> then.run())));
       proposeBatchNow();
     }
   }
 
-  private void endLeisure() {
-    leisureEndsSoon = false;
+  private void closeWindow() {
+    windowIsOpen = false;
     proposeBatchNow();
   }
 
   @Override
   public void proposeBatchNow() {
-    unhurried.forEach(proposal -> send(proposal.command, proposal.applied));
-    unhurried.clear();
+    batched.forEach(proposal -> send(proposal.command, proposal.applied));
+    batched.clear();
   }
 
   private void send(Command.Builder command, Consumer<Object> applied) {

@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class PageRead {
 
   /** How often a slow read asks whether this node is cut off, so that another might do better. */
-  private static final long DOUBT_MILLIS = 1_250;
+  private static final long CUT_OFF_CHECK_MILLIS = 1_250;
 
   /** A long search for few rows ends its page after this, so that each request gets somewhere. */
   private static final long MAX_SEARCH_MILLIS = 3_000;
 
   private static final long NOT_YET = Long.MIN_VALUE;
-  private static final int LEGS_AT_ONCE = 64;
+  private static final int MAX_PARALLEL_QUERIES = 64;
   private static final int MAX_BYTES = 8 << 20;
 
   /** A read of less holds little more than its request does, and never ends for lack of memory. */
@@ -51,7 +51,7 @@ final class PageRead {
   private final List<List<Row>> results = new ArrayList<>();
   private Position position = Position.getDefaultInstance();
   private @Nullable ShardQuery unasked;
-  private Loop.Timer nextDoubt;
+  private Loop.Timer cutOffCheck;
   private boolean awaitsPosition;
   private boolean isContinued;
   private boolean isFinished;
@@ -86,7 +86,7 @@ final class PageRead {
     this.then = then;
     this.memory = memory;
     this.deadlineMillis = deadlineMillis;
-    this.nextDoubt = loop.after(DOUBT_MILLIS, this::doubt);
+    this.cutOffCheck = loop.after(CUT_OFF_CHECK_MILLIS, this::checkCutOff);
   }
 
   /** Takes a position even for a later page, to be sure that the cursor's is not a future one. */
@@ -102,7 +102,7 @@ final class PageRead {
             giveUp();
           } else if (cursor == null) {
             firstMapShards = shards.count();
-            begin(now, firstLegOf(0));
+            begin(now, firstShardQueryOf(0));
           } else if (isPossible(cursor, now)) {
             isContinued = true;
             firstMapShards = cursor.getShards();
@@ -143,14 +143,14 @@ final class PageRead {
     asked.clear();
     results.clear();
     queries.forEach(_ -> results.add(new ArrayList<>()));
-    askMoreLegs();
+    askMoreShardQueries();
   }
 
-  private void askMoreLegs() {
+  private void askMoreShardQueries() {
     // A shard parses what arrives before its scheduler sees it, so large queries go a few at a
     // time.
     int queryBytes = 0;
-    while (unasked != null && asked.size() < LEGS_AT_ONCE && !Flows.isLarge(queryBytes)) {
+    while (unasked != null && asked.size() < MAX_PARALLEL_QUERIES && !Flows.isLarge(queryBytes)) {
       queryBytes += queries.get(unasked.query).getSerializedSize();
       var _ = followsSplit(unasked);
       asked.add(unasked);
@@ -169,7 +169,7 @@ final class PageRead {
       shards.cancelAll();
       unasked = asked.peek();
       asked.clear();
-      askMoreLegs();
+      askMoreShardQueries();
       return;
     }
     shardQuery.answer = null;
@@ -231,7 +231,7 @@ final class PageRead {
       }
       asked.remove();
     }
-    askMoreLegs();
+    askMoreShardQueries();
   }
 
   private void keep(ShardQuery shardQuery, Page page) {
@@ -291,10 +291,10 @@ final class PageRead {
             && shardQuery.firstMapShard + 1 < firstMapShards;
     return hasMore
         ? ShardQuery.whole(shardQuery.query, shardQuery.firstMapShard + 1, firstMapShards)
-        : firstLegOf(shardQuery.query + 1);
+        : firstShardQueryOf(shardQuery.query + 1);
   }
 
-  private @Nullable ShardQuery firstLegOf(int index) {
+  private @Nullable ShardQuery firstShardQueryOf(int index) {
     return index == queries.size() ? null : ShardQuery.whole(index, 0, firstMapShards);
   }
 
@@ -302,12 +302,12 @@ final class PageRead {
     finish(new Outcome.Done<>(new Snapshots.Reading(position, results, next)));
   }
 
-  private void doubt() {
+  private void checkCutOff() {
     long left = deadlineMillis - loop.millis();
     if (left <= 0 || isCutOff()) {
       giveUp();
     } else {
-      nextDoubt = loop.after(Math.min(left, DOUBT_MILLIS), this::doubt);
+      cutOffCheck = loop.after(Math.min(left, CUT_OFF_CHECK_MILLIS), this::checkCutOff);
     }
   }
 
@@ -330,7 +330,7 @@ final class PageRead {
   private void finish(Outcome<Snapshots.Reading> outcome) {
     isFinished = true;
     memory.add(-receivedBytes);
-    nextDoubt.cancel();
+    cutOffCheck.cancel();
     shards.cancelAll();
     then.accept(outcome);
   }

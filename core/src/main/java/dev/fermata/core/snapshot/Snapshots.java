@@ -107,13 +107,13 @@ public final class Snapshots {
    * @return cancels the look
    */
   public Runnable find(Find find, Consumer<Optional<Found>> then) {
-    var look = new SnapshotLook(new ShardRequests(router, loop), loop, find, then);
+    var snapshotFind = new SnapshotFind(new ShardRequests(router, loop), loop, find, then);
     if (find.getSnapshot().equals(Position.getDefaultInstance())) {
-      sequencer.next(look::ask);
+      sequencer.next(snapshotFind::ask);
     } else {
-      look.ask(find.getSnapshot());
+      snapshotFind.ask(find.getSnapshot());
     }
-    return look::cancel;
+    return snapshotFind::cancel;
   }
 
   /** Reads at most {@code limit} rows: of a new snapshot, or of the one that gave {@code after}. */

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 public final class Escrow {
   private final ChannelId channel;
   private final Channels channels;
-  private final PatternMap<PatternSums> tallies = new PatternMap<>();
+  private final PatternMap<PatternSums> sumsByPattern = new PatternMap<>();
 
   /** By the number of their hold, which is the order of their grants. */
   private final NavigableMap<Long, ChannelPart> channelParts = new TreeMap<>();
@@ -49,12 +49,12 @@ public final class Escrow {
 
   /** Whether some hold may change a tuple that matches. */
   boolean mayChange(Pattern pattern) {
-    return isChanging() && (!Patterns.isExact(pattern) || tallies.get(pattern) != null);
+    return isChanging() && (!Patterns.isExact(pattern) || sumsByPattern.get(pattern) != null);
   }
 
   public PatternSums sums(Pattern pattern) {
-    var sums = tallies.get(pattern);
-    return sums != null ? sums : newTally(pattern);
+    var sums = sumsByPattern.get(pattern);
+    return sums != null ? sums : newSums(pattern);
   }
 
   public Verdict judge(ChannelPart channelPart) {
@@ -84,13 +84,13 @@ public final class Escrow {
   void add(long number, ChannelPart channelPart) {
     forEachPattern(channelPart, this::retain);
     channelParts.put(number, channelPart);
-    count(channelPart, tallies.nets(channelPart), 1);
+    count(channelPart, sumsByPattern.nets(channelPart), 1);
   }
 
   void remove(long number, ChannelPart channelPart, boolean committed) {
     var held = channelParts.remove(number);
     invariant(held != null, "a hold is released from %s, where it has no part", channel);
-    var nets = tallies.nets(channelPart);
+    var nets = sumsByPattern.nets(channelPart);
     count(channelPart, nets, -1);
     if (committed) {
       channelPart.claims().forEach(this::checkStillTrue);
@@ -114,7 +114,7 @@ public final class Escrow {
   }
 
   private boolean isTolerated(ChannelPart channelPart) {
-    for (var net : tallies.nets(channelPart).entrySet()) {
+    for (var net : sumsByPattern.nets(channelPart).entrySet()) {
       if (!net.getKey().tolerates(net.getValue(), channels)) {
         return false;
       }
@@ -159,7 +159,7 @@ public final class Escrow {
     changers += channelPart.changes().isEmpty() ? 0 : sign;
   }
 
-  private PatternSums newTally(Pattern pattern) {
+  private PatternSums newSums(Pattern pattern) {
     var sums = new PatternSums(pattern);
     // An exact tuple that some hold changes has a tally already, so a new one starts at nothing.
     if (Patterns.isWildcard(pattern)) {
@@ -184,12 +184,12 @@ public final class Escrow {
   private void retain(Pattern pattern) {
     var sums = sums(pattern);
     sums.retain();
-    tallies.put(pattern, sums);
+    sumsByPattern.put(pattern, sums);
   }
 
   private void release(Pattern pattern) {
     if (sums(pattern).release()) {
-      tallies.remove(pattern);
+      sumsByPattern.remove(pattern);
     }
   }
 }

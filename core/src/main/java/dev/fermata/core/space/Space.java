@@ -94,7 +94,7 @@ public final class Space {
   }
 
   /** What a repeat of this attempt's prepare is told, if the attempt is held or over. */
-  public @Nullable Verdict standing(AttemptId attempt) {
+  public @Nullable Verdict knownVerdict(AttemptId attempt) {
     if (holds.get(attempt) != null) {
       return Verdict.GRANTED;
     }
@@ -102,9 +102,9 @@ public final class Space {
   }
 
   private Verdict prepare(Prepare prepare) {
-    var standing = standing(prepare.getAttempt());
-    if (standing != null) {
-      return standing;
+    var knownVerdict = knownVerdict(prepare.getAttempt());
+    if (knownVerdict != null) {
+      return knownVerdict;
     }
     var channelParts = ChannelPart.of(prepare.getPart());
     var verdict = holds.judge(channelParts);

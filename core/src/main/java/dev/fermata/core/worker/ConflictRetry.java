@@ -7,8 +7,8 @@ import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Reservation;
 import dev.fermata.core.schema.SpaceRequest;
-import dev.fermata.core.schema.Turn;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,7 +32,7 @@ final class ConflictRetry {
   private final Router router;
   private Contender contender;
   private @Nullable Conflict conflict;
-  private @Nullable Part turn;
+  private @Nullable Part reservation;
   private Runnable stopQueueing = () -> {};
 
   ConflictRetry(String workflow, Loop loop, Router router) {
@@ -64,9 +64,9 @@ final class ConflictRetry {
     if (contender.getSince() == 0) {
       contender = contender.toBuilder().setSince(wallMillis).build();
     }
-    var held = turn;
+    var held = reservation;
     if (held != null && parts.stream().anyMatch(part -> part.getShard() == held.getShard())) {
-      turn = null;
+      reservation = null;
     }
     return contender;
   }
@@ -95,25 +95,25 @@ final class ConflictRetry {
   void leave() {
     stopQueueing.run();
     stopQueueing = () -> {};
-    if (turn != null) {
-      var done = Turn.newBuilder().setContender(contender).setPart(turn).setDone(true);
-      router.askSpace(turn.getShard(), SpaceRequest.newBuilder().setTurn(done), 0, _ -> {});
-      turn = null;
+    if (reservation != null) {
+      var done = Reservation.newBuilder().setContender(contender).setPart(reservation).setDone(true);
+      router.askSpace(reservation.getShard(), SpaceRequest.newBuilder().setReservation(done), 0, _ -> {});
+      reservation = null;
     }
   }
 
   private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
-    turn = part; // A place in the line must be given up too, or it would become an unused turn.
-    var ask = Turn.newBuilder().setContender(contender).setPart(part);
+    reservation = part; // A place in the line must be given up too, or it would become an unused turn.
+    var ask = Reservation.newBuilder().setContender(contender).setPart(part);
     var request =
         router.askSpace(
             part.getShard(),
-            SpaceRequest.newBuilder().setTurn(ask.setWaitMillis(waitMillis)),
+            SpaceRequest.newBuilder().setReservation(ask.setWaitMillis(waitMillis)),
             waitMillis,
             response -> {
               stopQueueing = () -> {};
-              if (response.getTurn().getGranted()) {
-                var stale = response.getTurn().getStaleList();
+              if (response.getReservation().getGranted()) {
+                var stale = response.getReservation().getStaleList();
                 granted.accept(
                     part.getClaimsList().stream()
                         .filter(claim -> stale.contains(claim.getPattern()))

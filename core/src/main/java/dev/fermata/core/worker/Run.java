@@ -220,11 +220,11 @@ final class Run {
               find, then(found -> found.ifPresentOrElse(execution::found, tooOld)));
       return;
     }
-    var hunch = spaceReads.guess(find);
-    if (hunch == null) {
+    var speculative = spaceReads.guess(find);
+    if (speculative == null) {
       spaceReads.ask(find, then(execution::found));
     } else {
-      execution.found(hunch);
+      execution.found(speculative);
       proceed(execution);
     }
   }
@@ -332,7 +332,7 @@ final class Run {
 
   private void checkAndAppend(ExecutionHandle execution, boolean always, Append.Builder how) {
     Runnable append = () -> append(how.setProgress(execution.drain()));
-    if (always || execution.needsCheck() || spaceReads.restOnHunch()) {
+    if (always || execution.needsCheck() || spaceReads.hasUncheckedSpeculation()) {
       verify(execution, append);
     } else {
       append.run();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * hunch}.
  */
 final class SpaceReads {
-  private static final int MAX_HUNCHES = 8;
+  private static final int MAX_SPECULATIVE_READS = 8;
 
   private final Router router;
   private final SpeculativeReads speculativeReads;
@@ -37,16 +37,16 @@ final class SpaceReads {
   /** Null if the shard must be asked. One without a leader is, or holds would wait for it. */
   @Nullable Found guess(Find find) {
     boolean allowed =
-        guessed.size() < MAX_HUNCHES
+        guessed.size() < MAX_SPECULATIVE_READS
             && !guessed.contains(find.getPattern())
             && !router.isLeaderless(Groups.ofShard(shardOf(find)));
-    var hunch = allowed ? speculativeReads.about(find) : null;
-    if (hunch != null) {
+    var speculative = allowed ? speculativeReads.about(find) : null;
+    if (speculative != null) {
       guessed.add(find.getPattern());
       unproven.add(find.getPattern());
       router.monitor().speculated();
     }
-    return hunch;
+    return speculative;
   }
 
   void ask(Find find, Consumer<Found> then) {
@@ -62,7 +62,7 @@ final class SpaceReads {
             });
   }
 
-  boolean restOnHunch() {
+  boolean hasUncheckedSpeculation() {
     return !unproven.isEmpty();
   }
 

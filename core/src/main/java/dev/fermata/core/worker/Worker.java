@@ -60,7 +60,7 @@ public final class Worker {
       BiConsumer<ByteString, Consumer<Program>> library,
       Supervisor supervisor,
       Snapshots snapshots,
-      int hunchAfter) {
+      int speculateAfter) {
     this.router = router;
     this.loop = loop;
     this.scheduler = scheduler;
@@ -68,7 +68,7 @@ public final class Worker {
     this.library = library;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
-    this.speculativeReads = new SpeculativeReads(hunchAfter);
+    this.speculativeReads = new SpeculativeReads(speculateAfter);
     loop.every(TICK_MILLIS, this::tick);
   }
 
@@ -98,7 +98,7 @@ public final class Worker {
   public void leave(Runnable then) {
     leaving = true;
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
-    if (caller.owesNothing(SLOW_CALL_MILLIS)) {
+    if (caller.isDrained(SLOW_CALL_MILLIS)) {
       then.run();
     } else {
       loop.after(LEAVING_TICK_MILLIS, () -> leave(then));

@@ -172,7 +172,7 @@ class CoordinatorStoriesTest {
         SpaceResponse.newBuilder()
             .setVerdict(Verdict.valueOf(words.get(3).toUpperCase(Locale.ROOT)));
     if (words.size() > 4) {
-      vote.setFootprint(position(words.get(4)));
+      vote.setLatestAccess(position(words.get(4)));
     }
     reply(words.get(1) + " " + words.get(2), vote);
   }

@@ -119,7 +119,7 @@ final class Link extends ByteToMessageDecoder {
   void send(Packet packet) {
     idleTicks = 0;
     awaitsWord = true;
-    var buffer = outgoing(packet.getUnhurried() ? loop.leisureMillis() : 0);
+    var buffer = outgoing(packet.getBatched() ? loop.leisureMillis() : 0);
     if (!ours.getCluster().equals(directory.cluster())) {
       ours = ours.toBuilder().setCluster(directory.cluster()).build();
       Frame.write(buffer, Kind.HELLO, ours);

@@ -89,7 +89,7 @@ class TransportTest {
   }
 
   private static Packet unhurried(Packet packet) {
-    return packet.toBuilder().setUnhurried(true).build();
+    return packet.toBuilder().setBatched(true).build();
   }
 
   @Test

@@ -73,7 +73,7 @@ class DetoursTest {
         (from, to, packet) -> {
           used.add(from + to);
           scouts += packet.hasScout() ? 1 : 0;
-          relay = packet.hasPing() && packet.getDetour().hasTo() ? to : relay;
+          relay = packet.hasPing() && packet.getRelay().hasTo() ? to : relay;
           return broken.contains(from + to) ? new long[0] : new long[] {1_000};
         });
     var ping = Packet.newBuilder().setPing(Ping.getDefaultInstance()).build();

@@ -29,7 +29,7 @@ final class AnswerIntake {
   }
 
   /** An append is about to be proposed. Returns what to run once it has been applied. */
-  Runnable beware(Append append) {
+  Runnable noteAppend(Append append) {
     var id = append.getWorkflow();
     boolean cancels = append.getProgress().getCancelsCount() > 0 && cancelling.add(id);
     return cancels ? () -> cancelling.remove(id) : () -> {};
@@ -37,21 +37,21 @@ final class AnswerIntake {
 
   /** Anyone may post a reply, so one with a made-up token must cost the log nothing. */
   void serve(Input input, Consumer<HomeResponse> reply) {
-    if (namesACall(input)) {
+    if (namesKnownCall(input)) {
       record(input, reply);
       return;
     }
     homeLog.confirm(
         () -> {
-          if (namesACall(input)) {
+          if (namesKnownCall(input)) {
             record(input, reply);
           } else {
-            reply.accept(Home.refusalOfStranger(workflows.find(input.getWorkflow())));
+            reply.accept(Home.refusalOfUnknownCall(workflows.find(input.getWorkflow())));
           }
         });
   }
 
-  private boolean namesACall(Input input) {
+  private boolean namesKnownCall(Input input) {
     var workflow = workflows.find(input.getWorkflow());
     return workflow != null
         && input.getAnswersCount() > 0
@@ -61,12 +61,12 @@ final class AnswerIntake {
   private void record(Input input, Consumer<HomeResponse> reply) {
     var workflow = workflows.find(input.getWorkflow());
     var command = HomeCommand.newBuilder().setInput(input).build();
-    var likely = workflow == null ? List.<Answer>of() : likelyToStand(workflow, input);
+    var likely = workflow == null ? List.<Answer>of() : likelyToBeRecorded(workflow, input);
     if (workflow == null || likely.isEmpty()) {
       homeLog.proposeBatched(command, reply);
       return;
     }
-    var applied = scheduler.foretell(workflow, likely);
+    var applied = scheduler.forwardEarly(workflow, likely);
     // If the program has anything to do about the answers, its append takes them along.
     homeLog.proposeBatched(
         command,
@@ -76,7 +76,7 @@ final class AnswerIntake {
         });
   }
 
-  private List<Answer> likelyToStand(WorkflowState workflow, Input input) {
+  private List<Answer> likelyToBeRecorded(WorkflowState workflow, Input input) {
     var likely = new ArrayList<Answer>();
     if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
       for (var answer : input.getAnswersList()) {

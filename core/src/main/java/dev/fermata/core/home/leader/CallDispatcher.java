@@ -48,7 +48,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
   /** These take turns at what the held calls leave, so that no backlog starves another section. */
-  private static final List<Section> IN_TURN =
+  private static final List<Section> ROUND_ROBIN =
       List.of(Section.EARLY_RETRY, Section.RETRY, Section.DETACHED_NEW, Section.DETACHED_RETRY);
 
   private record Offer(Section section, long madeAt) {}
@@ -64,8 +64,8 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     /** New calls that were let through, and that the log has yet to apply. */
     int admitted;
 
-    /** Which of {@link #IN_TURN} is served first. */
-    int turn;
+    /** The index in {@link #ROUND_ROBIN} of the section that is served first. */
+    int nextSection;
 
     long usedAt = loop.millis();
     boolean warnedOfAddress;
@@ -202,7 +202,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
-  public void attend(WorkflowState workflow) {}
+  public void onChange(WorkflowState workflow) {}
 
   @Override
   public void tick() {
@@ -301,7 +301,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     if (++service.logLines > MAX_LOG_LINES_A_SECOND) {
       return;
     }
-    var sequel =
+    var nextStep =
         switch (call.getStage()) {
           case WAITING -> "next in " + (call.getNextTry() - homeLog.now()) + " ms";
           case FAILED -> "it is kept until an operator resends or discards it";
@@ -315,7 +315,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
                 call.getOperation(),
                 call.getFailedAttempts(),
                 call.getLastError(),
-                sequel,
+                nextStep,
                 service.logLines == MAX_LOG_LINES_A_SECOND
                     ? ". No more are logged this second"
                     : "");
@@ -365,12 +365,12 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   private void offer(Service service, Map<String, Wake.Builder> wakes) {
     offer(service, Section.HELD, wakes);
-    int first = service.turn;
-    for (int i = first; i < first + IN_TURN.size(); i++) {
+    int first = service.nextSection;
+    for (int i = first; i < first + ROUND_ROBIN.size(); i++) {
       int before = service.offers.size();
-      offer(service, IN_TURN.get(i % IN_TURN.size()), wakes);
+      offer(service, ROUND_ROBIN.get(i % ROUND_ROBIN.size()), wakes);
       if (service.offers.size() > before) {
-        service.turn = (i + 1) % IN_TURN.size();
+        service.nextSection = (i + 1) % ROUND_ROBIN.size();
       }
     }
   }

@@ -31,7 +31,7 @@ final class CallSenderMonitor implements LeaderTask {
   private final WorkerPool workerPool;
   private final Pinger pinger;
   private final Loop loop;
-  private final Map<Owner, Sender> charges = new LinkedHashMap<>();
+  private final Map<Owner, Sender> senders = new LinkedHashMap<>();
   private final Map<String, List<Owner>> byWorkflow = new HashMap<>();
 
   CallSenderMonitor(WorkflowTable workflows, WorkerPool workerPool, Pinger pinger, Loop loop) {
@@ -42,34 +42,34 @@ final class CallSenderMonitor implements LeaderTask {
   }
 
   @Override
-  public void attend(WorkflowState workflow) {
+  public void onChange(WorkflowState workflow) {
     var id = workflow.id();
     var owners = workflow.calls().owners();
     var before = byWorkflow.getOrDefault(id, List.of());
     if (owners.equals(before)) {
       return;
     }
-    before.forEach(owner -> chargeOf(owner).workflows.remove(id));
-    owners.forEach(owner -> chargeOf(owner).workflows.add(id));
+    before.forEach(owner -> senderOf(owner).workflows.remove(id));
+    owners.forEach(owner -> senderOf(owner).workflows.add(id));
     byWorkflow.compute(id, (_, _) -> owners.isEmpty() ? null : owners);
   }
 
   @Override
   public void tick() {
-    charges.values().removeIf(charge -> charge.workflows.isEmpty());
-    charges.forEach(
-        (owner, charge) -> {
+    senders.values().removeIf(sender -> sender.workflows.isEmpty());
+    senders.forEach(
+        (owner, sender) -> {
           // An older backup may have after-commit calls whose owner is nobody.
-          boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, charge.knownAt);
-          if (gone && loop.millis() >= charge.nextReclaimAt) {
-            charge.nextReclaimAt = loop.millis() + loop.timings().callResendMillis();
-            charge.workflows.forEach(workflow -> reclaim(workflow, owner));
+          boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, sender.knownAt);
+          if (gone && loop.millis() >= sender.nextReclaimAt) {
+            sender.nextReclaimAt = loop.millis() + loop.timings().callResendMillis();
+            sender.workflows.forEach(workflow -> reclaim(workflow, owner));
           }
         });
   }
 
-  private Sender chargeOf(Owner owner) {
-    return charges.computeIfAbsent(owner, _ -> new Sender(loop.millis()));
+  private Sender senderOf(Owner owner) {
+    return senders.computeIfAbsent(owner, _ -> new Sender(loop.millis()));
   }
 
   private void reclaim(String id, Owner lost) {

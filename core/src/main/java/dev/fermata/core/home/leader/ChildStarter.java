@@ -63,7 +63,7 @@ final class ChildStarter implements LeaderTask {
   }
 
   @Override
-  public void attend(WorkflowState parent) {
+  public void onChange(WorkflowState parent) {
     if (parent.children().isEmpty()) {
       var done = starting.remove(parent.id());
       if (done != null) {
@@ -79,7 +79,7 @@ final class ChildStarter implements LeaderTask {
     if (cursor == null && scanIsDue) {
       scanIsDue = false;
       cursor = FIRST;
-      workflows.unwritten().forEach(this::attend);
+      workflows.unwritten().forEach(this::onChange);
     }
     if (cursor != null) {
       var page = workflows.suspendedIndex().due(cursor, SuspendedIndex.NOW + 1, SCAN_PAGE);
@@ -87,7 +87,7 @@ final class ChildStarter implements LeaderTask {
       for (var entry : page) {
         var workflow = workflows.find(entry.workflow());
         if (workflow != null) {
-          attend(workflow);
+          onChange(workflow);
         }
       }
     }

@@ -79,7 +79,7 @@ public final class Home {
 
   public HomeResponse apply(HomeCommand command, long shardTime) {
     time = shardTime;
-    workflows.writeResting(time);
+    workflows.writeIdle(time);
     return switch (command.getKindCase()) {
       case START -> start(command.getStart());
       case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
@@ -156,7 +156,7 @@ public final class Home {
   }
 
   /** What the log would say to an answer that names no call. */
-  static HomeResponse refusalOfStranger(@Nullable WorkflowState workflow) {
+  static HomeResponse refusalOfUnknownCall(@Nullable WorkflowState workflow) {
     if (workflow == null) {
       return refusal(Refusal.NO_SUCH_WORKFLOW);
     }
@@ -321,7 +321,7 @@ public final class Home {
           if (attempt.hasPosition()) {
             workflow.commit(attempt.getPosition(), time);
           } else {
-            workflow.meet(decide.getConflict());
+            workflow.recordConflict(decide.getConflict());
           }
           return NOTHING;
         });

@@ -47,7 +47,7 @@ public final class HomeLeader implements Home.Listener {
 
   private final AnswerIntake answerIntake;
   private final CallDispatcher dispatcher;
-  private final List<LeaderTask> duties;
+  private final List<LeaderTask> tasks;
 
   private boolean purging;
 
@@ -79,7 +79,7 @@ public final class HomeLeader implements Home.Listener {
     answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler);
     var callQueue = home.workflows.callQueue();
     dispatcher = new CallDispatcher(shard, callQueue, workerPool, homeLog, router, loop, monitor);
-    duties =
+    tasks =
         List.of(
             longPolls,
             scheduler,
@@ -104,12 +104,12 @@ public final class HomeLeader implements Home.Listener {
     home.listener = Home.Listener.NONE;
     slices.close();
     coordinator.close();
-    duties.forEach(LeaderTask::close);
+    tasks.forEach(LeaderTask::close);
   }
 
   public void tick() {
     coordinator.tick(loop.millis());
-    duties.forEach(LeaderTask::tick);
+    tasks.forEach(LeaderTask::tick);
     purgeIfDue();
   }
 
@@ -205,8 +205,8 @@ public final class HomeLeader implements Home.Listener {
 
   @Override
   public void changed(WorkflowState workflow) {
-    for (var leaderTask : duties) {
-      leaderTask.attend(workflow);
+    for (var leaderTask : tasks) {
+      leaderTask.onChange(workflow);
     }
   }
 
@@ -260,7 +260,7 @@ public final class HomeLeader implements Home.Listener {
 
   private void append(Append asked, Consumer<HomeResponse> reply) {
     var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
-    var applied = answerIntake.beware(append);
+    var applied = answerIntake.noteAppend(append);
     homeLog.propose(
         HomeCommand.newBuilder().setAppend(append).build(),
         response -> {

@@ -66,7 +66,7 @@ final class HomeMetrics implements LeaderTask {
 
   void attempted(Append append) {
     for (var part : append.getPartsList()) {
-      part.getDeltasList().stream().map(Delta::getChannel).distinct().forEach(this::warm);
+      part.getDeltasList().stream().map(Delta::getChannel).distinct().forEach(this::countAttempt);
     }
   }
 
@@ -131,7 +131,7 @@ final class HomeMetrics implements LeaderTask {
   }
 
   @Override
-  public void attend(WorkflowState workflow) {}
+  public void onChange(WorkflowState workflow) {}
 
   @Override
   public void tick() {
@@ -162,7 +162,7 @@ final class HomeMetrics implements LeaderTask {
     return pulse.build();
   }
 
-  private void warm(ChannelId channel) {
+  private void countAttempt(ChannelId channel) {
     if (current.channels.size() < MAX_CHANNELS || current.channels.containsKey(channel)) {
       current.channels.merge(channel, 1L, Long::sum);
     }

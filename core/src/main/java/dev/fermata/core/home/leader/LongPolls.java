@@ -25,7 +25,7 @@ final class LongPolls implements LeaderTask {
 
     Listener(Await await, Consumer<HomeResponse> reply) {
       this.reply = reply;
-      this.timer = loop.after(await.getWaitMillis(), () -> giveUp(await.getWorkflow(), this));
+      this.timer = loop.after(await.getWaitMillis(), () -> timeOut(await.getWorkflow(), this));
     }
   }
 
@@ -50,7 +50,7 @@ final class LongPolls implements LeaderTask {
   }
 
   @Override
-  public void attend(WorkflowState workflow) {
+  public void onChange(WorkflowState workflow) {
     var waiting = workflow.hasEnded() ? listeners.remove(workflow.id()) : null;
     if (waiting != null) {
       var status = Home.statusOf(workflow);
@@ -85,7 +85,7 @@ final class LongPolls implements LeaderTask {
         .add(new Listener(await, reply));
   }
 
-  private void giveUp(String id, Listener listener) {
+  private void timeOut(String id, Listener listener) {
     listeners.computeIfPresent(
         id, (_, waiting) -> waiting.remove(listener) && waiting.isEmpty() ? null : waiting);
     homeLog.confirm(() -> listener.reply.accept(statusOf(workflows.find(id))));

@@ -26,7 +26,7 @@ final class TimerQueue implements LeaderTask {
   private static final int SLICE = 256;
 
   /** With this many alarms set, the index is read only as far as the earliest of them. */
-  private static final int MAX_ALARMS = 16 * SLICE;
+  private static final int MAX_TIMERS = 16 * SLICE;
 
   private static final long LOOKAHEAD_MILLIS = 2_000;
 
@@ -64,7 +64,7 @@ final class TimerQueue implements LeaderTask {
   }
 
   @Override
-  public void attend(WorkflowState workflow) {
+  public void onChange(WorkflowState workflow) {
     long deadline = workflow.hasEnded() ? 0 : workflow.calls().deadline();
     // The index lists an active workflow as due now, and not under its deadline.
     if (deadline != 0 && (deadline < horizon || workflow.isActive())) {
@@ -79,7 +79,7 @@ final class TimerQueue implements LeaderTask {
   public void tick() {
     if (!reading && homeLog.now() + LOOKAHEAD_MILLIS / 2 >= horizon) {
       horizon = homeLog.now() + LOOKAHEAD_MILLIS;
-      workflows.unwritten().forEach(this::attend);
+      workflows.unwritten().forEach(this::onChange);
       reading = true;
       readSlice();
     }
@@ -93,12 +93,12 @@ final class TimerQueue implements LeaderTask {
   }
 
   private void readSlice() {
-    if (byWorkflow.size() >= MAX_ALARMS && isDue(cursor.time())) {
+    if (byWorkflow.size() >= MAX_TIMERS && isDue(cursor.time())) {
       slices.next(this::readSlice);
       return;
     }
     var page = workflows.suspendedIndex().due(cursor, horizon, SLICE);
-    page.forEach(this::take);
+    page.forEach(this::onIndexEntry);
     reading = page.size() == SLICE;
     cursor = reading ? page.getLast() : new Due(horizon, "");
     if (reading) {
@@ -106,7 +106,7 @@ final class TimerQueue implements LeaderTask {
     }
   }
 
-  private void take(Due entry) {
+  private void onIndexEntry(Due entry) {
     if (entry.time() != SuspendedIndex.NOW) {
       set(entry.workflow(), entry.time());
       return;
@@ -124,54 +124,54 @@ final class TimerQueue implements LeaderTask {
       return;
     }
     clear(workflow);
-    var alarm = new Due(deadline, workflow);
-    byWorkflow.put(workflow, alarm);
-    byDeadline.add(alarm);
-    ringBy(deadline);
+    var due = new Due(deadline, workflow);
+    byWorkflow.put(workflow, due);
+    byDeadline.add(due);
+    scheduleBy(deadline);
   }
 
   private void clear(String workflow) {
-    var alarm = byWorkflow.remove(workflow);
-    if (alarm != null) {
-      byDeadline.remove(alarm);
+    var due = byWorkflow.remove(workflow);
+    if (due != null) {
+      byDeadline.remove(due);
     }
   }
 
-  private void ringBy(long deadline) {
+  private void scheduleBy(long deadline) {
     if (deadline < timerAt) {
       close();
       long sleep = Math.clamp(deadline - homeLog.now(), 1, LOOKAHEAD_MILLIS);
       timerAt = Math.min(deadline, homeLog.now() + sleep);
-      timer = loop.after(sleep, this::ring);
+      timer = loop.after(sleep, this::fireDue);
     }
   }
 
-  private void ring() {
+  private void fireDue() {
     long now = homeLog.now();
-    for (int rung = 0; rung < SLICE && expiring < SLICE && isDue(now); rung++) {
+    for (int fired = 0; fired < SLICE && expiring < SLICE && isDue(now); fired++) {
       var id = byDeadline.first().workflow();
       clear(id);
       var workflow = workflows.find(id);
       long deadline = workflow == null ? 0 : workflow.calls().deadline();
       if (workflow != null && deadline > now) {
-        attend(workflow);
+        onChange(workflow);
       } else if (deadline != 0) {
         expiring++;
         homeLog.propose(HomeCommand.newBuilder().setExpire(id).build(), _ -> onExpired());
       }
     }
     timerAt = Long.MAX_VALUE;
-    ringForNext();
+    scheduleNext();
   }
 
   private void onExpired() {
     expiring--;
-    ringForNext();
+    scheduleNext();
   }
 
-  private void ringForNext() {
+  private void scheduleNext() {
     if (!byDeadline.isEmpty() && expiring < SLICE) {
-      ringBy(byDeadline.first().time());
+      scheduleBy(byDeadline.first().time());
     }
   }
 

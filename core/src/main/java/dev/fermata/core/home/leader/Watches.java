@@ -106,7 +106,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   }
 
   @Override
-  public void attend(WorkflowState workflow) {}
+  public void onChange(WorkflowState workflow) {}
 
   @Override
   public void tick() {

@@ -26,7 +26,7 @@ final class WorkerPool {
   private final Loop loop;
   private final SlowStart slowStart;
   private View view = View.getDefaultInstance();
-  private List<String> hands = List.of();
+  private List<String> remoteWorkers = List.of();
   private int leaders;
   private int others;
 
@@ -42,11 +42,11 @@ final class WorkerPool {
   String workerFor(String workflow) {
     refresh();
     int hash = (workflow.hashCode() * 0x9e3779b9) >>> 8;
-    var hand =
-        !hands.isEmpty() && hash % (leaders + others) >= leaders
-            ? hands.get(hash / (leaders + others) % hands.size())
+    var chosen =
+        !remoteWorkers.isEmpty() && hash % (leaders + others) >= leaders
+            ? remoteWorkers.get(hash / (leaders + others) % remoteWorkers.size())
             : slowStart.workerFor(hash, loop.millis());
-    return hand == null || router.pinger().isSuspect(hand) ? router.self().getNode() : hand;
+    return chosen == null || router.pinger().isSuspect(chosen) ? router.self().getNode() : chosen;
   }
 
   void send(String worker, Wake.Builder wake) {
@@ -72,10 +72,10 @@ final class WorkerPool {
             .toList();
     leaders = busy.size();
     others = free.size();
-    int teams = Math.max(1, Math.min(others, Groups.shardCount(view)));
-    hands =
+    int groups = Math.max(1, Math.min(others, Groups.shardCount(view)));
+    remoteWorkers =
         IntStream.range(0, others)
-            .filter(i -> i % teams == shard % teams)
+            .filter(i -> i % groups == shard % groups)
             .mapToObj(free::get)
             .toList();
   }

@@ -24,7 +24,7 @@ import java.util.Set;
 final class WorkflowScheduler implements LeaderTask {
 
   /** The pause doubles up to this, since a workflow that waits for its turn is quiet too. */
-  private static final long REMIND_AT_LAST_MILLIS = 40_000;
+  private static final long MAX_REMINDER_MILLIS = 40_000;
 
   private static final int TICKS_BETWEEN_REMINDERS = 10;
 
@@ -32,10 +32,10 @@ final class WorkflowScheduler implements LeaderTask {
     final String worker;
 
     /** The calls whose answers the worker has been sent. */
-    final Set<ByteString> told = new HashSet<>();
+    final Set<ByteString> sentAnswers = new HashSet<>();
 
     /** Answers that were sent ahead of the log, and that it has not applied yet. */
-    int foretold;
+    int earlyAnswers;
 
     boolean woken;
     boolean lookAgain;
@@ -68,7 +68,7 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   @Override
-  public void attend(WorkflowState workflow) {
+  public void onChange(WorkflowState workflow) {
     var assignment = assignments.get(workflow.id());
     if (assignment != null && assignment.revision != workflow.revision()) {
       assignment.revision = workflow.revision();
@@ -77,13 +77,13 @@ final class WorkflowScheduler implements LeaderTask {
       assignment.lookAgain = false;
       assignment.woken &= workflow.conflict() == null;
       // A timer can be answered again after it was cancelled.
-      assignment.told.retainAll(callsOf(workflow.calls().unseen()));
+      assignment.sentAnswers.retainAll(callsOf(workflow.calls().unseen()));
     }
     if (workflow.hasEnded()) {
       dismiss(workflow);
     } else if (workflow.isRunnable()) {
-      tell(workflow, assign(workflow), workflow.calls().unseen());
-    } else if (assignment != null && assignment.foretold == 0 && !assignment.lookAgain) {
+      sendWake(workflow, assign(workflow), workflow.calls().unseen());
+    } else if (assignment != null && assignment.earlyAnswers == 0 && !assignment.lookAgain) {
       assignments.remove(workflow.id());
     }
   }
@@ -92,11 +92,11 @@ final class WorkflowScheduler implements LeaderTask {
    * Lets the worker act on answers while the log is still writing them, which takes one replicated
    * write off the way to the ack. Returns what to run once they have been applied.
    */
-  Runnable foretell(WorkflowState workflow, List<Answer> answers) {
+  Runnable forwardEarly(WorkflowState workflow, List<Answer> answers) {
     var assignment = assign(workflow);
-    assignment.foretold++;
-    tell(workflow, assignment, answers);
-    return () -> assignment.foretold--;
+    assignment.earlyAnswers++;
+    sendWake(workflow, assignment, answers);
+    return () -> assignment.earlyAnswers--;
   }
 
   /** The space has changed in a way that a blocked branch cares about. */
@@ -104,7 +104,7 @@ final class WorkflowScheduler implements LeaderTask {
     var assignment = assign(workflow);
     assignment.lookAgain = true;
     assignment.woken = false;
-    tell(workflow, assignment, workflow.calls().unseen());
+    sendWake(workflow, assignment, workflow.calls().unseen());
   }
 
   int size() {
@@ -130,54 +130,54 @@ final class WorkflowScheduler implements LeaderTask {
     var unseen = workflow.calls().unseen();
     unseen.forEach(answer -> loaded.addUnseen(Answers.seen(answer)));
     // Whatever was foretold may have gone with the execution that this load replaces.
-    assignment.told.retainAll(callsOf(unseen));
+    assignment.sentAnswers.retainAll(callsOf(unseen));
     var conflict = workflow.conflict();
     return (conflict == null ? loaded : loaded.setConflict(conflict)).build();
   }
 
   @Override
   public void tick() {
-    var troubled = new HashSet<String>();
+    var suspected = new HashSet<String>();
     workers.forEach(
         (worker, lostLinks) -> {
           if (pinger.isSuspect(worker) || pinger.lostLinks(worker) != lostLinks) {
-            troubled.add(worker);
+            suspected.add(worker);
           }
         });
     boolean remind = ++ticks % TICKS_BETWEEN_REMINDERS == 0;
-    if (remind || !troubled.isEmpty()) {
-      workers.keySet().removeAll(troubled);
-      reassign(troubled);
+    if (remind || !suspected.isEmpty()) {
+      workers.keySet().removeAll(suspected);
+      reassign(suspected);
     }
     if (assignments.isEmpty()) {
       workers.clear();
     }
   }
 
-  private void reassign(Set<String> troubled) {
+  private void reassign(Set<String> suspected) {
     long now = loop.millis();
     var stuck = new LinkedHashMap<String, Assignment>();
     assignments.forEach(
         (id, assignment) -> {
-          if (troubled.contains(assignment.worker)
+          if (suspected.contains(assignment.worker)
               || now - assignment.activeAt > assignment.timeoutMillis) {
             stuck.put(id, assignment);
           }
         });
-    stuck.forEach((id, old) -> remind(id, old, troubled.contains(old.worker)));
+    stuck.forEach((id, old) -> remind(id, old, suspected.contains(old.worker)));
   }
 
-  private void remind(String id, Assignment old, boolean troubled) {
+  private void remind(String id, Assignment old, boolean suspected) {
     assignments.remove(id);
     var workflow = workflows.find(id);
     if (workflow != null && old.lookAgain && workflow.isOpen()) {
       lookAgain(workflow);
     } else if (workflow != null) {
-      attend(workflow);
+      onChange(workflow);
     }
     var renewed = assignments.get(id);
-    if (renewed != null && !troubled) {
-      renewed.timeoutMillis = Math.min(2 * old.timeoutMillis, REMIND_AT_LAST_MILLIS);
+    if (renewed != null && !suspected) {
+      renewed.timeoutMillis = Math.min(2 * old.timeoutMillis, MAX_REMINDER_MILLIS);
     }
   }
 
@@ -194,10 +194,10 @@ final class WorkflowScheduler implements LeaderTask {
     return assignment;
   }
 
-  private void tell(WorkflowState workflow, Assignment assignment, List<Answer> answers) {
+  private void sendWake(WorkflowState workflow, Assignment assignment, List<Answer> answers) {
     var wake = Wake.newBuilder();
     for (var answer : answers) {
-      if (assignment.told.add(answer.getCall())) {
+      if (assignment.sentAnswers.add(answer.getCall())) {
         wake.addAnswers(answer);
       }
     }

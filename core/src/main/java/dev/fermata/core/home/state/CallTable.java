@@ -312,7 +312,8 @@ public final class CallTable {
     entries.put(entry.call, entry);
     if (entry.kind == Intent.Kind.MEMO) {
       entry.seen = true;
-      file(entry, Answer.newBuilder().setCall(entry.call).setBody(intent.getRequest()).build());
+      addAnswer(
+          entry, Answer.newBuilder().setCall(entry.call).setBody(intent.getRequest()).build());
       return null;
     }
     if (entry.kind != Intent.Kind.TIMER) {
@@ -379,13 +380,13 @@ public final class CallTable {
     return found;
   }
 
-  boolean stands(Answer answer) {
+  boolean isRecorded(Answer answer) {
     var entry = entries.get(answer.getCall());
     return entry != null
         && (entry.isDetached() || (entry.answer != null && answer.equals(answerOf(entry))));
   }
 
-  boolean stands(Seen seen) {
+  boolean isRecorded(Seen seen) {
     var entry = entries.get(seen.getCall());
     return entry != null
         && entry.answer != null
@@ -489,7 +490,7 @@ public final class CallTable {
   }
 
   void write(WorkflowRecord.Builder record) {
-    pages.write(numbered.size(), number -> handToStore(numbered.get(number)), record);
+    pages.write(numbered.size(), number -> toStoredReleasingBody(numbered.get(number)), record);
   }
 
   void leaveQueue() {
@@ -513,7 +514,7 @@ public final class CallTable {
   }
 
   /** From here on the store has a large answer's body, so memory keeps it only until it is seen. */
-  private Call.Builder handToStore(Entry entry) {
+  private Call.Builder toStoredReleasingBody(Entry entry) {
     var stored = entry.toStored();
     if (entry.answer != null && CallPages.isLarge(entry.answer.getBody())) {
       entry.storedBytes = entry.answer.getBody().size();
@@ -549,13 +550,13 @@ public final class CallTable {
 
   private void close(Entry entry, Answer answer, long time) {
     open.remove(entry);
-    file(entry, answer);
+    addAnswer(entry, answer);
     if (entry.delivery != null) {
       detach(entry.delivery.close(answer, time), time);
     }
   }
 
-  private void file(Entry entry, Answer answer) {
+  private void addAnswer(Entry entry, Answer answer) {
     entry.answer = answer;
     entry.storedBytes = 0;
     entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;

@@ -200,11 +200,11 @@ final class Delivery {
     tokenRejected = responded ? attempt.getTokenRejected() : tokenRejected;
     earlyRetry = attempt.getEarlyRetries() && !detached && failedAttempts < EARLY_ATTEMPTS;
     lastError = responded ? describe(report) : attempt.getError();
-    long chance = nonce ^ call.hashCode();
+    long jitterSeed = nonce ^ call.hashCode();
     long retryAfter = attempt.getRetryAfterMillis();
     enter(
         Stage.WAITING,
-        time + Retries.delayMillis(intent.getRetry(), failedAttempts, retryAfter, chance));
+        time + Retries.delayMillis(intent.getRetry(), failedAttempts, retryAfter, jitterSeed));
     queue.listener.failed(report(), !responded || Retries.isTransient(report.getStatus()));
     return null;
   }

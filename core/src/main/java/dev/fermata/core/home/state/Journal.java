@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Checkpoint;
+import dev.fermata.core.schema.CheckpointRef;
 import dev.fermata.core.schema.History;
-import dev.fermata.core.schema.Landmark;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -31,7 +31,7 @@ final class Journal {
   /** Where each segment starts. It ends where the next one does, whatever more its bytes hold. */
   private final List<Long> segments;
 
-  private final List<Landmark> landmarks;
+  private final List<CheckpointRef> checkpoints;
   private ByteString tail;
   private int tailEvents;
   private long length;
@@ -40,7 +40,7 @@ final class Journal {
     this.store = store;
     this.workflow = workflow;
     this.segments = new ArrayList<>(record.getSegmentsList());
-    this.landmarks = new ArrayList<>(record.getLandmarksList());
+    this.checkpoints = new ArrayList<>(record.getCheckpointRefsList());
     this.tail = record.getTail();
     this.tailEvents = record.getTailEvents();
     this.length = record.getStatus().getEvents();
@@ -66,24 +66,24 @@ final class Journal {
     if (tail.size() > MAX_TAIL_BYTES) {
       storeTail();
     }
-    if (progress.getObserved() && !landmarks.isEmpty()) {
-      landmarks.add(landmarks.removeLast().toBuilder().setObserved(true).build());
+    if (progress.getObserved() && !checkpoints.isEmpty()) {
+      checkpoints.add(checkpoints.removeLast().toBuilder().setObserved(true).build());
     }
     if (progress.hasCheckpoint()) {
-      keep(progress.getCheckpoint());
+      addCheckpoint(progress.getCheckpoint());
     }
   }
 
   /** Adds the newest checkpoint that is not after the limit, and says where it is; 0 if none is. */
   long readCheckpoint(long limit, History.Builder history) {
-    for (var landmark : landmarks.reversed()) {
-      if (landmark.getAt() <= limit) {
-        var state = store.get(Table.CHECKPOINTS.key(workflow, landmark.getAt()));
+    for (var checkpoint : checkpoints.reversed()) {
+      if (checkpoint.getAt() <= limit) {
+        var state = store.get(Table.CHECKPOINTS.key(workflow, checkpoint.getAt()));
         history.setCheckpoint(
             Checkpoint.newBuilder()
-                .setAt(landmark.getAt())
+                .setAt(checkpoint.getAt())
                 .setState(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(state))));
-        return landmark.getAt();
+        return checkpoint.getAt();
       }
     }
     return 0;
@@ -115,13 +115,13 @@ final class Journal {
   }
 
   void dropCheckpoints() {
-    while (!landmarks.isEmpty()) {
-      drop(landmarks.size() - 1);
+    while (!checkpoints.isEmpty()) {
+      drop(checkpoints.size() - 1);
     }
   }
 
   void outline(WorkflowRecord.Builder record) {
-    record.addAllSegments(segments).addAllLandmarks(landmarks);
+    record.addAllSegments(segments).addAllCheckpointRefs(checkpoints);
     record.setTail(tail).setTailEvents(tailEvents);
   }
 
@@ -146,43 +146,43 @@ final class Journal {
     while (!segments.isEmpty() && segments.getLast() >= at) {
       store.delete(Table.SEGMENTS.key(workflow, segments.removeLast()));
     }
-    while (!landmarks.isEmpty() && landmarks.getLast().getAt() > at) {
-      drop(landmarks.size() - 1);
+    while (!checkpoints.isEmpty() && checkpoints.getLast().getAt() > at) {
+      drop(checkpoints.size() - 1);
     }
     length = at;
   }
 
   /** Only an observation can be rewound to, so only one makes an older checkpoint worth keeping. */
-  private void keep(Checkpoint checkpoint) {
-    if (!landmarks.isEmpty()) {
-      var last = landmarks.getLast();
+  private void addCheckpoint(Checkpoint checkpoint) {
+    if (!checkpoints.isEmpty()) {
+      var last = checkpoints.getLast();
       if (!last.getObserved() || last.getAt() == checkpoint.getAt()) {
-        drop(landmarks.size() - 1);
+        drop(checkpoints.size() - 1);
       }
     }
     store.put(
         Table.CHECKPOINTS.key(workflow, checkpoint.getAt()), checkpoint.getState().toByteArray());
-    landmarks.add(Landmark.newBuilder().setAt(checkpoint.getAt()).build());
-    if (landmarks.size() > MAX_CHECKPOINTS) {
-      drop(mostCrowded());
+    checkpoints.add(CheckpointRef.newBuilder().setAt(checkpoint.getAt()).build());
+    if (checkpoints.size() > MAX_CHECKPOINTS) {
+      drop(leastUsefulCheckpoint());
     }
   }
 
-  private int mostCrowded() {
-    int crowded = 1;
-    for (int i = 2; i < landmarks.size() - 1; i++) {
-      if (gapWithout(i) < gapWithout(crowded)) {
-        crowded = i;
+  private int leastUsefulCheckpoint() {
+    int best = 1;
+    for (int i = 2; i < checkpoints.size() - 1; i++) {
+      if (gapWithout(i) < gapWithout(best)) {
+        best = i;
       }
     }
-    return crowded;
+    return best;
   }
 
   private long gapWithout(int index) {
-    return landmarks.get(index + 1).getAt() - landmarks.get(index - 1).getAt();
+    return checkpoints.get(index + 1).getAt() - checkpoints.get(index - 1).getAt();
   }
 
   private void drop(int index) {
-    store.delete(Table.CHECKPOINTS.key(workflow, landmarks.remove(index).getAt()));
+    store.delete(Table.CHECKPOINTS.key(workflow, checkpoints.remove(index).getAt()));
   }
 }

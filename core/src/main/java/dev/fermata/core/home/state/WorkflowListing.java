@@ -48,7 +48,7 @@ public final class WorkflowListing {
   private final SortedMap<String, Entry> found = new TreeMap<>(ID_ORDER);
 
   private final Map<String, Status> statuses = new HashMap<>();
-  private int looks;
+  private int examined;
   private int matches;
   private long bytes;
 
@@ -103,14 +103,14 @@ public final class WorkflowListing {
         Long.MAX_VALUE - (after.isEmpty() ? 0 : Long.parseLong(after, 0, TIME_DIGITS, 16));
     var fromId = !after.isEmpty() && cursor <= from ? after.substring(TIME_DIGITS) + '\0' : "";
     long since = Math.max(0, browse.getSinceWallMillis());
-    looks = matches = 0;
+    examined = matches = 0;
     if (Math.min(from, cursor) >= since) {
       index.scan(
           section,
           Math.min(from, cursor),
           fromId,
           since,
-          entry -> look(entry, MAX_ENTRIES_IN_A_SECTION));
+          entry -> examine(entry, MAX_ENTRIES_IN_A_SECTION));
     }
   }
 
@@ -128,14 +128,14 @@ public final class WorkflowListing {
             return false;
           }
           var status = read(id, unfinished ? store.get(Table.RECORDS.key(id)) : value);
-          return look(index.find(status), MAX_RECORDS);
+          return examine(index.find(status), MAX_RECORDS);
         });
   }
 
   /** Says whether the scan is to go on. */
-  private boolean look(Entry entry, int maxLooks) {
+  private boolean examine(Entry entry, int maxExamined) {
     matches += consider(entry) ? 1 : 0;
-    boolean full = matches >= limit || ++looks >= maxLooks || bytes >= MAX_BYTES;
+    boolean full = matches >= limit || ++examined >= maxExamined || bytes >= MAX_BYTES;
     if (full && isReached(placeOf(entry))) {
       reached = placeOf(entry);
     }

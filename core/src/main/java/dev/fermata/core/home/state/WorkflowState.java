@@ -84,7 +84,12 @@ public final class WorkflowState {
     largeFields = new LargeFields(store, id);
     var stored = largeFields.read(head);
     record =
-        stored.toBuilder().clearCalls().clearSegments().clearLandmarks().clearTail().clearAgenda();
+        stored.toBuilder()
+            .clearCalls()
+            .clearSegments()
+            .clearCheckpointRefs()
+            .clearTail()
+            .clearAgenda();
     status = stored.getStatus().toBuilder();
     journal = new Journal(store, id, stored);
     calls = new CallTable(new CallPages(store, id), queue, stored);
@@ -241,7 +246,7 @@ public final class WorkflowState {
       return false;
     }
     for (var seen : append.getSeenList()) {
-      if (!calls.stands(seen)) {
+      if (!calls.isRecorded(seen)) {
         return false;
       }
     }
@@ -293,7 +298,7 @@ public final class WorkflowState {
     } else if (append.hasEnding()) {
       end(append.getEnding(), time);
     } else if (append.hasPaused()) {
-      setAside(append.getPaused());
+      markPaused(append.getPaused());
     }
   }
 
@@ -306,7 +311,7 @@ public final class WorkflowState {
     // A transaction never waits, and its client would not learn why this one did.
     if (isOpen() && !outdated && !start().getProgram().isEmpty()) {
       record.setRevision(revision() + 1);
-      setAside(pause.getPaused());
+      markPaused(pause.getPaused());
     }
   }
 
@@ -361,7 +366,7 @@ public final class WorkflowState {
         .build();
   }
 
-  private void setAside(Paused paused) {
+  private void markPaused(Paused paused) {
     status.setPaused(paused);
     record.setParked(false).clearBlocked().clearConflict();
   }
@@ -370,7 +375,7 @@ public final class WorkflowState {
     end(record.getProposed().toBuilder().setPosition(position).build(), time);
   }
 
-  public void meet(Conflict conflict) {
+  public void recordConflict(Conflict conflict) {
     record.clearAttempt().clearProposed().setConflict(conflict).setRevision(revision() + 1);
   }
 
@@ -394,7 +399,7 @@ public final class WorkflowState {
   public Receipt record(Answer answer, long time) {
     var receipt = isPurged() ? Receipt.TOO_LATE : calls.record(answer, time);
     // The sender of the answer that stood may ask again for ever; any other is late after the end.
-    boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.stands(answer);
+    boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.isRecorded(answer);
     return late ? Receipt.TOO_LATE : receipt;
   }
 

@@ -25,7 +25,7 @@ public final class WorkflowTable {
   private static final int MAX_UNCHANGED_IN_MEMORY = 5_000;
 
   /** Longer than the gaps within a burst of commands, such as a start and its first answers. */
-  private static final long REST_MILLIS = 50;
+  private static final long IDLE_MILLIS = 50;
 
   /** No record that this version writes is as large. */
   private static final int MAX_RECORD_BYTES = 1 << 20;
@@ -40,7 +40,7 @@ public final class WorkflowTable {
   private final Set<WorkflowState> changed = new LinkedHashSet<>();
 
   /** The changed ones that may be written before the next save, and when each last changed. */
-  private final SequencedMap<WorkflowState, Long> stirring = new LinkedHashMap<>();
+  private final SequencedMap<WorkflowState, Long> recentlyChanged = new LinkedHashMap<>();
 
   private long saves;
 
@@ -148,14 +148,14 @@ public final class WorkflowTable {
     }
     changed.add(workflow);
     if (workflow.writtenAt != saves) {
-      stirring.putLast(workflow, time);
+      recentlyChanged.putLast(workflow, time);
     }
   }
 
   /** Only for a workflow that has just become dormant, and so is still in the processor's cache. */
   public void finished(WorkflowState workflow) {
     if (changed.remove(workflow)) {
-      stirring.remove(workflow);
+      recentlyChanged.remove(workflow);
       write(workflow);
     }
   }
@@ -187,9 +187,10 @@ public final class WorkflowTable {
    * Does most of a save's work ahead of it and in small steps, since a save stops its lane. Each
    * workflow gets that once between two saves, however often it rests.
    */
-  public void writeResting(long time) {
-    while (!stirring.isEmpty() && time - stirring.firstEntry().getValue() >= REST_MILLIS) {
-      var workflow = stirring.pollFirstEntry().getKey();
+  public void writeIdle(long time) {
+    while (!recentlyChanged.isEmpty()
+        && time - recentlyChanged.firstEntry().getValue() >= IDLE_MILLIS) {
+      var workflow = recentlyChanged.pollFirstEntry().getKey();
       changed.remove(workflow);
       write(workflow);
     }
@@ -283,7 +284,7 @@ public final class WorkflowTable {
   private void forget(WorkflowState workflow) {
     inMemory.remove(workflow.id());
     changed.remove(workflow);
-    stirring.remove(workflow);
+    recentlyChanged.remove(workflow);
   }
 
   private void evictOneIfFull() {
@@ -299,7 +300,7 @@ public final class WorkflowTable {
   private void writeChanged() {
     changed.forEach(this::write);
     changed.clear();
-    stirring.clear();
+    recentlyChanged.clear();
   }
 
   private void write(WorkflowState workflow) {

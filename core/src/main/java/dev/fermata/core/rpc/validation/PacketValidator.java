@@ -49,10 +49,10 @@ public final class PacketValidator {
    * not name this node, whose own packets are trusted, or be gossip, which unknown nodes may send.
    */
   public boolean hasValidRelay(String node, Packet packet, String self) {
-    if (!packet.hasDetour()) {
+    if (!packet.hasRelay()) {
       return true;
     }
-    var header = packet.getDetour();
+    var header = packet.getRelay();
     var end = header.hasTo() ? header.getTo() : header.getFrom();
     boolean sound =
         !end.isEmpty() && !end.contains(":") && !end.equals(self) && !packet.hasGossip();

@@ -34,9 +34,9 @@ final class SpaceRules {
         request.getSubscribe().getWatchesList().forEach(it -> checkClaims(it.getClaimsList()));
       }
       case AWAIT_FIRED -> checkShard(request.getAwaitFired().getHome(), shards);
-      case TURN -> {
-        check(request.getTurn().getPart(), shards);
-        checkWait(request.getTurn().getWaitMillis());
+      case RESERVATION -> {
+        check(request.getReservation().getPart(), shards);
+        checkWait(request.getReservation().getWaitMillis());
       }
       case PREPARE -> {
         check(request.getPrepare().getPart(), shards);

@@ -120,7 +120,7 @@ public final class Channels {
     if (channel.total == 0) {
       channel.contents = new InlineContents(List.of());
     } else if (channel.contents instanceof InlineContents inlineContents
-        && inlineContents.isCrowded()) {
+        && inlineContents.isOverLimit()) {
       var empty = StoredMany.newBuilder().setHead(inlineContents.all().getFirst().getAge()).build();
       var indexedContents = new IndexedContents(store, id, empty);
       inlineContents.all().forEach(indexedContents::adopt);
@@ -134,13 +134,13 @@ public final class Channels {
    * @param forRead a client's read asks, which may use up only some of a channel's indexes
    */
   public @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
-    var indexedContents = manyToSearch(pattern);
+    var indexedContents = indexedContentsFor(pattern);
     return indexedContents == null ? null : indexedContents.lackingIndex(pattern, forRead);
   }
 
   /** The next step towards a counter, unless it is complete or the channel is too small for one. */
   public @Nullable ExtendIndex lackingCounter(Pattern pattern) {
-    var indexedContents = manyToSearch(pattern);
+    var indexedContents = indexedContentsFor(pattern);
     return indexedContents == null || indexedContents.hasCounter(pattern)
         ? null
         : ExtendIndex.newBuilder()
@@ -151,7 +151,7 @@ public final class Channels {
 
   /** Whether a complete counter makes {@link #count} of this pattern cost nothing. */
   public boolean hasCounter(Pattern pattern) {
-    var indexedContents = manyToSearch(pattern);
+    var indexedContents = indexedContentsFor(pattern);
     return indexedContents != null && indexedContents.hasCounter(pattern);
   }
 
@@ -160,7 +160,7 @@ public final class Channels {
    * that would examine more than so many tuples or bytes.
    */
   public OptionalLong scanCost(Pattern pattern, int maxTuples, int maxBytes) {
-    var indexedContents = manyToSearch(pattern);
+    var indexedContents = indexedContentsFor(pattern);
     return indexedContents == null
         ? OptionalLong.of(1)
         : indexedContents.scanCost(pattern, maxTuples, maxBytes);
@@ -183,7 +183,7 @@ public final class Channels {
     }
   }
 
-  private @Nullable IndexedContents manyToSearch(Pattern pattern) {
+  private @Nullable IndexedContents indexedContentsFor(Pattern pattern) {
     boolean hasConditions = !Patterns.isExact(pattern) && !Patterns.isWildcard(pattern);
     return hasConditions
             && channel(pattern.getChannel()).contents instanceof IndexedContents indexedContents

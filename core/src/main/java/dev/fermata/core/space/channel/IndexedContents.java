@@ -77,7 +77,7 @@ final class IndexedContents implements Contents {
   }
 
   @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
-    return distinct > Indexes.GLANCE ? indexes.lacking(pattern, forRead) : null;
+    return distinct > Indexes.SHORT_SCAN ? indexes.lacking(pattern, forRead) : null;
   }
 
   boolean hasCounter(Pattern pattern) {
@@ -88,7 +88,7 @@ final class IndexedContents implements Contents {
   OptionalLong scanCost(Pattern pattern, int maxTuples, int maxBytes) {
     int affordable = Math.clamp(maxBytes / Math.max(largestBytes, 1), 1, maxTuples);
     long candidates =
-        distinct <= Math.min(affordable, Indexes.GLANCE)
+        distinct <= Math.min(affordable, Indexes.SHORT_SCAN)
             ? distinct
             : indexes.candidates(pattern).sizeUpTo(affordable + 1);
     return candidates > affordable

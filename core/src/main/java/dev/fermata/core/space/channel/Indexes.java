@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Indexes {
   /** So many tuples are quicker to look through than to index. */
-  static final int GLANCE = 32;
+  static final int SHORT_SCAN = 32;
 
   private static final int MAX = 24;
 
@@ -65,7 +65,7 @@ final class Indexes {
 
   /** A field that the pattern would like indexed, and that is not yet but could be. */
   @Nullable ExtendIndex lacking(Pattern pattern, boolean forRead) {
-    for (var condition : telling(pattern)) {
+    for (var condition : indexable(pattern)) {
       var index = byField.get(Field.of(condition));
       if (index == null ? byField.size() < (forRead ? MAX_FOR_READS : MAX) : !index.isComplete()) {
         return ExtendIndex.newBuilder()
@@ -106,21 +106,24 @@ final class Indexes {
   /** The shortest listing that is at hand. */
   Listing candidates(Pattern pattern) {
     Listing best = ages;
-    for (var condition : telling(pattern)) {
+    for (var condition : indexable(pattern)) {
       var index = byField.get(Field.of(condition));
       if (index != null && index.isComplete()) {
         var listing =
             condition.hasEqual()
                 ? index.equalTo(condition.getEqual(), ages.head())
-                : afterAGlance(index.within(condition.getRange(), ages));
-        best = best == ages || listing.sizeUpTo(GLANCE) < best.sizeUpTo(GLANCE) ? listing : best;
+                : afterShortScan(index.within(condition.getRange(), ages));
+        best =
+            best == ages || listing.sizeUpTo(SHORT_SCAN) < best.sizeUpTo(SHORT_SCAN)
+                ? listing
+                : best;
       }
     }
     return best;
   }
 
   /** The conditions that are worth an index: the equalities, or else the first range. */
-  private static List<Condition> telling(Pattern pattern) {
+  private static List<Condition> indexable(Pattern pattern) {
     var conditions = pattern.getConditionsList();
     var equalities = conditions.stream().filter(Condition::hasEqual).toList();
     return equalities.isEmpty()
@@ -129,15 +132,15 @@ final class Indexes {
   }
 
   /** A wide range is dear to sort, but then one of the oldest tuples is likely to be in it. */
-  private Listing afterAGlance(Listing range) {
+  private Listing afterShortScan(Listing range) {
     return (fromAge, visitor) -> {
-      var oldest = oldest(fromAge, GLANCE);
+      var oldest = oldest(fromAge, SHORT_SCAN);
       for (var entry : oldest.entrySet()) {
         if (!visitor.visit(entry.getKey(), entry.getValue())) {
           return;
         }
       }
-      if (oldest.size() == GLANCE) {
+      if (oldest.size() == SHORT_SCAN) {
         range.visit(oldest.lastKey() + 1, visitor);
       }
     };

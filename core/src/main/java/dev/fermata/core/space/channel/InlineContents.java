@@ -31,7 +31,7 @@ final class InlineContents implements Contents {
     return oldestFirst;
   }
 
-  boolean isCrowded() {
+  boolean isOverLimit() {
     int bytes = 0;
     for (var stored : oldestFirst) {
       bytes += stored.getTuple().size();

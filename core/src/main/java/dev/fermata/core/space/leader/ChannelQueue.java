@@ -49,17 +49,17 @@ final class ChannelQueue {
     return isBehind(waiting, contender, channelPart);
   }
 
-  boolean isBehindExclusiveTurn(Contender contender, ChannelPart channelPart) {
+  boolean isBehindExclusive(Contender contender, ChannelPart channelPart) {
     return isBehind(exclusive, contender, channelPart);
   }
 
-  boolean isBehindSharedTurn(Contender contender, ChannelPart channelPart) {
+  boolean isBehindShared(Contender contender, ChannelPart channelPart) {
     return isBehind(shared, contender, channelPart);
   }
 
   /** Whether it would take copies that are kept for shared turns, of which one is older. */
   boolean intrudes(Contender contender, ChannelPart channelPart, Holds holds) {
-    if (!isBehindSharedTurn(contender, channelPart)) {
+    if (!isBehindShared(contender, channelPart)) {
       return false;
     }
     for (var change : channelPart.changes()) {

@@ -6,8 +6,8 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Prepare;
-import dev.fermata.core.schema.Turn;
-import dev.fermata.core.schema.TurnOutcome;
+import dev.fermata.core.schema.Reservation;
+import dev.fermata.core.schema.ReservationOutcome;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.Bounds;
 import dev.fermata.core.space.ChannelPart;
@@ -39,8 +39,8 @@ final class ConflictQueue {
 
   private static final long MAX_ASIDE_MILLIS = 8_000;
   private static final long MAX_WAIT_MILLIS = 600_000;
-  private static final int MAX_TICKETS = 100_000;
-  private static final int MAX_TICKETS_IN_A_TASK = 256;
+  private static final int MAX_ENTRIES = 100_000;
+  private static final int MAX_ENTRIES_IN_A_TASK = 256;
 
   /** With so many conflicts, any contender that is overtaken gets an exclusive turn. */
   private static final int CONFLICTS_FOR_EXCLUSIVE = 2;
@@ -55,7 +55,7 @@ final class ConflictQueue {
   private final Map<ChannelId, ChannelQueue> channelQueues = new HashMap<>();
 
   /** Channels whose first waiter may now be able to go. */
-  private final LinkedHashSet<ChannelId> stirred = new LinkedHashSet<>();
+  private final LinkedHashSet<ChannelId> changedChannels = new LinkedHashSet<>();
 
   private boolean sliceIsDue;
 
@@ -65,19 +65,19 @@ final class ConflictQueue {
     this.isStuck = isStuck;
   }
 
-  void request(Turn turn, Consumer<TurnOutcome> reply) {
-    var contender = turn.getContender();
+  void request(Reservation reservation, Consumer<ReservationOutcome> reply) {
+    var contender = reservation.getContender();
     var earlier = queueEntries.get(contender.getWorkflow());
     if (earlier != null) {
       end(earlier);
     }
-    if (turn.getDone() || queueEntries.size() >= MAX_TICKETS) {
-      reply.accept(TurnOutcome.getDefaultInstance());
+    if (reservation.getDone() || queueEntries.size() >= MAX_ENTRIES) {
+      reply.accept(ReservationOutcome.getDefaultInstance());
     } else {
-      var channelParts = ChannelPart.of(turn.getPart());
+      var channelParts = ChannelPart.of(reservation.getPart());
       var contested =
           channelParts.stream().filter(channelPart -> isContested(contender, channelPart)).toList();
-      long waitMillis = Math.min(turn.getWaitMillis(), MAX_WAIT_MILLIS);
+      long waitMillis = Math.min(reservation.getWaitMillis(), MAX_WAIT_MILLIS);
       var queueEntry =
           new QueueEntry(
               contender, channelParts, contested, deadlines.millis() + waitMillis, reply);
@@ -99,9 +99,9 @@ final class ConflictQueue {
     }
     var contender = prepare.getContender();
     var own = queueEntries.get(contender.getWorkflow());
-    boolean hasTurn = own != null && own.hasTurn();
+    boolean isReserved = own != null && own.isReserved();
     for (var channelPart : ChannelPart.of(prepare.getPart())) {
-      if (isKeptBack(contender, channelPart, hasTurn)) {
+      if (isKeptBack(contender, channelPart, isReserved)) {
         return false;
       }
     }
@@ -110,7 +110,7 @@ final class ConflictQueue {
 
   void judged(Prepare prepare, Verdict verdict) {
     var queueEntry = queueEntries.get(prepare.getContender().getWorkflow());
-    if (queueEntry != null && queueEntry.hasTurn()) {
+    if (queueEntry != null && queueEntry.isReserved()) {
       if (verdict == Verdict.GRANTED) {
         move(queueEntry, QueueEntry.State.HOLDING, MAX_WAIT_MILLIS);
       } else {
@@ -125,7 +125,7 @@ final class ConflictQueue {
     if (queueEntries.isEmpty()) {
       return;
     }
-    hold.channelParts().forEach(channelPart -> stirred.add(channelPart.channel()));
+    hold.channelParts().forEach(channelPart -> changedChannels.add(channelPart.channel()));
     var queueEntry = queueEntries.get(hold.prepare().getContender().getWorkflow());
     if (queueEntry == null || queueEntry.state != QueueEntry.State.HOLDING) {
       return;
@@ -142,12 +142,12 @@ final class ConflictQueue {
 
   /** Lets go whoever can, a slice at a time: when an item sells out, that is its whole line. */
   void advance() {
-    for (int left = MAX_TICKETS_IN_A_TASK; !stirred.isEmpty(); left--) {
+    for (int left = MAX_ENTRIES_IN_A_TASK; !changedChannels.isEmpty(); left--) {
       if (left == 0) {
         advanceLater();
         return;
       }
-      var channelQueue = channelQueues.get(stirred.removeFirst());
+      var channelQueue = channelQueues.get(changedChannels.removeFirst());
       var first = channelQueue == null ? null : channelQueue.first();
       if (first != null) {
         consider(requireNonNull(queueEntries.get(first.getWorkflow())));
@@ -168,7 +168,7 @@ final class ConflictQueue {
 
   /** Looks again at those who wait for a hold that has been found stuck. */
   void reconsider(Hold stuck) {
-    stuck.channelParts().forEach(channelPart -> stirred.add(channelPart.channel()));
+    stuck.channelParts().forEach(channelPart -> changedChannels.add(channelPart.channel()));
     advance();
   }
 
@@ -212,16 +212,16 @@ final class ConflictQueue {
   private boolean mustWait(QueueEntry queueEntry, ChannelPart channelPart, boolean exclusive) {
     var channelQueue = requireNonNull(channelQueues.get(channelPart.channel()));
     return isKeptBack(queueEntry.contender, channelPart, false)
-        || (exclusive && channelQueue.isBehindSharedTurn(queueEntry.contender, channelPart));
+        || (exclusive && channelQueue.isBehindShared(queueEntry.contender, channelPart));
   }
 
-  private boolean isKeptBack(Contender contender, ChannelPart channelPart, boolean hasTurn) {
+  private boolean isKeptBack(Contender contender, ChannelPart channelPart, boolean isReserved) {
     var channelQueue = channelQueues.get(channelPart.channel());
     if (channelQueue == null) {
       return false;
     }
-    return channelQueue.isBehindExclusiveTurn(contender, channelPart)
-        || (!hasTurn
+    return channelQueue.isBehindExclusive(contender, channelPart)
+        || (!isReserved
             && (channelQueue.isBehindWaiter(contender, channelPart)
                 || channelQueue.intrudes(contender, channelPart, space.holds)));
   }
@@ -239,7 +239,7 @@ final class ConflictQueue {
 
   /** Whether a stale contender will find something else, which others are likely to change too. */
   private boolean wouldBeOvertaken(QueueEntry queueEntry) {
-    boolean unlucky = queueEntry.contender.getConflicts() >= CONFLICTS_FOR_EXCLUSIVE;
+    boolean hasManyConflicts = queueEntry.contender.getConflicts() >= CONFLICTS_FOR_EXCLUSIVE;
     boolean overtaken = false;
     for (var channelPart : queueEntry.contested) {
       for (var claim : channelPart.claims().entrySet()) {
@@ -248,7 +248,7 @@ final class ConflictQueue {
           if (isSoldOut(claim.getKey(), claim.getValue(), possible)) {
             return false;
           }
-          overtaken |= unlucky || (channelPart.takes() && channelPart.puts());
+          overtaken |= hasManyConflicts || (channelPart.takes() && channelPart.puts());
         }
       }
     }
@@ -268,7 +268,7 @@ final class ConflictQueue {
 
   private void enter(QueueEntry queueEntry, QueueEntry.State state, long millis) {
     queueEntry.state = state;
-    for (var channelPart : queueEntry.standsIn()) {
+    for (var channelPart : queueEntry.queuedParts()) {
       channelQueues
           .computeIfAbsent(channelPart.channel(), _ -> new ChannelQueue())
           .enter(queueEntry, channelPart);
@@ -295,13 +295,13 @@ final class ConflictQueue {
 
   private void leave(QueueEntry queueEntry) {
     queueEntry.timer.cancel();
-    for (var channelPart : queueEntry.standsIn()) {
+    for (var channelPart : queueEntry.queuedParts()) {
       var channelQueue = requireNonNull(channelQueues.get(channelPart.channel()));
       channelQueue.leave(queueEntry, channelPart);
       if (channelQueue.isEmpty()) {
         channelQueues.remove(channelPart.channel());
       }
-      stirred.add(channelPart.channel());
+      changedChannels.add(channelPart.channel());
     }
   }
 

@@ -49,11 +49,11 @@ final class InDoubtResolver {
     this.deadlines = deadlines;
     this.router = router;
     this.listener = listener;
-    keepWatch();
+    scheduleSweep();
   }
 
   /** Sweeps for as long as there are holds. */
-  void keepWatch() {
+  void scheduleSweep() {
     if (!sweeping && holds.size() > 0) {
       sweeping = true;
       marks.addFirst(holds.lastNumber());
@@ -91,7 +91,7 @@ final class InDoubtResolver {
     }
     byHome.forEach(this::ask);
     sweeping = false;
-    keepWatch();
+    scheduleSweep();
     holds.upTo(mark(SWEEPS_UNTIL_STUCK)).forEach(listener::stuck);
   }
 

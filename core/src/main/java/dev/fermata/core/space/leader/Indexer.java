@@ -222,10 +222,10 @@ final class Indexer {
         yield pattern.getConditionsCount() == 0 ? List.of() : List.of(pattern);
       }
       case CHECK -> patternsOf(request.getCheck().getClaimsList());
-      case TURN ->
-          request.getTurn().getDone()
+      case RESERVATION ->
+          request.getReservation().getDone()
               ? List.of()
-              : patternsOf(request.getTurn().getPart().getClaimsList());
+              : patternsOf(request.getReservation().getPart().getClaimsList());
       case PREPARE -> patternsOf(request.getPrepare().getPart().getClaimsList());
       case READ ->
           request.getRead().getCountOnly()

@@ -104,7 +104,7 @@ final class MatchFinder {
             Math.max(from, startAge),
             slice(),
             stored -> {
-              long free = stored.getCount() - spokenFor(stored, find, escrow);
+              long free = stored.getCount() - offeredOrHeld(stored, find, escrow);
               skipped[0] |= free <= 0;
               return free <= 0 || page.add(stored, free);
             });
@@ -125,7 +125,7 @@ final class MatchFinder {
   }
 
   /** A held copy has usually been offered too, so the two are not added up. */
-  private long spokenFor(StoredTuple stored, Find find, Escrow escrow) {
+  private long offeredOrHeld(StoredTuple stored, Find find, Escrow escrow) {
     var offer = offersByAge.get(stored.getAge());
     long offered = offer == null || offer.taker().equals(find.getTaker()) ? 0 : offer.copies();
     var exact = Patterns.exactly(find.getPattern().getChannel(), stored.getTuple());

@@ -3,7 +3,7 @@ package dev.fermata.core.space.leader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.TurnOutcome;
+import dev.fermata.core.schema.ReservationOutcome;
 import dev.fermata.core.space.ChannelPart;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +33,7 @@ final class QueueEntry {
   final List<ChannelPart> contested;
 
   final long waitsUntilMillis;
-  final Consumer<TurnOutcome> reply;
+  final Consumer<ReservationOutcome> reply;
   State state = State.WAITING;
   boolean wasExclusive;
   Loop.Timer timer = () -> {};
@@ -43,7 +43,7 @@ final class QueueEntry {
       List<ChannelPart> channelParts,
       List<ChannelPart> contested,
       long waitsUntilMillis,
-      Consumer<TurnOutcome> reply) {
+      Consumer<ReservationOutcome> reply) {
     this.contender = contender;
     this.channelParts = channelParts;
     this.contested = contested;
@@ -51,7 +51,7 @@ final class QueueEntry {
     this.reply = reply;
   }
 
-  boolean hasTurn() {
+  boolean isReserved() {
     return state == State.SHARED || state == State.EXCLUSIVE;
   }
 
@@ -60,7 +60,7 @@ final class QueueEntry {
   }
 
   /** The stakes in whose lines it stands in its present state. */
-  List<ChannelPart> standsIn() {
+  List<ChannelPart> queuedParts() {
     return switch (state) {
       case WAITING, EXCLUSIVE -> contested;
       case SHARED -> channelParts.stream().filter(ChannelPart::takes).toList();
@@ -69,10 +69,10 @@ final class QueueEntry {
   }
 
   void grant(List<Pattern> stale) {
-    reply.accept(TurnOutcome.newBuilder().setGranted(true).addAllStale(stale).build());
+    reply.accept(ReservationOutcome.newBuilder().setGranted(true).addAllStale(stale).build());
   }
 
   void refuse() {
-    reply.accept(TurnOutcome.getDefaultInstance());
+    reply.accept(ReservationOutcome.getDefaultInstance());
   }
 }

@@ -103,7 +103,7 @@ public final class SpaceLeader {
 
   /** A backup reads everything, at a position that is not known when it begins. */
   public void backupBegins() {
-    timestampCache.blur();
+    timestampCache.invalidate();
   }
 
   public void backupEnds() {
@@ -154,9 +154,9 @@ public final class SpaceLeader {
       case AWAIT_FIRED ->
           subscribers.poll(
               request.getAwaitFired(), it -> reply.accept(response.setSubscription(it).build()));
-      case TURN ->
+      case RESERVATION ->
           conflictQueue.request(
-              request.getTurn(), it -> reply.accept(response.setTurn(it).build()));
+              request.getReservation(), it -> reply.accept(response.setReservation(it).build()));
       case PREPARE ->
           prepare(request.getPrepare(), it -> reply.accept(vote(request.getPrepare(), it)));
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
@@ -169,8 +169,8 @@ public final class SpaceLeader {
     var response = SpaceResponse.newBuilder();
     if (request.hasPrepare()) {
       response.setVerdict(Verdict.BUSY);
-    } else if (request.hasTurn()) {
-      response.getTurnBuilder().setGranted(true);
+    } else if (request.hasReservation()) {
+      response.getReservationBuilder().setGranted(true);
     } else {
       response.getCheckedBuilder().setTooCostly(true).setHeldUp(true);
     }
@@ -193,9 +193,9 @@ public final class SpaceLeader {
           reply.accept(verdict);
         };
     // What has been applied is durable, so a repeat needs no entry of its own.
-    var standing = space.standing(prepare.getAttempt());
-    if (standing != null) {
-      reply.accept(standing);
+    var knownVerdict = space.knownVerdict(prepare.getAttempt());
+    if (knownVerdict != null) {
+      reply.accept(knownVerdict);
     } else if (conflictQueue.admits(prepare)) {
       host.propose(SpaceCommand.newBuilder().setPrepare(prepare).build(), judged);
     } else {
@@ -206,8 +206,8 @@ public final class SpaceLeader {
   private SpaceResponse vote(Prepare prepare, Verdict verdict) {
     var vote = SpaceResponse.newBuilder().setVerdict(verdict);
     var hold = space.holds.get(prepare.getAttempt());
-    var footprint = hold == null ? null : timestampCache.under(hold);
-    return (footprint == null ? vote : vote.setFootprint(footprint)).build();
+    var latestAccess = hold == null ? null : timestampCache.latestAccess(hold);
+    return (latestAccess == null ? vote : vote.setLatestAccess(latestAccess)).build();
   }
 
   /** The commit is acknowledged already, so only those who wait at this shard make it urgent. */
@@ -240,7 +240,7 @@ public final class SpaceLeader {
   private final class Events implements Space.Observer, InDoubtResolver.Listener {
     @Override
     public void granted() {
-      inDoubtResolver.keepWatch();
+      inDoubtResolver.scheduleSweep();
     }
 
     @Override

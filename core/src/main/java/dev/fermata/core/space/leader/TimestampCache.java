@@ -26,9 +26,9 @@ final class TimestampCache {
   private final Position[] latest = new Position[SLOTS];
 
   /** Is above whatever has left no footprint here; null while that is not known. */
-  private @Nullable Position ground;
+  private @Nullable Position lowWater;
 
-  private long blurs;
+  private long invalidations;
 
   /** What earlier leaders have answered is unknown, but lies below any position fetched now. */
   TimestampCache(Sequencer sequencer) {
@@ -38,23 +38,23 @@ final class TimestampCache {
   }
 
   /** From now on the space is read in ways that leave no footprints. */
-  void blur() {
-    blurs++;
-    ground = null;
+  void invalidate() {
+    invalidations++;
+    lowWater = null;
   }
 
   /** All reading that left no footprints is over. */
   void renew() {
-    long asOf = blurs;
-    sequencer.next(position -> ground = asOf == blurs ? position : ground);
+    long asOf = invalidations;
+    sequencer.next(position -> lowWater = asOf == invalidations ? position : lowWater);
   }
 
   void read(Read read) {
-    tread(ChannelHashes.of(read.getQuery()), read.getPosition());
+    record(ChannelHashes.of(read.getQuery()), read.getPosition());
   }
 
   void read(ReadChanges read) {
-    tread(ChannelHashes.of(Patterns.everyKeyOf(read.getChannel())), read.getPosition());
+    record(ChannelHashes.of(Patterns.everyKeyOf(read.getChannel())), read.getPosition());
   }
 
   void checked(Check check) {
@@ -72,29 +72,30 @@ final class TimestampCache {
 
   void committed(Hold hold, Position position) {
     for (var channelPart : hold.channelParts()) {
-      tread(ChannelHashes.of(channelPart.channel()), position);
+      record(ChannelHashes.of(channelPart.channel()), position);
     }
   }
 
   /** The latest footprint on a hold's channels, or null if only a new position is sure to do. */
-  @Nullable Position under(Hold hold) {
-    var under = ground;
-    if (under != null) {
+  @Nullable Position latestAccess(Hold hold) {
+    var latestAccess = lowWater;
+    if (latestAccess != null) {
       for (var channelPart : hold.channelParts()) {
-        under = SerialOrder.later(under, at(ChannelHashes.of(channelPart.channel())));
-        under = SerialOrder.later(under, at(ChannelHashes.ofEveryKey(channelPart.channel())));
+        latestAccess = SerialOrder.later(latestAccess, at(ChannelHashes.of(channelPart.channel())));
+        latestAccess =
+            SerialOrder.later(latestAccess, at(ChannelHashes.ofEveryKey(channelPart.channel())));
       }
     }
-    return under;
+    return latestAccess;
   }
 
   private void checked(Check check, Position position) {
     for (var claim : check.getClaimsList()) {
-      tread(ChannelHashes.of(claim.getPattern().getChannel()), position);
+      record(ChannelHashes.of(claim.getPattern().getChannel()), position);
     }
   }
 
-  private void tread(int hash, Position position) {
+  private void record(int hash, Position position) {
     latest[Math.floorMod(hash, SLOTS)] = SerialOrder.later(at(hash), position);
   }
 

@@ -57,7 +57,7 @@ public final class Caller {
   private final CallTransport callTransport;
 
   /** Requests to homes, and to services, that have no answer yet. */
-  private int debts;
+  private int openRequests;
 
   private int inFlight;
   private long lastFirstSendAt;
@@ -73,7 +73,7 @@ public final class Caller {
     router.askHome(
         append.getWorkflow(),
         HomeRequest.newBuilder().setAppend(append),
-        owing(
+        counted(
             response -> {
               // Whatever has become of the run that asked, nobody else will send these.
               var given = new HashSet<>(response.getAppended().getCallsList());
@@ -104,7 +104,7 @@ public final class Caller {
     router.askHome(
         workflow,
         HomeRequest.newBuilder().setReclaim(reclaim.setHeir(router.self()).setNonce(nonce)),
-        owing(
+        counted(
             response -> {
               var sends = response.getSends();
               for (var intent : sends.getIntentsList()) {
@@ -120,12 +120,12 @@ public final class Caller {
       sendOrFail(grant);
       return;
     }
-    debts++;
+    openRequests++;
     // One of its own, since a shared one drops those who wait when they are too many.
     var refresher = new ViewRefresher(router);
     refresher.refresh(
         () -> {
-          debts--;
+          openRequests--;
           sendOrFail(grant);
         });
   }
@@ -147,17 +147,17 @@ public final class Caller {
   }
 
   /** Wraps the callback of a request to a home, without which a call may be lost. */
-  private <T> Consumer<T> owing(Consumer<T> callback) {
-    debts++;
+  private <T> Consumer<T> counted(Consumer<T> callback) {
+    openRequests++;
     return value -> {
       callback.accept(value);
-      debts--;
+      openRequests--;
     };
   }
 
   /** Whether this process could end without losing a call, other than one that is this slow. */
-  public boolean owesNothing(long slowMillis) {
-    return debts == 0
+  public boolean isDrained(long slowMillis) {
+    return openRequests == 0
         && arrived.isEmpty()
         && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
   }
@@ -218,7 +218,7 @@ public final class Caller {
   }
 
   private void deliver(Input.Builder input) {
-    router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), owing(_ -> {}));
+    router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), counted(_ -> {}));
   }
 
   /** What to tell the home. It alone decides whether a failed attempt is followed by another. */

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Reservation;
 import dev.fermata.core.schema.SpaceRequest;
-import dev.fermata.core.schema.Turn;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,12 +39,13 @@ class StuckHoldTest {
   private void queue(Contender contender) {
     requests++;
     var part = Part.newBuilder().addDeltas(Messages.delta("coins/till", "{}", -1));
-    var turn = Turn.newBuilder().setContender(contender).setPart(part).setWaitMillis(WAIT_MILLIS);
+    var turn =
+        Reservation.newBuilder().setContender(contender).setPart(part).setWaitMillis(WAIT_MILLIS);
     rig.ask(
         0,
-        SpaceRequest.newBuilder().setTurn(turn),
+        SpaceRequest.newBuilder().setReservation(turn),
         response -> {
-          if (response.getTurn().getGranted()) {
+          if (response.getReservation().getGranted()) {
             granted++;
           } else {
             queue(contender);

@@ -32,15 +32,15 @@ class TimestampCacheTest {
   void aReadIsFeltOnItsOwnChannelAlone() {
     read("stock/a", false);
 
-    assertThat(grant("stock/a").getFootprint()).isEqualTo(LATE);
-    assertThat(SerialOrder.isBefore(grant("stock/b").getFootprint(), LATE)).isTrue();
+    assertThat(grant("stock/a").getLatestAccess()).isEqualTo(LATE);
+    assertThat(SerialOrder.isBefore(grant("stock/b").getLatestAccess(), LATE)).isTrue();
   }
 
   @Test
   void aReadOfEveryKeyIsFeltOnKeysThatDidNotExist() {
     read("stock/a", true);
 
-    assertThat(grant("stock/b").getFootprint()).isEqualTo(LATE);
+    assertThat(grant("stock/b").getLatestAccess()).isEqualTo(LATE);
   }
 
   @Test
@@ -48,7 +48,7 @@ class TimestampCacheTest {
     var claim = Messages.atLeast(1, Messages.pattern("stock/a", "{}"));
     ask(SpaceRequest.newBuilder().setCheck(Check.newBuilder().setPosition(LATE).addClaims(claim)));
 
-    assertThat(grant("stock/a").getFootprint()).isEqualTo(LATE);
+    assertThat(grant("stock/a").getLatestAccess()).isEqualTo(LATE);
   }
 
   @Test
@@ -57,7 +57,7 @@ class TimestampCacheTest {
     var settle = Messages.settle(Messages.attempt(0, attempts), LATE).getSettle();
     ask(SpaceRequest.newBuilder().setSettle(settle));
 
-    assertThat(grant("stock/a").getFootprint()).isEqualTo(LATE);
+    assertThat(grant("stock/a").getLatestAccess()).isEqualTo(LATE);
   }
 
   /** Or a commit to B could slip in below A's, and what was seen of the two was never so. */
@@ -74,7 +74,7 @@ class TimestampCacheTest {
     assertThat(ask(SpaceRequest.newBuilder().setCheck(check)).getChecked().getStaleList())
         .isEmpty();
 
-    assertThat(grant("stock/b").getFootprint()).isEqualTo(LATE);
+    assertThat(grant("stock/b").getLatestAccess()).isEqualTo(LATE);
   }
 
   @Test
@@ -83,7 +83,7 @@ class TimestampCacheTest {
     rig.failOver(0);
     rig.loop.runFor(10);
 
-    assertThat(SerialOrder.isBefore(before, grant("stock/a").getFootprint())).isTrue();
+    assertThat(SerialOrder.isBefore(before, grant("stock/a").getLatestAccess())).isTrue();
   }
 
   @Test

@@ -43,7 +43,7 @@ final class Partitions {
         active,
         (from, to, packet) ->
             direct.includes(from, to, packet)
-                || direct.includes(packet.getDetour().getFrom(), to, packet));
+                || direct.includes(packet.getRelay().getFrom(), to, packet));
   }
 
   /**

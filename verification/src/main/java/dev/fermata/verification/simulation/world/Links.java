@@ -62,9 +62,9 @@ public final class Links implements MemoryNetwork.Conditions {
   private void notice(String from, Packet packet) {
     if (packet.getRequest().hasInquiry()) {
       world.reach(CoveragePoint.INQUIRY, from);
-    } else if (packet.getResponse().getSpace().getTurn().getGranted()) {
+    } else if (packet.getResponse().getSpace().getReservation().getGranted()) {
       world.reach(CoveragePoint.TURN, from);
-    } else if (packet.hasRequest() && packet.getDetour().hasFrom()) {
+    } else if (packet.hasRequest() && packet.getRelay().hasFrom()) {
       world.reach(CoveragePoint.DETOUR, from);
     }
   }

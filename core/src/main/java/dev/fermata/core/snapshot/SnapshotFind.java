@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** One look of a read-only workflow: a page or a count at the position of its snapshot. */
-final class SnapshotLook {
+final class SnapshotFind {
   private static final long OVERLOAD_PAUSE_MILLIS = 500;
 
   /** A page of an old snapshot undoes all later changes first, and may take this long for that. */
@@ -24,7 +24,7 @@ final class SnapshotLook {
   private final Consumer<Optional<Found>> then;
   private boolean cancelled;
 
-  SnapshotLook(ShardRequests shards, Loop loop, Find find, Consumer<Optional<Found>> then) {
+  SnapshotFind(ShardRequests shards, Loop loop, Find find, Consumer<Optional<Found>> then) {
     this.shards = shards;
     this.loop = loop;
     this.find = find;
