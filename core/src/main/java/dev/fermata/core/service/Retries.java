@@ -48,7 +48,7 @@ public final class Retries {
    * half and all of the step, and never less than the service has asked for.
    *
    * @param failures counts from 1
-   * @param chance any number that is the same on all replicas
+   * @param jitterSeed any number that is the same on all replicas
    */
   public static long delayMillis(
       RetryPolicy policy, int failures, long retryAfterMillis, long jitterSeed) {

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
-/** One check of claims at one position, on all of their shards at once. */
+/** Checks a list of claims at one position, by asking all their shards in parallel. */
 final class ClaimCheck {
   private final ShardRequests shards;
   private final Position position;
@@ -71,7 +71,10 @@ final class ClaimCheck {
     finishIfAnswered();
   }
 
-  /** Any position will do for a check, and an old one costs the shards more to undo. */
+  /**
+   * Starts the check again at a new position. Any position is valid for a check, and an old one
+   * makes the shards undo more changes.
+   */
   private void abandon() {
     shards.cancelAll();
     startAgain.run();

@@ -11,8 +11,9 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read's cursor as text. Its checksum covers the queries too, which catches a cursor that was
- * garbled or is sent with other queries. It is no secret, so what a cursor says is never trusted.
+ * Encodes a read's cursor as text. The checksum also covers the queries, which catches a cursor
+ * that was garbled or is sent with other queries. Anyone can forge the checksum, so a cursor's
+ * contents are still validated.
  */
 final class Cursors {
   static final String NOT_OURS =

@@ -20,23 +20,30 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a read. The rows come leg by leg, where a leg is one query on one shard. Several legs
- * are asked at once, each for its share of the limit, so a read of a few channels takes one round
- * and a read of many does not fetch a full page from each.
+ * Reads one page of a snapshot. The rows come from a sequence of {@link ShardQuery shard queries},
+ * each of which is one query on one shard. Several are sent in parallel, each with a share of the
+ * row limit. So a read of a few channels takes one round trip, and a read of many channels does not
+ * fetch a full page from each.
  */
 final class PageRead {
 
-  /** How often a slow read asks whether this node is cut off, so that another might do better. */
+  /**
+   * How often a slow read checks whether this node is cut off. If it is, the read fails early so
+   * that the client can try another node.
+   */
   private static final long CUT_OFF_CHECK_MILLIS = 1_250;
 
-  /** A long search for few rows ends its page after this, so that each request gets somewhere. */
+  /**
+   * A long search that finds few rows ends its page after this time, so that the client gets a
+   * cursor before its request times out.
+   */
   private static final long MAX_SEARCH_MILLIS = 3_000;
 
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int MAX_PARALLEL_QUERIES = 64;
   private static final int MAX_BYTES = 8 << 20;
 
-  /** A read of less holds little more than its request does, and never ends for lack of memory. */
+  /** A read that has received less than this is never ended for lack of memory. */
   private static final int SMALL_BYTES = 4 << 10;
 
   private final ShardRequests shards;
@@ -63,10 +70,10 @@ final class PageRead {
   private int room;
   private int bytes;
 
-  /** Of all the shards' pages that it has received, whether it kept them or not. */
+  /** The size of all pages received from shards, including those that were discarded. */
   private long receivedBytes;
 
-  /** Whether it has got past the point at which it began. */
+  /** Whether the read has moved past its starting cursor. */
   private boolean hasAdvanced;
 
   PageRead(
@@ -89,7 +96,10 @@ final class PageRead {
     this.cutOffCheck = loop.after(CUT_OFF_CHECK_MILLIS, this::checkCutOff);
   }
 
-  /** Takes a position even for a later page, to be sure that the cursor's is not a future one. */
+  /**
+   * Starts the read. It fetches a position even for a later page, to verify that the cursor's
+   * position is not in the future.
+   */
   void start(@Nullable ReadCursor cursor) {
     awaitsPosition = true;
     sequencer.next(
@@ -128,7 +138,7 @@ final class PageRead {
     return shard >= 0 && shard < of && of >= shards.map().initial() && of <= shards.count();
   }
 
-  /** Another node may have heard of a split before this one. */
+  /** Whether the cursor was made by a node that has heard of a split which this node has not. */
   private boolean isFromNewerMap(ReadCursor cursor) {
     return cursor.getPartsList().stream().anyMatch(part -> part.getShards() > shards.count());
   }
@@ -162,10 +172,13 @@ final class PageRead {
     asked.forEach(shardQuery -> ask(shardQuery, room / asked.size()));
   }
 
-  /** With no room left it still asks for one row, to learn whether there is a next page. */
+  /**
+   * Sends one shard query. If the page is full it still asks for one row, to learn whether there is
+   * a next page.
+   */
   private void ask(ShardQuery shardQuery, int rows) {
     if (followsSplit(shardQuery)) {
-      // The legs that follow it are now others.
+      // The split has changed the sequence of shard queries, so the open ones are sent again.
       shards.cancelAll();
       unasked = asked.peek();
       asked.clear();
@@ -211,14 +224,15 @@ final class PageRead {
     }
   }
 
-  /** Uses the answers that have come, in the order of their legs. */
+  /** Adds the answers that have arrived to the page, in the order of their shard queries. */
   private void collect() {
     for (var shardQuery = asked.peek(); shardQuery != null; shardQuery = asked.peek()) {
       var page = shardQuery.answer;
       if (page == null) {
         return;
       }
-      // A leg that was refused out of turn may only have been crowded out by this read's others.
+      // A refused query that was not first in line is sent again, since this read's other queries
+      // may have caused the overload.
       if (page.getOverloaded() || page.getRowsCount() > room) {
         askAgainOrEnd(shardQuery);
         return;
@@ -252,7 +266,10 @@ final class PageRead {
     }
   }
 
-  /** Ends the page under overload. A large read keeps what it has, since that was dear to get. */
+  /**
+   * Ends the page under overload. A large or slow read returns the rows that it has, since they
+   * were costly to get. Any other read is refused.
+   */
   private void endEarly() {
     if (hasAdvanced && (receivedBytes > SMALL_BYTES || searchingSince != NOT_YET)) {
       endAt(asked.element());

@@ -4,7 +4,7 @@ import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 
-/** The bytes that the open reads of one lane have gathered. */
+/** Counts the bytes that the open reads of one lane hold in memory. */
 final class ReadMemory {
   private final LaneScheduler scheduler;
   private long bytes;
@@ -17,7 +17,7 @@ final class ReadMemory {
     bytes += change;
   }
 
-  /** Whether the other reads fill it. A read then ends its page, or is refused if that is empty. */
+  /** Whether the other reads alone exceed the budget. The caller then ends its page early. */
   boolean isFullBeside(long ownBytes) {
     return bytes - ownBytes > scheduler.budgets().readBytes();
   }

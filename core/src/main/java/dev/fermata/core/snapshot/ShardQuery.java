@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class ShardQuery {
   final int query;
 
-  /** For a query of every key, the shard of the read's first map that this is, or is a part of. */
+  /**
+   * For a query of every key, the number that this shard, or its ancestor, had in the read's first
+   * map.
+   */
   final int firstMapShard;
 
-  /** The keys that it reads, as a shard of some map, and how far it has got. */
+  /** The key range that is being read, and the cursor within it. */
   KeyRange range;
 
-  /** The other parts of that shard, which follow. */
+  /** The ranges that were split off from the same shard, and are read after this one. */
   List<KeyRange> laterParts;
 
   @Nullable Page answer;
@@ -43,7 +46,7 @@ final class ShardQuery {
     range = range.toBuilder().setAfter(cursor).build();
   }
 
-  /** Narrows it to a shard of a newer map, and says whether that has added parts. */
+  /** Divides the range according to a newer shard map. Returns whether that added ranges. */
   boolean follow(ShardMap map) {
     var before = map.withCount(range.getShards());
     var parts = new ArrayList<KeyRange>();

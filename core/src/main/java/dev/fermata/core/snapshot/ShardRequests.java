@@ -12,14 +12,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The requests that one check or read has out at the shards. */
+/** Sends the requests of one check or read to the shards, and can cancel all that are open. */
 final class ShardRequests {
   private static final long PAUSE_MILLIS = 50;
 
   private final Router router;
   private final Loop loop;
 
-  /** For each open request, how to stop its sending or the pause before its next. */
+  /** For each open request, a task that cancels the request or its pending retry. */
   private final Map<Long, Runnable> cancellations = new LinkedHashMap<>();
 
   private long nextNumber;
@@ -29,7 +29,7 @@ final class ShardRequests {
     this.loop = loop;
   }
 
-  /** Less than 1 until the node has joined its cluster. */
+  /** The number of shards. It is less than 1 until the node has joined its cluster. */
   int count() {
     return map().count();
   }
@@ -51,9 +51,10 @@ final class ShardRequests {
   }
 
   /**
-   * If the shard is held up by undecided holds, calls {@code again} after a pause instead.
+   * Sends a request to a shard. If the shard answers that undecided holds are in the way, this
+   * calls {@code again} after a backoff, in place of {@code answered}.
    *
-   * @param timeoutMillis how much longer the asker waits, or 0 for ever
+   * @param timeoutMillis how much longer the caller waits, or 0 for no limit
    */
   void ask(
       int shard,

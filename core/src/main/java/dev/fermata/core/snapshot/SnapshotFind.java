@@ -11,7 +11,7 @@ import dev.fermata.core.schema.SpaceRequest;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** One look of a read-only workflow: a page or a count at the position of its snapshot. */
+/** Serves one {@code Find} of a read-only workflow, at the position of its snapshot. */
 final class SnapshotFind {
   private static final long OVERLOAD_PAUSE_MILLIS = 500;
 

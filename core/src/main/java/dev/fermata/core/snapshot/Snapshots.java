@@ -23,7 +23,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Looks at the whole space as it is at one position: after the commits below it, and no others. */
+/**
+ * Reads the whole space at one position. A snapshot shows all commits below its position, and no
+ * others.
+ */
 public final class Snapshots {
   /**
    * One page of a read.
@@ -36,7 +39,7 @@ public final class Snapshots {
   public static final int MAX_ROWS = 10_000;
   private static final long READ_TIMEOUT_MILLIS = 10_000;
 
-  /** A read that gives up stays in the sequencer's queue, so that queue needs a bound here. */
+  /** Backpressure on the sequencer's queue, in which a read stays even after it has timed out. */
   private static final int MAX_READS_AWAITING_POSITIONS = 20_000;
 
   private final Router router;
@@ -74,8 +77,9 @@ public final class Snapshots {
   }
 
   /**
-   * The same, for whoever need not know the position. Claims on one shard seldom need one at all:
-   * if they are true whichever of its holds commit, they are true at the latest position of all.
+   * Finds which of the claims are false, for a caller that does not need the position. Claims on a
+   * single shard are first checked without fetching one: if they are true whichever of the shard's
+   * holds commit, they are true at the latest position.
    */
   public void verify(List<Claim> claims, Consumer<List<Claim>> stale, Runnable tooCostly) {
     Runnable atPosition = () -> check(claims, (_, found) -> stale.accept(found), tooCostly);
@@ -101,10 +105,10 @@ public final class Snapshots {
   }
 
   /**
-   * Answers a read-only workflow's look, from a new snapshot if it has none yet. The answer is
-   * empty if the shard no longer keeps the changes since its snapshot.
+   * Serves a read-only workflow's {@code Find}, from a new snapshot if the workflow has none yet.
+   * The answer is empty if the shard no longer keeps the changes since that snapshot.
    *
-   * @return cancels the look
+   * @return a task that cancels the read
    */
   public Runnable find(Find find, Consumer<Optional<Found>> then) {
     var snapshotFind = new SnapshotFind(new ShardRequests(router, loop), loop, find, then);

@@ -2,7 +2,10 @@ package dev.fermata.core.space;
 
 import dev.fermata.core.schema.Claim;
 
-/** The counts from {@code min} to {@code max}: those that a claim allows, or that may come true. */
+/**
+ * An inclusive range of counts: those that a claim allows, or those that are possible depending on
+ * which holds commit.
+ */
 public record Bounds(long min, long max) {
   /** The most copies in one channel. Sums of counts and held deltas then cannot wrap. */
   public static final long MAX = 1L << 62;

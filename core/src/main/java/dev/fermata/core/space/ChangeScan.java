@@ -17,11 +17,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one shard's page of the change feed, a slice at a time.
+ * Builds one shard's page of the change feed, a slice at a time.
  *
- * <p>Segments hold commits in the order in which they were applied, and a commit whose coordinator
- * was down may be applied hours late. So segments are read in the order of their lowest positions.
- * The page is then complete below the lowest position of the next unread one.
+ * <p>Segments store commits in the order in which they were applied, and a commit whose coordinator
+ * was down may be applied hours late. So the scan reads segments in the order of their lowest
+ * positions. Invariant: the page is complete below the lowest position of the next unread segment.
  */
 public final class ChangeScan {
   /** A search that finds little ends after this many slices, so that each request is short. */
@@ -35,21 +35,21 @@ public final class ChangeScan {
               .thenComparingLong(Run::first));
   private final NavigableMap<Position, AppliedCommit> found = new TreeMap<>(SerialOrder::compare);
 
-  /** Commits from here on are left for a later page. */
+  /** Commits at or above this position are left for a later page. */
   private Position until;
 
   private long changes;
   private long bytes;
   private int slices;
 
-  /** The caller has seen to it that no hold below the read's position is left. */
+  /** The caller must first wait for every hold that could commit below the read's position. */
   public ChangeScan(RecentDeltas recent, ReadChanges read) {
     this.recent = recent;
     this.read = read;
     this.until = read.getPosition();
   }
 
-  /** Does one slice of work, and returns the page if that has finished it. */
+  /** Does one slice of work. Returns the page if it is finished, or else null. */
   public @Nullable ChangePage advance(Slice slice) {
     var archive = recent.archive;
     if (!archive.reachesBackTo(read.getAfter())) {
@@ -75,7 +75,10 @@ public final class ChangeScan {
         .build();
   }
 
-  /** Whether the asker's next read would begin later than this one, if the page ended here. */
+  /**
+   * Whether the client's next read would begin later than this one, if the page ended at {@code
+   * end}.
+   */
   private boolean hasAdvancedAt(Position end) {
     return isBefore(read.getAfter(), end) && isBefore(read.getAfter(), SerialOrder.previous(end));
   }
@@ -88,7 +91,10 @@ public final class ChangeScan {
     }
   }
 
-  /** Keeps the commit's changes to the channel, and gives up the highest if the page is full. */
+  /**
+   * Adds the commit's changes on the channel to the page. If the page is then too large, drops the
+   * commits with the highest positions.
+   */
   private void offer(AppliedCommit commit) {
     if (!isBefore(read.getAfter(), commit.getPosition())
         || !isBefore(commit.getPosition(), until)) {

@@ -12,9 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** What one part claims of one channel and does to it, with repeats merged. */
+/**
+ * The claims and changes that one {@code Part} has on one channel. Claims of the same pattern are
+ * merged, and so are changes of the same tuple.
+ */
 public final class ChannelPart {
-  /** More than any count, and small enough to add to another. */
+  /**
+   * The cap on one change. It exceeds any real count, and two such changes can be added without
+   * overflow.
+   */
   private static final long TOO_MANY = Bounds.MAX / 2;
 
   private final ChannelId channel;
@@ -56,7 +62,7 @@ public final class ChannelPart {
     return changes.values();
   }
 
-  /** The copies that it puts, or just over {@link Bounds#MAX} if they are more. */
+  /** The number of copies that this part puts, capped at {@link Bounds#MAX} + 1. */
   public long gains() {
     return gains;
   }
@@ -69,7 +75,7 @@ public final class ChannelPart {
     return gains > 0;
   }
 
-  /** How it changes the count of the tuples that are picked. */
+  /** The sum of the changes that the selector accepts. */
   long net(Predicate<Change> selector) {
     long net = 0;
     for (var change : changes.values()) {
@@ -78,12 +84,15 @@ public final class ChannelPart {
     return net;
   }
 
-  /** Whether either could make a claim of the other false, going by their kinds alone. */
+  /**
+   * Whether either part could make a claim of the other false. It compares only takes with minimums
+   * and puts with maximums, and ignores which tuples they concern.
+   */
   public boolean mayClashWith(ChannelPart other) {
     return threatens(other) || other.threatens(this);
   }
 
-  /** Picks the changes to tuples that match. */
+  /** Returns a test for the changes whose tuples match the pattern. */
   static Predicate<Change> selector(Pattern pattern) {
     if (Patterns.isExact(pattern)) {
       return change -> change.tuple().equals(pattern.getExact());
@@ -115,7 +124,10 @@ public final class ChannelPart {
     return Math.clamp(amount, -TOO_MANY, TOO_MANY);
   }
 
-  /** Each take claims what it takes, whatever the part says, so no count can fall below zero. */
+  /**
+   * Drops changes of zero, and adds a claim for each take, so that no count can fall below zero
+   * whatever the worker has claimed.
+   */
   private void complete() {
     changes.values().removeIf(change -> change.amount() == 0);
     for (var change : changes.values()) {

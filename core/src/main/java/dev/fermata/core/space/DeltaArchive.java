@@ -19,11 +19,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segments that {@link RecentDeltas} no longer needs, kept for the change feed and for
- * read-only workflows. They stay where they were written, so archiving one copies nothing.
+ * Keeps the segments that {@link RecentDeltas} no longer needs, for the change feed and for
+ * read-only workflows. Segments stay under their original keys, so archiving one copies nothing.
  *
  * <p>Each segment has a summary, and so has each block of consecutive segments. Only the blocks'
- * summaries are kept in memory, and only once something has searched them. See
+ * summaries are kept in memory, and they are loaded by the first search. See
  * journal/change-feed.md.
  */
 public final class DeltaArchive {
@@ -32,7 +32,10 @@ public final class DeltaArchive {
 
   private static final int BLOCK_SEGMENTS = 256;
 
-  /** Bounds the work of one command after the retention was lowered. A command adds one at most. */
+  /**
+   * Bounds the work of one command after the retention was lowered. A command adds at most one
+   * segment, so the backlog still shrinks.
+   */
   private static final int MAX_DROPS_PER_COMMAND = 8;
 
   private final Store store;
@@ -81,7 +84,10 @@ public final class DeltaArchive {
     return state.getEnd();
   }
 
-  /** Begins with an empty archive. The changes up to {@code highest} lack their workflows' ids. */
+  /**
+   * Starts an empty archive. Changes up to {@code highest} are excluded, since they were stored
+   * without their workflows' ids.
+   */
   void switchOn(long firstSegment, Position highest) {
     state.setFirst(firstSegment).setEnd(firstSegment).setHorizon(highest);
   }
@@ -91,7 +97,7 @@ public final class DeltaArchive {
     changed = true;
   }
 
-  /** Takes over the segment whose number is {@link #end}. */
+  /** Adds the segment whose number is {@link #end} to the archive. */
   void add(SegmentSummary summary) {
     long block = end() / BLOCK_SEGMENTS;
     var merged = state.hasOpenBlock() ? Summaries.merge(state.getOpenBlock(), summary) : summary;
@@ -129,7 +135,10 @@ public final class DeltaArchive {
     }
   }
 
-  /** The blocks from a segment on that may change a channel of this name above the position. */
+  /**
+   * Returns the blocks, from a segment on, that may have a change to a channel of this name above
+   * the position.
+   */
   List<Run> blocksFrom(long segment, String name, Position above) {
     long from = Math.max(segment, state.getFirst());
     var found = new ArrayList<Run>();
@@ -150,7 +159,10 @@ public final class DeltaArchive {
     return found;
   }
 
-  /** The same for the single segments of a block. */
+  /**
+   * Returns the segments of a block that may have a change to a channel of this name above the
+   * position.
+   */
   List<Run> segmentsOf(Run block, String name, Position above, Slice slice) {
     var found = new ArrayList<Run>();
     store.scan(

@@ -14,19 +14,21 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * The holds on one channel, and the grant rule: a stake is granted if its claims, and those of
- * every stake granted before, stay true whichever of the <i>other</i> holds commit.
+ * The holds on one channel, and the rule by which a new hold is granted. It follows the escrow
+ * method (O'Neil, "The Escrow Transactional Method", 1986).
+ *
+ * <p>Invariant: the claims of every hold stay true, whichever of the <i>other</i> holds commit.
  *
  * <p>There is a {@link PatternSums} for each pattern that is claimed and each tuple that is
  * changed, so a grant costs the same however many holds there are. Only the first claim of a
- * pattern with conditions looks at them all.
+ * pattern with conditions examines every hold.
  */
 public final class Escrow {
   private final ChannelId channel;
   private final Channels channels;
   private final PatternMap<PatternSums> sumsByPattern = new PatternMap<>();
 
-  /** By the number of their hold, which is the order of their grants. */
+  /** The held parts by the number of their hold, which is the order in which they were granted. */
   private final NavigableMap<Long, ChannelPart> channelParts = new TreeMap<>();
 
   private long gains;
@@ -47,7 +49,7 @@ public final class Escrow {
     return changers > 0;
   }
 
-  /** Whether some hold may change a tuple that matches. */
+  /** Whether some hold may change a tuple that matches the pattern. */
   boolean mayChange(Pattern pattern) {
     return isChanging() && (!Patterns.isExact(pattern) || sumsByPattern.get(pattern) != null);
   }
@@ -70,7 +72,9 @@ public final class Escrow {
     return verdict != Verdict.GRANTED || isTolerated(channelPart) ? verdict : Verdict.BUSY;
   }
 
-  /** Of two verdicts on pieces of a part, the one that stands for the whole. */
+  /**
+   * Combines two verdicts. STALE outranks OVERFLOW, which outranks BUSY, which outranks GRANTED.
+   */
   static Verdict worse(Verdict a, Verdict b) {
     if (a == Verdict.STALE || b == Verdict.STALE) {
       return Verdict.STALE;
@@ -122,14 +126,14 @@ public final class Escrow {
     return true;
   }
 
-  /** Whether there is room for what the stake puts. */
+  /** Checks that the part's puts cannot take a count past its limit. */
   private Verdict judgeRoom(ChannelPart channelPart) {
     if (!channelPart.puts()) {
       return Verdict.GRANTED;
     }
     long total = channels.total(channel);
     if (channelPart.gains() <= Limits.MAX_COPIES - total - gains) {
-      return Verdict.GRANTED; // No tuple need be looked up to know that.
+      return Verdict.GRANTED; // The channel's total is far enough from the limit.
     }
     var verdict = room(new Bounds(total, total + gains), channelPart.gains(), Bounds.MAX);
     for (var change : channelPart.changes()) {
@@ -161,7 +165,8 @@ public final class Escrow {
 
   private PatternSums newSums(Pattern pattern) {
     var sums = new PatternSums(pattern);
-    // An exact tuple that some hold changes has a tally already, so a new one starts at nothing.
+    // An exact tuple that some hold changes has its sums already, so new sums for one start at
+    // zero.
     if (Patterns.isWildcard(pattern)) {
       sums.move(netLoss, 1);
       sums.move(netGain, 1);
@@ -175,7 +180,7 @@ public final class Escrow {
   private void forEachPattern(ChannelPart channelPart, Consumer<Pattern> action) {
     channelPart.claims().keySet().forEach(action);
     for (var change : channelPart.changes()) {
-      if (change.amount() > 0) { // A take is among the claims.
+      if (change.amount() > 0) { // Takes were visited above, as claims.
         action.accept(Patterns.exactly(channel, change.tuple()));
       }
     }

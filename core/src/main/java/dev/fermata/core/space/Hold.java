@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A part that has been granted and waits for its home's decision.
  *
- * @param number rises with each grant on this replica, and means nothing on another
+ * @param number increases with each grant. It is local to this replica
  */
 public record Hold(long number, Prepare prepare, List<ChannelPart> channelParts) {
   public AttemptId attempt() {

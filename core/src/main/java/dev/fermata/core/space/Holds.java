@@ -50,7 +50,10 @@ public final class Holds {
     return byNumber.size();
   }
 
-  /** The number of the latest grant: a mark that tells the holds of now from later ones. */
+  /**
+   * The number of the latest hold. Callers use it as a mark, to tell the current holds from later
+   * ones.
+   */
   public long lastNumber() {
     return lastNumber;
   }
@@ -64,13 +67,16 @@ public final class Holds {
     return byNumber.headMap(mark, true).values();
   }
 
-  /** The holds of this attempt's home that come before it. */
+  /** The holds of the same home whose attempts precede this one. */
   List<Hold> before(AttemptId attempt) {
     var first = AttemptId.newBuilder().setHome(attempt.getHome()).build();
     return List.copyOf(byAttempt.subMap(first, attempt).values());
   }
 
-  /** The holds on a channel, to look at. */
+  /**
+   * Returns the holds on a channel, or an empty escrow if there are none. Callers must not modify
+   * it.
+   */
   public Escrow on(ChannelId channel) {
     var escrow = escrows.get(channel);
     return escrow != null ? escrow : new Escrow(channel, channels);
@@ -84,7 +90,7 @@ public final class Holds {
     return verdict;
   }
 
-  /** The counts of a pattern that may come true, depending on which holds commit. */
+  /** The range of counts that the pattern can have, depending on which holds commit. */
   public Bounds possible(Pattern pattern) {
     return on(pattern.getChannel()).sums(pattern).possible(channels);
   }

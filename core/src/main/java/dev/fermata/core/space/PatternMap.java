@@ -17,16 +17,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Values kept under patterns of one channel, which can also be found from a tuple that they match.
- * Patterns are filed by the values that they want equal, so thousands that each name another order
- * cost a tuple one look-up.
+ * A map whose keys are patterns of one channel, and which can also find the patterns that a tuple
+ * matches. Patterns are indexed by their equality conditions. So thousands of patterns that each
+ * name a different order id cost a tuple only one look-up.
  */
 public final class PatternMap<V> {
   private record Filed<V>(Predicate<Change> selector, V value) {}
 
   private final Map<ByteString, V> exact = new LinkedHashMap<>(4);
 
-  /** By the fields that must be equal, and then by their values. */
+  /**
+   * The patterns that are not exact, by the fields of their equality conditions and then by the
+   * values of those.
+   */
   private final Map<List<List<String>>, Map<List<ByteString>, Map<Pattern, Filed<V>>>> others =
       new LinkedHashMap<>(2);
 
@@ -70,12 +73,18 @@ public final class PatternMap<V> {
     }
   }
 
-  /** For each pattern that matches a tuple of the part, how the part changes its count. */
+  /**
+   * For each pattern that matches a tuple of the part, maps the pattern's value to the net change
+   * of its count.
+   */
   public Map<V, Long> nets(ChannelPart channelPart) {
     return requireNonNull(nets(channelPart, Long.MAX_VALUE));
   }
 
-  /** The same, but it gives up and returns null after about so many look-ups and tests. */
+  /**
+   * Like {@link #nets(ChannelPart)}, but returns null after about {@code maxSteps} look-ups and
+   * tests.
+   */
   public @Nullable Map<V, Long> nets(ChannelPart channelPart, long maxSteps) {
     var nets = new LinkedHashMap<V, Long>(4);
     long steps = 0;

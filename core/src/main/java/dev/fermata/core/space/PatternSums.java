@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The running sums for one pattern: how far the holds could move its count, and how far their
- * claims let it move.
+ * claims allow it to move.
  *
- * <p>A claim must survive every hold but its own. With {@code loss} summed over all holds, that is
- * {@code count + loss - ownLoss >= min}. Moving the own loss to the right gives each claim a fixed
- * <i>floor</i> under the same sum, so only the highest floor need be tested. Likewise for ceilings.
+ * <p>A claim must stay true whichever of the other holds commit. With {@code loss} summed over all
+ * holds, that is {@code count + loss - ownLoss >= min}. Moving {@code ownLoss} to the right-hand
+ * side gives each claim a constant <i>floor</i> for the same sum, so only the highest floor need be
+ * tested. Ceilings work the same way.
  */
 public final class PatternSums {
   private static final long UNCOUNTED = -1;
@@ -34,7 +35,7 @@ public final class PatternSums {
     return new Bounds(loss, gain);
   }
 
-  /** The counts that may come true, depending on which holds commit. */
+  /** The range of counts that are possible, depending on which holds commit. */
   Bounds possible(Channels channels) {
     return swing().plus(count(channels));
   }
@@ -47,7 +48,7 @@ public final class PatternSums {
     return count;
   }
 
-  /** Whether the claims stay true beside one more hold, which changes the count by this much. */
+  /** Whether the existing claims stay true if one more hold changes the count by {@code net}. */
   boolean tolerates(long net, Channels channels) {
     if (net < 0) {
       return floors.isEmpty() || possible(channels).min() + net >= floors.lastKey();
@@ -55,13 +56,13 @@ public final class PatternSums {
     return ceilings.isEmpty() || possible(channels).max() + net <= ceilings.firstKey();
   }
 
-  /** Counts a hold's change in, with a sign of 1, or out, with -1. */
+  /** Adds a hold's change to the sums if {@code sign} is 1, or removes it if -1. */
   void move(long net, int sign) {
     loss += sign * Math.min(net, 0);
     gain += sign * Math.max(net, 0);
   }
 
-  /** Counts a hold's claim in or out. */
+  /** Adds a hold's claim to the floors and ceilings if {@code sign} is 1, or removes it if -1. */
   void claim(Bounds bounds, long ownNet, int sign) {
     if (bounds.hasFloor()) {
       floors.merge(bounds.min() + Math.min(ownNet, 0), sign, PatternSums::sumUnlessZero);
@@ -81,7 +82,7 @@ public final class PatternSums {
     users++;
   }
 
-  /** Says whether that was the last user. */
+  /** Decrements the reference count, and returns whether it has reached zero. */
   boolean release() {
     return --users == 0;
   }

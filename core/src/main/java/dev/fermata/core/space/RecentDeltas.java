@@ -27,12 +27,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deltas of the last half minute, with which a snapshot undoes what came after its position.
+ * Keeps the deltas of recent commits, as an undo log. A snapshot read takes the current state and
+ * undoes the commits above its position.
  *
- * <p>They go to the store in segments, which are cut by shard time so that all replicas have the
- * same. Nearly every snapshot is only milliseconds old, so just the last two segments stay in
- * memory, and a summary of the others. Those that late snapshots need are cached as {@link
- * SegmentIndex indexes}. Older segments go to the {@link DeltaArchive}.
+ * <p>Deltas are stored in segments, which are cut by shard time so that all replicas have the same
+ * segments. Nearly every snapshot is only milliseconds old, so memory holds just the last two
+ * segments and a summary of each other one. Segments that older snapshots need are cached as {@link
+ * SegmentIndex indexes}. After {@link #KEEP_MILLIS}, segments pass to the {@link DeltaArchive}.
  */
 public final class RecentDeltas {
   /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
@@ -41,12 +42,15 @@ public final class RecentDeltas {
   private static final long SEGMENT_MILLIS = 125;
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
-  /** Seconds of a busy shard. Readers that are late would otherwise make each other later. */
+  /**
+   * The size of the cache of segments that were read back, which covers seconds of a busy shard.
+   * Without the cache, slow readers would slow each other down further.
+   */
   private static final int MAX_REREAD_BYTES = 8 << 20;
 
   /**
-   * A commit, and the highest position that had been applied with it. Commits arrive out of order,
-   * and this says where a walk back through them may stop.
+   * A commit, and the highest position applied up to and including it. Commits are applied out of
+   * order, so a backward scan uses {@code highest} to know where it may stop.
    */
   private record Entry(AppliedCommit commit, Position highest) {}
 
@@ -67,12 +71,12 @@ public final class RecentDeltas {
   /** A stored segment that has been read back. */
   private record Reread(SegmentIndex index, int bytes) {}
 
-  /** Is told a change, or the sum of several, to the copies of a tuple under a key. */
+  /** Receives one change, or the sum of several, to the count of a tuple under a key. */
   public interface Visitor {
     void visit(String key, ByteString tuple, long change);
   }
 
-  /** A walk through the deltas above a position that are on a query's channels. */
+  /** Iterates over the deltas above a position that are on a query's channels. */
   public final class Walk {
     private final Position position;
     private final Query query;
@@ -84,8 +88,9 @@ public final class RecentDeltas {
     }
 
     /**
-     * Visits whole segments until the slice is used up, and says whether it has seen all deltas up
-     * to now. They, or else the archive, must still {@link #reachBackTo} its position.
+     * Visits whole segments until the slice is used up. Returns whether all deltas up to now have
+     * been visited. The caller must first check that the recent segments ({@link #reachBackTo}) or
+     * the archive still cover the position.
      */
     public boolean advance(Slice slice, Visitor visitor) {
       Visitor charging =
@@ -117,7 +122,8 @@ public final class RecentDeltas {
         if (slice.isUsedUp()) {
           return false;
         }
-        // The summaries are not charged at once, so that each slice reads at least one segment.
+        // The summaries are charged to the slice afterwards, so that each slice reads at least one
+        // segment.
         for (var segment : archive.segmentsOf(block, name, position, Slice.unlimited())) {
           if (slice.isUsedUp()) {
             return false;
@@ -167,7 +173,10 @@ public final class RecentDeltas {
   private int rereadBytes;
   private final Deque<Segment> segments = new ArrayDeque<>();
 
-  /** Empty if the last segment was stored before this was built. */
+  /**
+   * The entries of the newest stored segment. Empty if that was stored before this object was
+   * created.
+   */
   private List<Entry> lastStored = List.of();
 
   private List<Entry> open = new ArrayList<>();
@@ -226,8 +235,9 @@ public final class RecentDeltas {
   }
 
   /**
-   * Finds what may change a channel of this name above a position, outside the archive: the commits
-   * that are in memory, and the segments that are only stored.
+   * Finds the changes above a position that may be on a channel of this name, outside the archive.
+   * Commits that are in memory go to {@code inMemory}, and segments that must be read go to {@code
+   * stored}.
    */
   void search(
       String name,
@@ -278,7 +288,10 @@ public final class RecentDeltas {
     }
   }
 
-  /** Ends every client's snapshot so far. The archive keeps the changes, if it is on. */
+  /**
+   * Expires every snapshot that clients have taken so far. The archive keeps the changes, if it is
+   * on.
+   */
   void clear() {
     if (!open.isEmpty()) {
       close();
@@ -291,7 +304,9 @@ public final class RecentDeltas {
     }
   }
 
-  /** It goes by the segments, as an old backup has no summaries. */
+  /**
+   * Deletes all segments. It scans the segments themselves, since an old backup has no summaries.
+   */
   private void deleteSegments() {
     var keys = new ArrayList<byte[]>();
     store.scan(

@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The deltas of one segment, by channel and summed by tuple. A snapshot that lies before all of a
- * channel's commits undoes one sum for each tuple, however many commits there were.
+ * The deltas of one segment, indexed by channel and summed by tuple. A snapshot that precedes all
+ * of a channel's commits undoes one sum for each tuple, however many commits there were.
  */
 final class SegmentIndex {
   private record Change(Position position, Delta delta) {}

@@ -14,15 +14,16 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The attempts that are over on this shard. A prepare may arrive after its own abort, or again
- * after its commit was applied, and must then neither leak a hold nor apply twice.
+ * Remembers which attempts are settled on this shard. A prepare may arrive after its own abort, or
+ * again after its commit was applied. Such a prepare must neither leak a hold nor apply twice.
  *
- * <p>For each home it keeps a low-water mark and ranges above that, like TCP's cumulative and
- * selective acknowledgements. Its size follows the number of open attempts, not that of commits.
+ * <p>For each home the set keeps a low-water mark and ranges above that, like TCP's cumulative and
+ * selective acknowledgements. Its size grows with the number of open attempts, and not with the
+ * number of commits.
  */
 final class SettledSet {
   private static final class Home {
-    /** Ranges that do not overlap: the last attempt of each, by its first. */
+    /** Disjoint ranges, as a map from the first attempt of each to the last. */
     final NavigableMap<AttemptId, AttemptId> ranges = new TreeMap<>(ORDER);
 
     AttemptId lowWater;
@@ -83,7 +84,7 @@ final class SettledSet {
     add(range.getFirst(), range.getLast());
   }
 
-  /** Marks may arrive out of order, and the highest stands. */
+  /** Raises a home's low-water mark. Marks may arrive out of order, so a lower one is ignored. */
   void raise(AttemptId lowWater) {
     var home = homes.computeIfAbsent(lowWater.getHome(), Home::new);
     if (ORDER.compare(lowWater, home.lowWater) > 0) {

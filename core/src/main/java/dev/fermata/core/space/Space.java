@@ -13,12 +13,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated half of a shard's space: its tuples, its holds, and what it must remember of
- * settled attempts. The same commands give the same verdicts on every replica, whenever each was
- * saved or rebuilt.
+ * The replicated state of a shard's space: its tuples, its holds, and the set of settled attempts.
+ * This is the participant's state in two-phase commit.
+ *
+ * <p>Invariant: the same commands give the same verdicts on every replica, whenever each was saved
+ * or rebuilt.
  */
 public final class Space {
-  /** Hears of holds from inside {@link #apply}, and so should only take notes. */
+  /**
+   * Is notified of changes to holds. It is called from inside {@link #apply}, so it must defer any
+   * real work.
+   */
   public interface Observer {
     default void granted() {}
 
@@ -35,7 +40,7 @@ public final class Space {
   private final SettledSet settled;
   private Observer observer = NOBODY;
 
-  /** Picks up from what the store held at the end of a {@link #save}. */
+  /** Loads the state that the store held at the end of a {@link #save}. */
   public Space(Store store) {
     this(store, Channels.USUAL_CAPACITY);
   }
@@ -47,7 +52,7 @@ public final class Space {
     this.settled = new SettledSet(store);
   }
 
-  /** Applies a command of the log. Only a prepare's verdict means anything. */
+  /** Applies a command of the log. The returned verdict is meaningful only for a prepare. */
   public Verdict apply(SpaceCommand command, long shardTime) {
     recent.trim(shardTime);
     return switch (command.getKindCase()) {
@@ -82,7 +87,10 @@ public final class Space {
     return holds.upTo(Long.MAX_VALUE).stream().map(Hold::attempt).toList();
   }
 
-  /** For a space that comes from a backup, into a cluster whose attempts and snapshots are new. */
+  /**
+   * Drops all holds, settled attempts and recent deltas. A restore needs this, since the new
+   * cluster has its own attempts and snapshots.
+   */
   public void dropAttempts() {
     List.copyOf(holds.upTo(Long.MAX_VALUE)).forEach(hold -> release(hold, false));
     settled.clear();
@@ -93,7 +101,10 @@ public final class Space {
     this.observer = observer;
   }
 
-  /** What a repeat of this attempt's prepare is told, if the attempt is held or over. */
+  /**
+   * Returns the verdict for a repeated prepare of an attempt that is held or settled, or null if
+   * the attempt is new.
+   */
   public @Nullable Verdict knownVerdict(AttemptId attempt) {
     if (holds.get(attempt) != null) {
       return Verdict.GRANTED;

@@ -34,13 +34,17 @@ final class Summaries {
         .build();
   }
 
-  /** Whether its segments may change a channel of this name above the position. */
+  /**
+   * Whether the summarized segments may have a change to a channel of this name above the position.
+   */
   static boolean mayHave(SegmentSummary summary, String name, Position above) {
     return (summary.getNames() & bitsOf(name)) == bitsOf(name)
         && SerialOrder.isBefore(above, summary.getHighest());
   }
 
-  /** Two of 64 bits, from a multiplicative hash. This is part of the stored format. */
+  /**
+   * Returns the name's two bits in a 64-bit Bloom filter. The hash is part of the stored format.
+   */
   private static long bitsOf(String name) {
     long hash = name.hashCode() * 0x9e3779b97f4a7c15L;
     return (1L << (hash >>> 58)) | (1L << ((hash >>> 52) & 63));

@@ -13,13 +13,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Takes outside answers to the log, and those that are likely to stand to a worker ahead of it. */
+/**
+ * Proposes the answers of outside calls to the log. It also forwards them to the worker
+ * speculatively, before the log has applied them, unless they are likely to be rejected.
+ */
 final class AnswerIntake {
   private final WorkflowTable workflows;
   private final HomeLog homeLog;
   private final WorkflowScheduler scheduler;
 
-  /** Workflows with a cancel of calls on its way through the log, which an answer may lose to. */
+  /**
+   * The workflows with an append in the log that cancels calls. An answer to such a workflow may
+   * arrive too late.
+   */
   private final Set<String> cancelling = new HashSet<>();
 
   AnswerIntake(WorkflowTable workflows, HomeLog homeLog, WorkflowScheduler scheduler) {
@@ -28,14 +34,20 @@ final class AnswerIntake {
     this.scheduler = scheduler;
   }
 
-  /** An append is about to be proposed. Returns what to run once it has been applied. */
+  /**
+   * Notes an append that is about to be proposed. Returns a task to run once the append has been
+   * applied.
+   */
   Runnable noteAppend(Append append) {
     var id = append.getWorkflow();
     boolean cancels = append.getProgress().getCancelsCount() > 0 && cancelling.add(id);
     return cancels ? () -> cancelling.remove(id) : () -> {};
   }
 
-  /** Anyone may post a reply, so one with a made-up token must cost the log nothing. */
+  /**
+   * Records an answer. One for an unknown call is refused without a log entry, since anyone can
+   * post a reply with a made-up token.
+   */
   void serve(Input input, Consumer<HomeResponse> reply) {
     if (namesKnownCall(input)) {
       record(input, reply);
@@ -67,7 +79,7 @@ final class AnswerIntake {
       return;
     }
     var applied = scheduler.forwardEarly(workflow, likely);
-    // If the program has anything to do about the answers, its append takes them along.
+    // Batch the answers, so that they can share a log entry with the append that they cause.
     homeLog.proposeBatched(
         command,
         response -> {

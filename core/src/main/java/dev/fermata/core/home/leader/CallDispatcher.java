@@ -29,25 +29,37 @@ import org.slf4j.LoggerFactory;
  * and detached calls. The dispatcher offers the due ones to a worker, which claims them through the
  * log.
  *
- * <p>It keeps a bounded amount for each service, and nothing for a call that waits. None of that
- * bears on safety: an offer names the call's generation, so only one claim of it can succeed.
+ * <p>It keeps bounded state for each service, and none for a waiting call. Safety does not depend
+ * on that state: an offer names the call's generation, so only one claim of the call can succeed.
  */
 final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
 
-  /** For one service at one home, if the deploy gave the service no limit. */
+  /**
+   * The limit on calls in flight to one service from one home, if the deploy gave the service no
+   * limit.
+   */
   private static final int MAX_IN_FLIGHT = 10_000;
 
-  /** So that a backlog neither floods a service that has just come back, nor fills its limit. */
+  /**
+   * The limit on detached calls in flight. It keeps a backlog from flooding a service that has just
+   * recovered, and from using up the service's limit.
+   */
   private static final int MAX_DETACHED_IN_FLIGHT = 256;
 
-  /** Offers that the log has yet to apply. A slow log thus slows the draining of a backlog. */
+  /**
+   * The limit on offers that the log has yet to apply. It makes a slow log apply backpressure to
+   * the draining of a backlog.
+   */
   private static final int MAX_OFFERS = 32;
 
   private static final long FORGET_SERVICE_MILLIS = 60_000;
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
-  /** These take turns at what the held calls leave, so that no backlog starves another section. */
+  /**
+   * The sections that share, round-robin, the room left by held calls, so that no section's backlog
+   * starves another.
+   */
   private static final List<Section> ROUND_ROBIN =
       List.of(Section.EARLY_RETRY, Section.RETRY, Section.DETACHED_NEW, Section.DETACHED_RETRY);
 
@@ -58,7 +70,9 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     final ServiceHealth health = new ServiceHealth(loop.millis());
     final Map<ByteString, Offer> offers = new HashMap<>();
 
-    /** For each section, no call is due before this. Scans begin there, past deleted keys. */
+    /**
+     * For each section, a lower bound on the due times. Scans begin there, to skip deleted keys.
+     */
     final long[] earliestDue = new long[Section.values().length];
 
     /** New calls that were let through, and that the log has yet to apply. */
@@ -133,14 +147,18 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     queue.listen(this);
   }
 
-  /** Marks the new calls that must wait. {@link #applied} must follow for what it returns. */
+  /**
+   * Marks the append's new calls that must wait. The caller must later pass the result to {@link
+   * #applied}.
+   */
   Append admit(Append append) {
     var held = new ArrayList<ByteString>();
     for (var intent : append.getProgress().getIntentsList()) {
       if (isCall(intent)) {
         var service = service(intent.getService());
         boolean full = !hasRoomForNewCall(service, append);
-        // Without an address the call fails at once, which tells its author more than a wait.
+        // A call to a service without an address is let through to fail at once, so that its author
+        // learns of the mistake.
         if (full && router.view().containsServices(service.name)) {
           held.add(intent.getCall());
         } else {
@@ -161,12 +179,12 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   /**
-   * The held calls come first, but keep only as much room as can be offered to them at once. A held
-   * call costs more log entries than one that goes at once. So if new calls queued behind a backlog
-   * while their service had room, a busy log would never work that backlog off.
+   * Whether a new call may be sent now. Held calls come first, but reserve only as much room as can
+   * be offered to them at once. A held call costs more log entries than one that goes at once. So
+   * if new calls queued behind a backlog while their service had room, a busy log would never clear
+   * that backlog.
    *
-   * <p>While a service is down, a new append now and then is a probe, and passes the calls that
-   * wait.
+   * <p>While the service is down, only the calls of an occasional append are sent, as a probe.
    */
   private boolean hasRoomForNewCall(Service service, Append append) {
     if (service.health.isDown()) {
@@ -176,7 +194,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     return service.room() > Math.min(unoffered, MAX_OFFERS);
   }
 
-  /** Whether a call waits for shard time to pass. */
+  /** Whether any call waits in the queue, and so needs shard time to advance. */
   boolean hasQueued() {
     return services.values().stream().anyMatch(Service::hasQueued);
   }
@@ -185,7 +203,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     return services.values().stream().map(CallDispatcher::census).toList();
   }
 
-  /** A report for people: with the next try in wall time, and why a due call is not being sent. */
+  /**
+   * Prepares a report for operators: converts the next try to wall time, and says why a due call is
+   * not being sent.
+   */
   CallReport explain(CallReport call) {
     if (call.getStage() != Stage.WAITING) {
       return call;

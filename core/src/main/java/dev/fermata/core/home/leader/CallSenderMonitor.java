@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Watches the processes that are sending calls, and has a worker reclaim those of a lost one. */
+/**
+ * Monitors the processes that are sending calls. When the failure detector reports one as gone, a
+ * worker is told to reclaim its calls.
+ */
 final class CallSenderMonitor implements LeaderTask {
 
   private static final class Sender {

@@ -18,25 +18,29 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the workflows that commits have promised. Their ids make a repeated start harmless.
+ * Starts the child workflows that commits have promised. A child's id is fixed, so a repeated start
+ * is harmless.
  *
- * <p>Children can multiply faster than they run. So each type of parent has a bound on the children
- * in memory. A parent that finds no room is left in the store, and a scan comes back for it.
+ * <p>Children can multiply faster than they run, so the children in memory are bounded for each
+ * type of parent. A parent that finds no room stays in the store until a scan finds it.
  *
  * <p>Invariant: each parent with children to start is in memory here, or is ahead of the scan's
  * cursor, or another scan is due.
  */
 final class ChildStarter implements LeaderTask {
-  /** The most starts that one parent has out. */
+  /** The most start requests that one parent has in flight. */
   private static final int WINDOW = 64;
 
-  /** About what a start holds on its way, besides its message. */
+  /** The approximate memory of a start in flight, besides its message. */
   private static final int START_BYTES = 2_048;
 
   private static final int SCAN_PAGE = 256;
   private static final Due FIRST = new Due(SuspendedIndex.NOW, "");
 
-  /** One parent's children: those not yet asked for, and the starts that have no answer. */
+  /**
+   * One parent's children: those whose start is not sent yet, and those whose start is not answered
+   * yet.
+   */
   private record Starts(
       String parent,
       String type,

@@ -33,9 +33,15 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state of a shard's workflows and their attempts, and the commands on it. */
+/**
+ * The state machine of a home: applies the log's commands to the shard's workflows and their commit
+ * attempts.
+ */
 public final class Home {
-  /** Whoever leads this replica. It hears of each change while the command is being applied. */
+  /**
+   * The leader of this replica, if any. It is notified of each change while the command is being
+   * applied.
+   */
   interface Listener {
     Listener NONE = new Listener() {};
 
@@ -43,7 +49,7 @@ public final class Home {
 
     default void changed(WorkflowState workflow) {}
 
-    /** It has a new revision, and either waited for the space or does now. */
+    /** The workflow has a new revision, and was or is now blocked on the space. */
     default void waitChanged(WorkflowState workflow, @Nullable Blocked before) {}
 
     default void paused(WorkflowState workflow) {}
@@ -119,7 +125,7 @@ public final class Home {
     retention.save();
   }
 
-  /** Is shown each entry of a backup straight after it was put in the store. */
+  /** Indexes an entry of a backup, straight after the entry was put in the store. */
   public void restored(byte[] key, byte[] value) {
     workflows.restored(key, value);
     retention.restored(key, value);
@@ -137,7 +143,9 @@ public final class Home {
     return attempts.undecided();
   }
 
-  /** For a home that comes from a backup: whoever was attempting a commit must try again. */
+  /**
+   * Aborts and forgets all open attempts after a restore. Their workflows then try to commit again.
+   */
   public void dropAttempts() {
     var conflict = Conflict.newBuilder().setVerdict(Verdict.UNREACHABLE);
     for (var attempt : attempts.undecided()) {
@@ -155,7 +163,7 @@ public final class Home {
     return HomeResponse.newBuilder().setRefusal(refusal).build();
   }
 
-  /** What the log would say to an answer that names no call. */
+  /** Returns the response that the log would give to an answer for an unknown call. */
   static HomeResponse refusalOfUnknownCall(@Nullable WorkflowState workflow) {
     if (workflow == null) {
       return refusal(Refusal.NO_SUCH_WORKFLOW);
@@ -180,7 +188,7 @@ public final class Home {
     return statusOf(workflow);
   }
 
-  /** A change that is answered with the status after it. */
+  /** Applies a change, and responds with the workflow's new status. */
   private HomeResponse edit(String id, Consumer<WorkflowState> edit) {
     return change(
         id,
@@ -295,7 +303,10 @@ public final class Home {
     return NOTHING;
   }
 
-  /** A cancel decides the open attempt in the same entry, so no commit can follow it. */
+  /**
+   * Cancels a workflow. The same log entry aborts its open attempt, so no commit can follow the
+   * cancel.
+   */
   private HomeResponse cancel(WorkflowState workflow) {
     var open = workflow.attempt();
     var aborted =

@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What a home's leader does, for one term. */
+/** Serves a home's requests and runs its {@link LeaderTask tasks}, for one term of leadership. */
 public final class HomeLeader implements Home.Listener {
   private final Home home;
   private final HomeLog homeLog;
@@ -91,7 +91,7 @@ public final class HomeLeader implements Home.Listener {
             new ChildStarter(home.workflows, router, homeLog, lane.budgets()));
   }
 
-  /** Takes over from earlier leaders. It reads nothing of the workflows that sleep until later. */
+  /** Takes over from earlier leaders. Workflows that are suspended until later are not loaded. */
   public void open() {
     home.listener = this;
     coordinator.inherit();
@@ -113,7 +113,10 @@ public final class HomeLeader implements Home.Listener {
     purgeIfDue();
   }
 
-  /** In place of {@link #tick}: no call is retried, no worker is woken and nothing is purged. */
+  /**
+   * Replaces {@link #tick} while the cluster is read-only: no call is retried, no worker is woken
+   * and nothing is purged.
+   */
   public void tickReadOnly() {
     coordinator.tick(loop.millis());
     coordinator.forgetSettled();
@@ -178,7 +181,10 @@ public final class HomeLeader implements Home.Listener {
     return coordinator.answer(inquiry);
   }
 
-  /** Whether it drives no attempt. It also has the log forget at once those that are settled. */
+  /**
+   * Whether all attempts are settled on every shard. As a side effect, it proposes at once to
+   * forget the settled ones.
+   */
   public boolean hasSettledItsAttempts() {
     coordinator.tick(loop.millis());
     coordinator.forgetSettled();
@@ -189,7 +195,7 @@ public final class HomeLeader implements Home.Listener {
     return coordinator.committing();
   }
 
-  /** The workflows that are with a worker. */
+  /** The number of workflows that are assigned to a worker. */
   public int active() {
     return scheduler.size();
   }
@@ -198,7 +204,7 @@ public final class HomeLeader implements Home.Listener {
     return dispatcher.census();
   }
 
-  /** Whether it matters that shard time goes on. */
+  /** Whether any workflow or queued call needs shard time to advance. */
   public boolean hasDeadlines() {
     return running() > 0 || dispatcher.hasQueued();
   }
@@ -249,7 +255,10 @@ public final class HomeLeader implements Home.Listener {
     }
   }
 
-  /** An older replica would not keep the lines, and its record would differ from the others. */
+  /**
+   * Drops the program's log lines until their format is on. An older replica would not store them,
+   * and its record would then differ from the others.
+   */
   private Append inCurrentFormat(Append append) {
     if (append.getProgress().getLogCount() == 0
         || Formats.isOn(Formats.PROGRAM_LOG, router.view())) {

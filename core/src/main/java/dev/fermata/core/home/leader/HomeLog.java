@@ -4,7 +4,7 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import java.util.function.Consumer;
 
-/** What a home's leader can do with its shard's log, for as long as it leads. */
+/** The shard's log, as a home's leader uses it during one term. */
 public interface HomeLog {
   void propose(HomeCommand command, Consumer<HomeResponse> applied);
 
@@ -13,14 +13,17 @@ public interface HomeLog {
   }
 
   /**
-   * Proposes what nobody is in a hurry for. It keeps its place in the order, but waits a few
-   * milliseconds for another command with which to share a replicated write.
+   * Proposes a command that is not urgent. The command keeps its place in the order, but waits a
+   * few milliseconds to share a replicated write with others.
    */
   void proposeBatched(HomeCommand command, Consumer<HomeResponse> applied);
 
-  /** Calls back once it is certain that this replica still led after the call. */
+  /**
+   * Calls back once a quorum has confirmed that this replica still led after the call, as in Raft's
+   * read index.
+   */
   void confirm(Runnable confirmed);
 
-  /** Shard time, which is what deadlines are in. */
+  /** The current shard time, in which all deadlines are expressed. */
   long now();
 }

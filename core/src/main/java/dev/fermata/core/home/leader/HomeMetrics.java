@@ -15,12 +15,18 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a leader measures. It stays in memory, and the next leader starts afresh. */
+/**
+ * Collects a home leader's metrics. They are kept only in memory, so the next leader starts from
+ * zero.
+ */
 final class HomeMetrics implements LeaderTask {
   private static final Logger LOG = LoggerFactory.getLogger(HomeMetrics.class);
   private static final long WINDOW_MILLIS = 5_000;
 
-  /** Those that come later in a window are not counted. A hot channel comes early. */
+  /**
+   * The most channels that one window counts. Later ones are ignored, since a hot channel almost
+   * always appears early.
+   */
   private static final int MAX_CHANNELS = 256;
 
   private static final int HOTTEST = 32;
@@ -87,7 +93,10 @@ final class HomeMetrics implements LeaderTask {
     monitor.migration(true);
   }
 
-  /** Logs once in a window, since every consumer of a channel meets the same tuples. */
+  /**
+   * Counts tuples that a workflow skipped as malformed. It logs once in a window, since every
+   * consumer of a channel meets the same tuples.
+   */
   void passedOver(String workflow, Malformed malformed) {
     monitor.malformed(malformed.getChannel(), malformed.getCount());
     if (!current.loggedMalformed) {
@@ -123,7 +132,8 @@ final class HomeMetrics implements LeaderTask {
     }
     current.commits++;
     if (workflow.answeredWallMillis() != 0) {
-      // Only wall clocks span nodes and terms. Their skew is this figure's error.
+      // The answer may have reached another node or leader, so this uses wall clocks, and includes
+      // their skew.
       long millis = Math.max(0, loop.wallMillis() - workflow.answeredWallMillis());
       current.answerToAck.merge(rounded(millis), 1L, Long::sum);
       monitor.acknowledged(millis);
@@ -168,7 +178,7 @@ final class HomeMetrics implements LeaderTask {
     }
   }
 
-  /** Up, to five significant bits, which leaves a few hundred different values at most. */
+  /** Rounds up to five significant bits, which leaves a few hundred distinct values at most. */
   private static long rounded(long millis) {
     long step = Math.max(1, Long.highestOneBit(millis) >> 4);
     return Math.ceilDiv(millis, step) * step;

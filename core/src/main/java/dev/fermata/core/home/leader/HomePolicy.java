@@ -4,14 +4,15 @@ import dev.fermata.core.schema.Purge;
 import java.time.Duration;
 
 /**
- * What an operator can choose about homes.
+ * The operator's settings for homes.
  *
  * @param journalRetention how long a finished workflow's journal and answers are kept
  * @param outcomeRetention how long its id and outcome are kept; after that the id is free again
- * @param maxJournalBytes how much of those journals a shard keeps, before compression; 0 for all
+ * @param maxJournalBytes how many bytes of those journals a shard keeps, before compression; 0 for
+ *     no limit
  * @param maxOutcomeBytes the same for outcomes
  * @param runElsewhere whether workflows run on other nodes than their home's leader even when every
- *     node leads a shard. It costs hops, and spares the leaders
+ *     node leads a shard. That adds network hops, and takes load off the leaders
  */
 public record HomePolicy(
     Duration journalRetention,

@@ -2,9 +2,9 @@ package dev.fermata.core.home.leader;
 
 import dev.fermata.core.home.state.WorkflowState;
 
-/** Something that a home's leader does for its workflows. */
+/** One of the background jobs of a home's leader. */
 interface LeaderTask {
-  /** The workflow has changed, or was found active by a new leader. */
+  /** Called when the workflow has changed, or when a new leader finds it active. */
   void onChange(WorkflowState workflow);
 
   /** Called about ten times a second. */

@@ -14,9 +14,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The clients that wait for workflows to end. This is where the commit ack goes out, as soon as the
- * ending is applied. All that is found in the store needs a confirmed leader, even an ending: a
- * later leader may have purged it, and started another workflow under its id.
+ * Holds the long polls of clients that wait for workflows to end. The commit ack is sent from here,
+ * as soon as the ending is applied.
+ *
+ * <p>Invariant: status reads are linearizable. A status that is read from the store is returned
+ * only after leadership is confirmed. That includes an ending, since a later leader may have purged
+ * the workflow and started another under its id.
  */
 final class LongPolls implements LeaderTask {
   private final class Listener {

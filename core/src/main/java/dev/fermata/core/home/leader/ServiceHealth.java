@@ -1,14 +1,14 @@
 package dev.fermata.core.home.leader;
 
 /**
- * What one home's leader concludes from the attempts at one service. It combines a retry budget, as
- * in Finagle and gRPC, with a circuit breaker.
+ * Tracks the health of one service at one home. It combines a retry budget, as in Finagle and gRPC,
+ * with a circuit breaker.
  *
  * <p>Each detached call, and each late retry, spends a token. Successes earn tokens, and time earns
  * a few. So however many calls wait, such attempts stay within a fixed multiple of the successful
- * ones, plus a trickle. The first few attempts of a call that a branch waits for are urgent, and
- * are free until the service is found to be down. Then they need a token too, and so become probes,
- * until one succeeds.
+ * ones, plus a small constant rate. The first few attempts of a call that a branch waits for are
+ * urgent, and need no token while the service is up. Once it is down they need a token too, and
+ * serve as probes until one succeeds.
  */
 final class ServiceHealth {
   private static final int MAX_TOKENS = 200;
@@ -16,15 +16,21 @@ final class ServiceHealth {
   /** Retries are not held back while at least one attempt in six succeeds. */
   private static final int TOKENS_PER_SUCCESS = 5;
 
-  /** A home finds out this soon that a service is back. */
+  /** The interval between probes of a service that is down. */
   private static final long MILLIS_PER_TOKEN = 500;
 
-  /** Both must be reached, so that neither a short blip nor a few bad requests stop new calls. */
+  /**
+   * A service is down only after both this many failures and {@link #MILLIS_UNTIL_DOWN}, so that
+   * neither a short outage nor a few bad requests stop new calls.
+   */
   private static final int FAILURES_UNTIL_DOWN = 20;
 
   private static final long MILLIS_UNTIL_DOWN = 5_000;
 
-  /** A service that lets each call succeed at its third attempt is not down, however slowly. */
+  /**
+   * Failures of urgent calls mark a service as down only once some call has failed this often. A
+   * service that needs three attempts for each call is still up.
+   */
   private static final int FAILURES_OF_ONE_CALL = 5;
 
   private long tokens = MAX_TOKENS;
@@ -79,8 +85,8 @@ final class ServiceHealth {
   }
 
   /**
-   * Whether the new calls of the append with this nonce may try a service that is down. The calls
-   * that wait may be the very ones that always fail, so they alone could never show that it is up.
+   * Whether the new calls of the append with this nonce may probe a service that is down. Queued
+   * calls alone would not do as probes, since they may be exactly the requests that always fail.
    */
   boolean admitsProbe(long nonce, long now) {
     if (now >= nextProbeAt) {

@@ -3,7 +3,10 @@ package dev.fermata.core.home.leader;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.port.Loop;
 
-/** Continues a leader's long work in a later turn of its loop, for as long as it leads. */
+/**
+ * Schedules slices of a leader's long work in later turns of the event loop, until the leader steps
+ * down.
+ */
 final class Slices {
   private final Loop loop;
   private final LaneScheduler scheduler;
@@ -16,7 +19,10 @@ final class Slices {
     this.loop = loop;
   }
 
-  /** It first lets a moment pass, since a slice may only find that it must wait again. */
+  /**
+   * Schedules a slice after a millisecond. The delay avoids a busy loop when a slice only finds
+   * that it must wait again.
+   */
   void next(Runnable slice) {
     loop.after(
         1,

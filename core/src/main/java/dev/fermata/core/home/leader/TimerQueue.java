@@ -15,17 +15,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times out calls and timers, and hands a new leader the workflows that were active. Only the next
- * few seconds of the stored index of due times are in memory, as in Temporal's timer queue.
+ * Times out calls and timers, and finds the active workflows for a new leader. Only the next few
+ * seconds of the stored index of due times are in memory, as in Temporal's timer queue.
  *
- * <p>Invariant: a workflow with a deadline has an alarm no later than that, or an entry in the
- * index beyond the cursor, or has yet to be written and has a deadline beyond the horizon.
+ * <p>Invariant: a workflow with a deadline has a timer in memory that is no later than the
+ * deadline, or has an entry in the index beyond the cursor, or is not yet written and has a
+ * deadline beyond the horizon.
  */
 final class TimerQueue implements LeaderTask {
   /** How many entries one task reads, and how many timeouts may be in the log at once. */
   private static final int SLICE = 256;
 
-  /** With this many alarms set, the index is read only as far as the earliest of them. */
+  /** With this many timers in memory, the index is read only as far as the earliest of them. */
   private static final int MAX_TIMERS = 16 * SLICE;
 
   private static final long LOOKAHEAD_MILLIS = 2_000;
@@ -74,7 +75,7 @@ final class TimerQueue implements LeaderTask {
     }
   }
 
-  /** Moves the horizon on. The first call also finds the workflows that are active. */
+  /** Advances the horizon. The first call also finds the workflows that are active. */
   @Override
   public void tick() {
     if (!reading && homeLog.now() + LOOKAHEAD_MILLIS / 2 >= horizon) {
@@ -117,7 +118,10 @@ final class TimerQueue implements LeaderTask {
     }
   }
 
-  /** An alarm is never moved later. One that rings early is set again. */
+  /**
+   * Sets a workflow's timer, unless it has an earlier one. A timer that fires before the deadline
+   * is set again.
+   */
   private void set(String workflow, long deadline) {
     var current = byWorkflow.get(workflow);
     if (current != null && current.time() <= deadline) {

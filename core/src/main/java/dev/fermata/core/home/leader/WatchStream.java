@@ -21,7 +21,7 @@ final class WatchStream {
   static final int BATCH = 256;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** What happens to a stream. After {@code lost} or {@code idle} it is closed. */
+  /** Receives the events of a stream. After {@code lost} or {@code idle} the stream is closed. */
   interface Listener {
     /** These watches have fired. No more are fetched until {@code next} is run. */
     void fired(List<Watch> watches, Runnable next);

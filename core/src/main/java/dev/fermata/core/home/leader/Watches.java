@@ -21,21 +21,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a watch on the space's shards for each workflow that is blocked there, so that no worker
- * has to. The waits themselves are in the store, and not in this leader's memory. When either side
- * has a new leader, a background scan sends them again while everything else goes on.
+ * Registers a watch on the space's shards for each workflow that is blocked there, so that no
+ * worker has to wait for it. The waits themselves are in the store, and not in this leader's
+ * memory. When either side has a new leader, a background scan sends the watches again.
  *
  * <p>Invariant: for each stored wait and each shard that it concerns, the watch has been given to
  * that shard's open stream, or the current or the next scan will do so.
  */
 final class Watches implements LeaderTask, WatchStream.Listener {
   /**
-   * For this long only the awaited tuples are watched. After it, so is all that the workflow has
-   * observed; doing that at once would rewind it at every change of a busy channel.
+   * For this long only the awaited tuples are watched. After that, all the workflow's claims are
+   * watched too. Watching them at once would rewind the workflow at every change of a busy channel.
    */
   private static final long FIRST_WAIT_MILLIS = 3_000;
 
-  /** A stream that is this far behind is dropped, and left to a scan. */
+  /** A stream with this many unsent watches is closed, and a later scan sends its watches again. */
   private static final int MAX_BACKLOG = 64 * WatchStream.BATCH;
 
   private record RecentWait(Wait it, long since) {}
@@ -48,7 +48,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   private final Consumer<WorkflowState> lookAgain;
   private final Map<Integer, WatchStream> streams = new TreeMap<>();
 
-  /** By workflow and oldest first, the waits whose other observations are not watched yet. */
+  /** The waits whose other claims are not watched yet, by workflow and oldest first. */
   private final SequencedMap<String, RecentWait> recent = new LinkedHashMap<>();
 
   /** The shards that the current scan serves, and those that need the next. */
@@ -83,7 +83,10 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     scanIfNeeded();
   }
 
-  /** The workflow has a new revision, and either waited for the space or does now. */
+  /**
+   * Updates the watches of a workflow that has a new revision, and was or is now blocked on the
+   * space.
+   */
   void waitChanged(WorkflowState workflow, @Nullable Blocked before) {
     var blocked = workflow.blocked();
     var wait = Wait.newBuilder().setWorkflow(workflow.id()).setRevision(workflow.revision());
@@ -154,7 +157,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     streams.remove(shard);
   }
 
-  /** A shard that a split has made knows none of the watches on its keys. */
+  /** Schedules a scan for each new shard, since a shard that a split has created has no watches. */
   private void noteNewShards() {
     for (int count = router.shardMap().count(); knownShards < count; knownShards++) {
       awaitingScan.add(knownShards);

@@ -15,9 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The nodes that run one home's workflows. The leader runs them itself, which saves every hop,
- * except for a fair share that goes to a few of the nodes that lead nothing. The control group's
- * leader is spared too, since every commit waits for it.
+ * Chooses the nodes that run one home's workflows. The leader's own node runs them, which saves
+ * network hops, except for a fair share that goes to a few of the nodes that lead no group. The
+ * control group's leader gets no such share, since every commit waits for it.
  */
 final class WorkerPool {
   private final int shard;
@@ -38,7 +38,10 @@ final class WorkerPool {
     this.slowStart = new SlowStart(Groups.ofShard(shard), router.self().getNode());
   }
 
-  /** The same for one workflow as long as nodes stay up, so that it finds its continuation warm. */
+  /**
+   * Returns the node that should run a workflow. The choice is stable while nodes stay up, so the
+   * workflow's continuation is usually still cached there.
+   */
   String workerFor(String workflow) {
     refresh();
     int hash = (workflow.hashCode() * 0x9e3779b9) >>> 8;

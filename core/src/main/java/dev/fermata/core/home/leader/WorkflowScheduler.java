@@ -18,12 +18,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Hands runnable workflows to workers. A workflow that is parked has no entry here. Giving one to a
- * second worker is always safe, since only one of them can append.
+ * Assigns runnable workflows to workers, and wakes them. A parked workflow has no entry here.
+ * Assigning a workflow to a second worker is always safe, since only one of the two can append.
  */
 final class WorkflowScheduler implements LeaderTask {
 
-  /** The pause doubles up to this, since a workflow that waits for its turn is quiet too. */
+  /**
+   * The cap on the exponential backoff of repeated wakes. A workflow that waits in a conflict queue
+   * is silent too, and should not be woken often.
+   */
   private static final long MAX_REMINDER_MILLIS = 40_000;
 
   private static final int TICKS_BETWEEN_REMINDERS = 10;
@@ -55,7 +58,10 @@ final class WorkflowScheduler implements LeaderTask {
   private final Loop loop;
   private final Map<String, Assignment> assignments = new LinkedHashMap<>();
 
-  /** For each worker in use, how many lost links have been made up for. */
+  /**
+   * For each worker in use, its count of lost connections when it was first assigned work. A higher
+   * count means that wakes may have been lost.
+   */
   private final Map<String, Integer> workers = new LinkedHashMap<>();
 
   private long ticks;
@@ -89,8 +95,8 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   /**
-   * Lets the worker act on answers while the log is still writing them, which takes one replicated
-   * write off the way to the ack. Returns what to run once they have been applied.
+   * Sends answers to the worker while the log is still writing them, which removes one replicated
+   * write from the path to the ack. Returns a task to run once the answers have been applied.
    */
   Runnable forwardEarly(WorkflowState workflow, List<Answer> answers) {
     var assignment = assign(workflow);
@@ -99,7 +105,7 @@ final class WorkflowScheduler implements LeaderTask {
     return () -> assignment.earlyAnswers--;
   }
 
-  /** The space has changed in a way that a blocked branch cares about. */
+  /** Wakes a workflow because a watch of its blocked branches has fired. */
   void lookAgain(WorkflowState workflow) {
     var assignment = assign(workflow);
     assignment.lookAgain = true;
@@ -129,7 +135,8 @@ final class WorkflowScheduler implements LeaderTask {
     loaded.setContender(workflow.contender());
     var unseen = workflow.calls().unseen();
     unseen.forEach(answer -> loaded.addUnseen(Answers.seen(answer)));
-    // Whatever was foretold may have gone with the execution that this load replaces.
+    // Answers that were sent early may be lost with the execution that this load replaces, so they
+    // must be sent again.
     assignment.sentAnswers.retainAll(callsOf(unseen));
     var conflict = workflow.conflict();
     return (conflict == null ? loaded : loaded.setConflict(conflict)).build();
@@ -215,7 +222,7 @@ final class WorkflowScheduler implements LeaderTask {
     workerPool.send(assignment.worker, conflict == null ? wake : wake.setConflict(conflict));
   }
 
-  /** Has its worker forget it. */
+  /** Tells the workflow's worker to drop it. */
   void dismiss(WorkflowState workflow) {
     var assignment = assignments.remove(workflow.id());
     var worker = assignment == null ? workerPool.workerFor(workflow.id()) : assignment.worker;

@@ -5,7 +5,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Seen;
 import java.util.zip.CRC32C;
 
-/** Small facts about answers, on which homes and workers must agree. */
+/** Helpers for answers, such as their size and checksum, on which homes and workers must agree. */
 public final class Answers {
   private Answers() {}
 

@@ -41,7 +41,10 @@ final class CallPages {
     this.workflow = workflow;
   }
 
-  /** Every call, with its request. A large answer is left to {@link #answerBody}. */
+  /**
+   * Reads every call with its request. A large answer's body is not read; {@link #answerBody} does
+   * that.
+   */
   List<Call> read(WorkflowRecord record) {
     var calls = new ArrayList<>(record.getCallsList());
     // Before there were pages, the record held every call.
@@ -114,7 +117,10 @@ final class CallPages {
     return stored;
   }
 
-  /** A call's key is a hash of its request, so a stored request never needs writing again. */
+  /**
+   * Moves a large request to a key of its own. A call's request never changes, so it is written
+   * only once.
+   */
   private void separateRequest(int number, Call.Builder call) {
     var request = call.getIntent().getRequest();
     if (isLarge(request)) {

@@ -27,24 +27,29 @@ import java.util.function.Predicate;
 public final class CallQueue {
   /** The kinds of open calls. Their order is stored. */
   public enum Section {
-    /** A branch waits for it, and it waits for its next attempt. */
+    /** The call waits for its next attempt, and a branch waits for the call. */
     RETRY,
-    /** A branch waits for it, and it waits for its service to have room for a first attempt. */
+    /**
+     * The call waits until its service has room for a first attempt, and a branch waits for the
+     * call.
+     */
     HELD,
-    /** A branch waits for it, and it is being sent. These are counted, but not indexed. */
+    /**
+     * The call is being sent, and a branch waits for it. Such calls are counted, but not indexed.
+     */
     SENDING,
     DETACHED_FAILED,
     DETACHED_RETRY,
     DETACHED_SENDING,
     DETACHED_NEW,
-    /** As {@link #RETRY}, but it has failed only a few times. */
+    /** Like {@link #RETRY}, for a call that has failed only a few times. */
     EARLY_RETRY
   }
 
-  /** One entry of the index. Its key gives nothing secret away. */
+  /** One entry of the index. Its key contains no secret, so it can serve as a client's cursor. */
   public record Item(ByteString key, long due, String workflow, QueuedCall call) {}
 
-  /** The home's leader, which hears of each change while its command is being applied. */
+  /** The home's leader, which is notified of each change while the command is being applied. */
   public interface Listener {
     Listener NONE = new Listener() {};
 
@@ -56,9 +61,10 @@ public final class CallQueue {
     default void succeeded(String service) {}
 
     /**
-     * An attempt has failed, and the call is now as the report says.
+     * An attempt has failed, and the report gives the call's new state.
      *
-     * @param unavailable the service could not serve, rather than refused this request
+     * @param unavailable true if the service was unavailable, and false if it refused only this
+     *     request
      */
     default void failed(CallReport call, boolean unavailable) {}
 
@@ -93,7 +99,7 @@ public final class CallQueue {
     listener = other;
   }
 
-  /** The services that have open calls, and perhaps some that had until lately. */
+  /** The services that have open calls, or had some at the last save. */
   public List<String> services() {
     return counts.keySet().stream().sorted().toList();
   }

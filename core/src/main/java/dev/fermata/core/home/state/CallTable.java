@@ -29,8 +29,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workflow's calls, timers and memos. The table lies outside the journal, so a rewind leaves it
- * as it is. The first answer to a call stands for ever, and that is what keeps promise 4.
+ * A workflow's calls, timers and memos. The table is separate from the journal, so a rewind does
+ * not change it.
+ *
+ * <p>Invariant: the first answer recorded for a call is final. That keeps promise 4: a recorded
+ * response is never fetched twice.
  */
 public final class CallTable {
   private static final class Entry {
@@ -45,8 +48,8 @@ public final class CallTable {
     @Nullable Answer answer;
 
     /**
-     * If not 0, the answer's body has this size, and is in the store. Only unseen ones are here
-     * too.
+     * If not 0, the answer's body has this size and is in the store. It stays in memory too until a
+     * worker has seen it.
      */
     int storedBytes;
 
@@ -140,7 +143,7 @@ public final class CallTable {
     return bytes == 0 || answerBytes + bytes <= Limits.MAX_ANSWER_BYTES;
   }
 
-  /** Whether a branch may be waiting for its answer. */
+  /** Whether the call is unanswered and not detached, so that a branch may be waiting for it. */
   public boolean isOpen(ByteString call) {
     var entry = entries.get(call);
     return entry != null && entry.answer == null && !entry.isDetached();
@@ -174,7 +177,7 @@ public final class CallTable {
     return earliest;
   }
 
-  /** The processes that are sending its calls. */
+  /** The processes that are sending this workflow's calls. */
   public List<Owner> owners() {
     var owners = new ArrayList<Owner>(1);
     for (var entry : unanswered()) {
@@ -186,7 +189,9 @@ public final class CallTable {
     return owners;
   }
 
-  /** The calls that the request with this nonce gave to its sender, and that still need sending. */
+  /**
+   * The calls that the request with this nonce assigned to its sender, and that still need sending.
+   */
   public List<Intent> givenBy(long nonce) {
     var intents = new ArrayList<Intent>();
     for (var entry : unanswered()) {
@@ -202,7 +207,10 @@ public final class CallTable {
     return entry == null || entry.delivery == null ? null : entry.delivery.report();
   }
 
-  /** Its undelivered and open calls, and then those that had trouble, the latest first. */
+  /**
+   * Reports the detached and open calls, and then the answered calls that had failed attempts,
+   * latest first.
+   */
   public List<CallReport> reports(int most) {
     return Stream.of(detached, open, answered.reversed())
         .flatMap(List::stream)
@@ -214,7 +222,10 @@ public final class CallTable {
         .toList();
   }
 
-  /** The calls and timers that would be repeated by a program that asked under other keys. */
+  /**
+   * The calls and timers that a migration must preserve. A program that derived other keys for them
+   * would repeat them.
+   */
   List<MadeCall> made() {
     var made = new ArrayList<MadeCall>();
     for (var entry : Stream.concat(open.stream(), answered.stream()).toList()) {
@@ -269,7 +280,8 @@ public final class CallTable {
   }
 
   /**
-   * Enters the calls, timers and memos of an append. Its worker gets the calls that are not held.
+   * Adds the calls, timers and memos of an append. Calls that are not held back are assigned to the
+   * append's worker.
    */
   void intend(Append append, long time) {
     var held = Set.copyOf(append.getHeldCallsList());
@@ -283,7 +295,10 @@ public final class CallTable {
     }
   }
 
-  /** Enters a call that no branch waits for, and that is sent until its service takes it. */
+  /**
+   * Adds a detached call, which no branch waits for, and which is sent until its service accepts
+   * it.
+   */
   void detach(@Nullable Intent intent, long time) {
     var delivery =
         intent == null ? null : enter(intent.toBuilder().setDetached(true).build(), time);
@@ -292,7 +307,7 @@ public final class CallTable {
     }
   }
 
-  /** Returns the delivery of a call that is new, or null for anything else. */
+  /** Adds an intent to the table. Returns its delivery if it is a new call, or else null. */
   private @Nullable Delivery enter(Intent intent, long time) {
     var entry = entries.get(intent.getCall());
     if (entry != null) {
@@ -339,7 +354,7 @@ public final class CallTable {
       return fromService ? Receipt.REPEATED : Receipt.TOO_LATE;
     }
     var delivery = entry.delivery();
-    // A failure that was posted is final, and must outlast a 202 that it has overtaken.
+    // A posted failure is final, even if the 202 that preceded it arrives later.
     if (delivery.stage() == Stage.CLOSED || (accepted && delivery.stage() == Stage.FAILED)) {
       return Receipt.REPEATED;
     }
@@ -359,8 +374,8 @@ public final class CallTable {
   }
 
   /**
-   * Resends or discards its undelivered calls: one, or all. Says whether there were any. A resend
-   * leaves a pending call alone, so that a repeated request cannot cut a {@code Retry-After} short.
+   * Resends or discards one or all undelivered calls, and returns whether there were any. A resend
+   * ignores a pending call, so that a repeated request cannot cut a {@code Retry-After} short.
    */
   boolean resolve(ResolveCalls resolve, long time) {
     boolean found = false;
@@ -421,7 +436,9 @@ public final class CallTable {
         .forEach(entry -> close(entry, Answers.of(entry.call, Answer.Kind.TIMED_OUT), time));
   }
 
-  /** The calls of a lost owner pass to the heir, or are lost with it. */
+  /**
+   * Reassigns the keyed calls of a lost sender to the new one, and answers its once calls as lost.
+   */
   void handOver(Reclaim reclaim, long time) {
     for (var entry : List.copyOf(unanswered())) {
       if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
@@ -430,7 +447,9 @@ public final class CallTable {
     }
   }
 
-  /** Replays a broken connection from the log of an older backup. */
+  /**
+   * Applies the report of a broken connection. Only the logs of older backups have such commands.
+   */
   void handBack(Reclaim reclaim, long time) {
     var entry = entries.get(reclaim.getCall());
     if (entry != null
@@ -448,7 +467,10 @@ public final class CallTable {
     }
   }
 
-  /** Gives the heir those of the named calls that still wait. Says whether there were any. */
+  /**
+   * Assigns those of the named calls that still wait to the new sender. Returns whether there were
+   * any.
+   */
   boolean claim(Reclaim reclaim) {
     boolean claimed = false;
     for (var due : reclaim.getDueList()) {
@@ -471,7 +493,7 @@ public final class CallTable {
     return call.hasAnswer() && !call.hasDelivery();
   }
 
-  /** About what it has in the store outside its workflow's record. */
+  /** The approximate bytes that the table has in the store outside its workflow's record. */
   long separateBytes() {
     return pages.isInRecord() ? 0 : answerBytes + (long) BYTES_OF_A_CALL * numbered.size();
   }
@@ -480,7 +502,7 @@ public final class CallTable {
     return answered.size();
   }
 
-  /** Counts from 0, in the order in which they were recorded. */
+  /** Returns an answer by its index, from 0, in the order in which the answers were recorded. */
   Answer answerAt(int index) {
     return answerOf(answered.get(index));
   }
@@ -513,7 +535,10 @@ public final class CallTable {
     pages.changed(entry.number);
   }
 
-  /** From here on the store has a large answer's body, so memory keeps it only until it is seen. */
+  /**
+   * Returns the entry's stored form. A large answer's body is then in the store, so it is dropped
+   * from memory if a worker has seen it.
+   */
   private Call.Builder toStoredReleasingBody(Entry entry) {
     var stored = entry.toStored();
     if (entry.answer != null && CallPages.isLarge(entry.answer.getBody())) {
@@ -543,7 +568,8 @@ public final class CallTable {
       entry.seen = false;
       changed(entry);
       open.add(entry);
-      // As a load would have them, since calls that end together are answered in this order.
+      // Keep the order that a load from the store gives, since calls that end together are answered
+      // in this order.
       open.sort(Comparator.comparingInt(other -> other.number));
     }
   }

@@ -18,12 +18,11 @@ import dev.fermata.core.tuple.Digests;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending of one call, as a state machine that keeps the home's {@link CallQueue} in step.
+ * The delivery state of one call. Each transition also updates the home's {@link CallQueue}.
  *
- * <pre>
- * WAITING ⇄ SENDING → ACCEPTED → CLOSED        a detached call may also become FAILED,
- *                                              and an operator can make it WAITING again
- * </pre>
+ * <p>The stages are WAITING, SENDING, ACCEPTED and CLOSED, in that order, and a failed attempt
+ * leads from SENDING back to WAITING. A detached call may also become FAILED, and an operator can
+ * make it WAITING again.
  *
  * <p>Invariant: a call has one owner at a time, and goes back to WAITING only on that owner's
  * report of that very attempt. A once call goes back only if the report says that nothing was sent.
@@ -31,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class Delivery {
   private static final int MAX_ERROR_BYTES = 200;
 
-  /** All the attempts of the standard policy. Later ones need the service's retry budget. */
+  /**
+   * The number of attempts in the standard policy. Later attempts need a token of the service's
+   * retry budget.
+   */
   private static final int EARLY_ATTEMPTS = Retry.standard().attempts();
 
   private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
@@ -40,7 +42,10 @@ final class Delivery {
   private final String workflow;
   private final ByteString call;
 
-  /** It loses its request once that is never sent again, and the rest once nothing needs it. */
+  /**
+   * The call's intent. Its request is cleared once it will never be sent again, and the other
+   * fields once they are not needed.
+   */
   private Intent intent;
 
   private final boolean detached;
@@ -64,7 +69,10 @@ final class Delivery {
     this.detached = intent.getDetached();
   }
 
-  /** Null for a call that has nothing more to tell than its answer. */
+  /**
+   * Reads a stored delivery. Returns null for a timer, a memo, or an answered call that has no
+   * delivery state.
+   */
   static @Nullable Delivery read(CallQueue queue, String workflow, Call stored, boolean ended) {
     boolean sendable =
         stored.getKind() == Intent.Kind.ONCE || stored.getKind() == Intent.Kind.KEYED;
@@ -134,7 +142,7 @@ final class Delivery {
     return detached;
   }
 
-  /** Whether it is a detached call that the service has yet to take. */
+  /** Whether this is a detached call that the service has not accepted yet. */
   boolean isUndelivered() {
     return detached && stage != Stage.CLOSED && stage != Stage.ACCEPTED;
   }
@@ -160,7 +168,7 @@ final class Delivery {
     return stage == Stage.WAITING && generation == queued.getGeneration();
   }
 
-  /** Gives the call to a process, by the request with this nonce. */
+  /** Assigns the call to a sender. {@code request} is the nonce of the request that does so. */
   void send(Owner sender, long request) {
     leaveQueue();
     enter(Stage.SENDING, due);
@@ -175,8 +183,8 @@ final class Delivery {
   }
 
   /**
-   * Takes a sender's report of a failed attempt. Returns the answer that this makes final, or null
-   * if the call will be sent again or the report is out of date.
+   * Applies a sender's report of a failed attempt. Returns the call's final answer, or null if the
+   * call will be sent again or the report is out of date.
    */
   @Nullable Answer failAttempt(Answer report, long time) {
     var attempt = report.getAttempt();
@@ -189,7 +197,8 @@ final class Delivery {
       return report.toBuilder().clearAttempt().build();
     }
     if (attempt.getStale()) {
-      // It keeps its place, since the connection that it waited for will soon be closed as idle.
+      // The call keeps its due time and gets no backoff, since the connection that it waited for
+      // will soon be closed as idle.
       leaveQueue();
       enter(Stage.WAITING, due);
       return null;
@@ -218,7 +227,10 @@ final class Delivery {
     return responded && Retries.isUsedUp(intent, failedStatuses + 1);
   }
 
-  /** Its sender is gone. Returns the answer if that ends the call, or else gives it to the heir. */
+  /**
+   * Handles the loss of the call's sender. A once call gets the answer LOST, which is returned. A
+   * keyed call is assigned to the new sender.
+   */
   @Nullable Answer handOver(Owner heir, long request) {
     if (intent.getKind() == Intent.Kind.ONCE) {
       // Nobody can tell whether the request arrived, so only a keyed call may be sent again.
@@ -243,8 +255,8 @@ final class Delivery {
   }
 
   /**
-   * Ends the call with this answer, or keeps a detached one as failed. Returns the notice that its
-   * service is now owed, if any.
+   * Ends the call with this answer, or marks a detached call as failed. Returns the cancellation
+   * notice that must be sent to the service, if any.
    */
   @Nullable Intent close(Answer answer, long time) {
     var before = stage;
@@ -282,7 +294,10 @@ final class Delivery {
     forgetIntent(false);
   }
 
-  /** The notice of this call's cancellation, if its operation asks for one. It is given once. */
+  /**
+   * Returns the notice of this call's cancellation, if its operation asks for one. Later calls of
+   * this method return null.
+   */
   @Nullable Intent takeNotice() {
     if (intent.getOnCancel().isEmpty()) {
       return null;
@@ -328,7 +343,10 @@ final class Delivery {
     return intent.getKind() == Intent.Kind.ONCE ? CallReport.Kind.ONCE : CallReport.Kind.KEYED;
   }
 
-  /** A closed call keeps its names if it had trouble to show, or if a 202 may yet earn a notice. */
+  /**
+   * Clears the intent of a closed call. The service and operation are kept if there are failed
+   * attempts to report, or if a late 202 may still need a cancellation notice.
+   */
   private void forgetIntent(boolean mayYetBeAccepted) {
     if (mayYetBeAccepted && !intent.getOnCancel().isEmpty()) {
       intent = intent.toBuilder().clearRequest().clearHttp().build();

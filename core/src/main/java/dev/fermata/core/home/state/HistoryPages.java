@@ -8,9 +8,9 @@ import dev.fermata.core.schema.Load;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a workflow's history into pages, for workers and for inspection, so that neither a message
- * nor a task grows with it. The first page has the start and the checkpoint. Segments follow, and
- * then answers, which so include every one that the events rest on. Merged in order, the pages are
+ * Splits a workflow's history into pages, for workers and for inspection, so that messages and
+ * tasks stay bounded. The first page has the start and the checkpoint. Segments follow, and answers
+ * come last, so they include every answer that the events depend on. Merged in order, the pages are
  * the whole history.
  */
 public final class HistoryPages {

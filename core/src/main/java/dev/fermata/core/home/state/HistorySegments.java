@@ -23,7 +23,10 @@ final class HistorySegments {
     this.store = store;
   }
 
-  /** A segment's number must never go down from one call to the next. */
+  /**
+   * Appends a history to a segment. The segment's number must never decrease from one call to the
+   * next.
+   */
   SegmentSpan append(long number, ByteString history) {
     if (number != openNumber) {
       save();
@@ -36,7 +39,7 @@ final class HistorySegments {
     return span.setLength(history.size()).build();
   }
 
-  /** Null once its segment is deleted. */
+  /** Returns a history, or null if its segment has been deleted. */
   byte @Nullable [] read(SegmentSpan span) {
     var segment = span.getSegment() == openNumber ? open : stored(span.getSegment());
     return segment.isEmpty()

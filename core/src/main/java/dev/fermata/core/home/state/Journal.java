@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * One workflow's events and checkpoints. They lie in the store, each written once; only their
- * outline is in memory. The newest events gather in a tail that is part of the workflow's record,
- * so that small appends cost neither a key each nor a line of the outline.
+ * One workflow's events and checkpoints. Each is written to the store once, and memory holds only
+ * their offsets. The newest events collect in a tail that is part of the workflow's record, so that
+ * a small append needs no key of its own.
  */
 final class Journal {
   private static final int MAX_CHECKPOINTS = 32;
@@ -28,7 +28,10 @@ final class Journal {
   private final Store store;
   private final String workflow;
 
-  /** Where each segment starts. It ends where the next one does, whatever more its bytes hold. */
+  /**
+   * The first event of each segment. A segment ends where the next one starts, even if its bytes
+   * hold more events.
+   */
   private final List<Long> segments;
 
   private final List<CheckpointRef> checkpoints;
@@ -74,7 +77,10 @@ final class Journal {
     }
   }
 
-  /** Adds the newest checkpoint that is not after the limit, and says where it is; 0 if none is. */
+  /**
+   * Adds the newest checkpoint at or before {@code limit} to the history. Returns its event number,
+   * or 0 if there is none.
+   */
   long readCheckpoint(long limit, History.Builder history) {
     for (var checkpoint : checkpoints.reversed()) {
       if (checkpoint.getAt() <= limit) {
@@ -106,7 +112,7 @@ final class Journal {
         .build();
   }
 
-  /** Deletes everything, and remembers only how long it was. */
+  /** Deletes all events and checkpoints, but keeps the journal's length. */
   void purge() {
     long was = length;
     dropCheckpoints();
@@ -140,7 +146,8 @@ final class Journal {
     if (at <= length - tailEvents) {
       dropTail();
     } else if (at < length) {
-      // The cut events stay in its bytes, so no more can follow them there.
+      // The tail's bytes still contain the events that are cut, so new events must go to a new
+      // tail.
       storeTail();
     }
     while (!segments.isEmpty() && segments.getLast() >= at) {
@@ -152,7 +159,10 @@ final class Journal {
     length = at;
   }
 
-  /** Only an observation can be rewound to, so only one makes an older checkpoint worth keeping. */
+  /**
+   * Stores a checkpoint. The previous one is kept only if the space was observed after it, since a
+   * rewind only goes back to an observation.
+   */
   private void addCheckpoint(Checkpoint checkpoint) {
     if (!checkpoints.isEmpty()) {
       var last = checkpoints.getLast();

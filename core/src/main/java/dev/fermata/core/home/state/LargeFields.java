@@ -37,7 +37,7 @@ final class LargeFields {
         LargeFields::childrenBytes,
         record -> blank().addAllChildren(record.getChildrenList()),
         WorkflowRecord.Builder::clearChildren),
-    /** What a list of workflows leaves out. */
+    /** The result and the detail of the ending, which lists of workflows do not need. */
     RESULT(
         record -> resultBytes(record.getStatus().getEnding()),
         record -> result(record.getStatus().getEnding()),

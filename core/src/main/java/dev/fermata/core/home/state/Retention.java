@@ -10,18 +10,21 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Purges finished workflows, by age and by the bytes that they take. They are listed in numbered
- * batches, in the order in which they finished. One cursor over the batches drops journals, and a
- * second one, behind it, drops outcomes. A batch's histories are in the {@link HistorySegments}
- * segment of the same number, except those of workflows that are too large or may still change.
+ * Purges finished workflows, by age and by size. Workflows are listed in numbered batches, in the
+ * order in which they finished. One cursor over the batches drops journals, and a second cursor
+ * behind it drops outcomes. A batch's histories are in the {@link HistorySegments} segment of the
+ * same number, except those of workflows that are too large or may still change.
  */
 public final class Retention {
-  /** A batch ends at either limit, or with its second of shard time. */
+  /**
+   * A batch is closed at this size, at {@link #BATCH_WORKFLOWS}, or when its second of shard time
+   * ends.
+   */
   private static final int BATCH_BYTES = 32 << 10;
 
   private static final int BATCH_WORKFLOWS = 64;
 
-  /** For each cursor, in one command. */
+  /** The most batches that one command purges at each cursor. */
   private static final int MAX_BATCHES_AT_ONCE = 32;
 
   private final Store store;
@@ -33,7 +36,10 @@ public final class Retention {
 
   private boolean unwritten;
 
-  /** The seconds of the batches at the two cursors, which the leader asks for at every tick. */
+  /**
+   * Caches the shard time, in seconds, of the batches at the two cursors, which the leader needs at
+   * every tick.
+   */
   private final Map<Long, Long> seconds = new HashMap<>();
 
   public Retention(Store store, WorkflowTable workflows) {
@@ -167,8 +173,9 @@ public final class Retention {
   }
 
   /**
-   * A workflow stops being finished if a call that its service had accepted fails after all. It is
-   * listed again when that is resolved, and only its last listing counts.
+   * Visits the batch's workflows that are not archived and are still finished. A workflow stops
+   * being finished if a call that its service had accepted fails later. It is listed again when
+   * that is resolved, and only its last listing counts.
    */
   private void forEachUnarchived(Finished batch, Consumer<WorkflowState> action) {
     for (var id : batch.getWorkflowsList()) {

@@ -4,12 +4,12 @@ import dev.fermata.core.schema.RewoundJournal;
 import dev.fermata.core.schema.WorkflowRecord;
 
 /**
- * Keeps a copy of a journal that a rewind is about to cut, if calls were made in the part that
- * goes. Those calls stay in the call table, and only by replaying the copy can a migration tell
- * whether new code would make them under the same keys. Without the copy it refuses.
+ * Keeps a copy of a journal that a rewind is about to cut, if calls were made in the removed part.
+ * Those calls stay in the call table. A migration must replay the copy to tell whether new code
+ * would make them under the same keys, and is refused if the copy is missing.
  */
 final class RewoundJournals {
-  /** For all of a workflow's copies. The oldest make room. */
+  /** The limit on all of a workflow's copies together. The oldest copies are dropped first. */
   private static final int MAX_BYTES = 64 << 10;
 
   private RewoundJournals() {}

@@ -13,9 +13,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A home's workflows by state, and within a state newest first. Each has one entry, which holds
- * what lists filter by, so that a few paused workflows are found without passing all the others.
- * The entry is written with the workflow's record, and only if it has changed.
+ * An index of a home's workflows by state, and within a state newest first. Each workflow has one
+ * entry, which holds the fields that lists filter by. So a few paused workflows are found without
+ * scanning all the others. The entry is written with the workflow's record, and only if it has
+ * changed.
  */
 public final class StartIndex {
   /** The order is part of the keys, so add only at the end. */
@@ -49,7 +50,10 @@ public final class StartIndex {
     }
   }
 
-  /** Section, the start's time counted backwards, workflow: its {@link ListEntry}. */
+  /**
+   * The key is the section, the inverted start time and the workflow. The value is a {@link
+   * ListEntry}.
+   */
   private static final Key ENTRIES = Key.of(0x79);
 
   /** The number of workflows that are paused. */
@@ -64,7 +68,10 @@ public final class StartIndex {
     paused = stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
   }
 
-  /** As of the last write of each workflow, which is at most a save behind. */
+  /**
+   * The number of paused workflows, as of each workflow's last write. That is at most one save out
+   * of date.
+   */
   public long paused() {
     return paused;
   }
@@ -85,12 +92,18 @@ public final class StartIndex {
     }
   }
 
-  /** For a backup from before this index. A later one has the entry too, and replaces this. */
+  /**
+   * Adds an entry for a backup that predates this index. A newer backup has the entry too, and
+   * overwrites this one.
+   */
   void restore(Entry entry) {
     store.put(entry.key(), entry.value.toByteArray());
   }
 
-  /** With a workflow's id, all that is needed to delete its entry once it has ended. */
+  /**
+   * Packs an ended workflow's start time and outcome. With its id, that is enough to delete its
+   * entry.
+   */
   static long locatorOf(StatusOrBuilder ended) {
     return timeOf(ended) << 1 | (ended.getEnding().getCommitted() ? 1 : 0);
   }
@@ -109,7 +122,10 @@ public final class StartIndex {
         : Entry.of(status, Stored.parse(ListEntry.parser(), value).getProgram());
   }
 
-  /** Visits a section's entries from this place on, as long as they are not older than a time. */
+  /**
+   * Visits a section's entries from a start time and id on, newest first, down to {@code
+   * sinceMillis}.
+   */
   void scan(
       Section section, long fromMillis, String fromId, long sinceMillis, Predicate<Entry> visitor) {
     var prefix = prefix(section);

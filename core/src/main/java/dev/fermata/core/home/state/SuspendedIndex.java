@@ -15,9 +15,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored indexes of a home's unfinished workflows: by when each next needs its leader, and by
- * whether it waits for tuples. A new leader reads them a page at a time, so neither its takeover
- * nor its memory grows with the number of workflows that sleep.
+ * The stored indexes of a home's unfinished workflows: by the time at which each next needs its
+ * leader, and by whether it waits for tuples. A new leader reads them a page at a time, so neither
+ * its takeover time nor its memory grows with the number of suspended workflows.
  */
 public final class SuspendedIndex {
   /** The due time of a workflow that needs its leader now. */
@@ -26,10 +26,10 @@ public final class SuspendedIndex {
   private static final long NEVER = -1;
   private static final int MAX_PAGE_BYTES = 256 << 10;
 
-  /** Due time, workflow: nothing. */
+  /** The key is a due time and a workflow. The value is empty. */
   private static final Key DUE = Key.of(0x5c);
 
-  /** Workflow: its {@link Wait}. */
+  /** The key is a workflow. The value is its {@link Wait}. */
   private static final Key WAITS = Key.of(0x5d);
 
   /** The number of workflows that have not ended. */
@@ -107,7 +107,10 @@ public final class SuspendedIndex {
     }
   }
 
-  /** Counts in the store itself, which is being loaded beneath this object. */
+  /**
+   * Counts one restored workflow. It reads the count from the store, since the restore may have
+   * overwritten it.
+   */
   void countRestored() {
     running = storedCount() + 1;
     runningChanged = true;

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 
-/** This package's share of a shard's store. A key is a table's byte and then what it is about. */
+/**
+ * The key prefixes of this package's tables in a shard's store. A key is the table's byte, followed
+ * by a workflow id, a number or both.
+ */
 enum Table {
   RECORDS(0x50),
   AGENDAS(0x51),

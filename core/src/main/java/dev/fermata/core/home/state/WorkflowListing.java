@@ -22,14 +22,18 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a home's workflows: newest first from the {@link StartIndex}, or by id from their
- * records. A page looks at a bounded number of them, and says how far it came. It writes nothing.
+ * Builds one page of a home's workflows: newest first from the {@link StartIndex}, or by id from
+ * their records. A page examines a bounded number of workflows, and reports how far it got. It
+ * writes nothing.
  *
- * <p>A workflow's <em>place</em> in a list is a text that never changes, and that sorts as the list
- * does. So the pages of all shards can be merged, and a place serves as a cursor.
+ * <p>A workflow's <em>place</em> is its sort key in the list, as a text that never changes. So the
+ * pages of all shards can be merged, and a place serves as a cursor.
  */
 public final class WorkflowListing {
-  /** The order of ids in the store, which is not that of Java's strings. Places sort alike. */
+  /**
+   * The order of ids and places in the store. It compares UTF-8 bytes, unlike {@link
+   * String#compareTo}.
+   */
   public static final Comparator<String> ID_ORDER =
       Comparator.comparing(id -> id.getBytes(UTF_8), Arrays::compareUnsigned);
 
@@ -44,7 +48,7 @@ public final class WorkflowListing {
   private final Browse browse;
   private final int limit;
 
-  /** Those that match, by their places. */
+  /** The matching entries, by their places. */
   private final SortedMap<String, Entry> found = new TreeMap<>(ID_ORDER);
 
   private final Map<String, Status> statuses = new HashMap<>();
@@ -114,7 +118,10 @@ public final class WorkflowListing {
     }
   }
 
-  /** Only unfinished workflows have an agenda, so those are found without passing the others. */
+  /**
+   * Scans workflows by id. Only unfinished workflows have an agenda, so a list of those scans the
+   * agendas and skips all others.
+   */
   private void scanRecords() {
     boolean unfinished = !wants(Section.COMMITTED) && !wants(Section.ABORTED);
     var table = unfinished ? Table.AGENDAS : Table.RECORDS;
@@ -132,7 +139,7 @@ public final class WorkflowListing {
         });
   }
 
-  /** Says whether the scan is to go on. */
+  /** Examines one entry, and returns whether the scan should continue. */
   private boolean examine(Entry entry, int maxExamined) {
     matches += consider(entry) ? 1 : 0;
     boolean full = matches >= limit || ++examined >= maxExamined || bytes >= MAX_BYTES;

@@ -34,8 +34,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One workflow at its home. It runs, perhaps paused or with an attempt open; then it has ended; and
- * once its sequel has happened it is finished, and only waits to be purged.
+ * The state of one workflow at its home. A workflow is first running, possibly paused or with an
+ * attempt open. Then it has <i>ended</i>, by a commit or an abort. Once its children are started
+ * and its detached calls are delivered it is <i>finished</i>, and only waits to be purged.
  */
 public final class WorkflowState {
   private static final int REVISION_COUNT_BITS = 16;
@@ -47,15 +48,20 @@ public final class WorkflowState {
 
   private static final int MAX_LOG_CHARS = 200;
 
-  /** Half a SHA-256 tells inputs apart as well, and older records have all of it. */
+  /** Half a SHA-256 is enough to tell inputs apart. Older records have the whole digest. */
   private static final int DIGEST_BYTES = 16;
 
-  /** For its key, its digest, and its line in a batch of finished workflows. */
+  /**
+   * The approximate bytes of an outcome's key, digest and entry in a batch of finished workflows.
+   */
   private static final int OUTCOME_OVERHEAD_BYTES = 64;
 
   private final String id;
 
-  /** Everything but the calls, the journal's outline and the status, which are kept apart. */
+  /**
+   * The record without its calls, segments, checkpoints and tail. Its status is out of date; see
+   * {@link #status}.
+   */
   private final WorkflowRecord.Builder record;
 
   private final Status.Builder status;
@@ -67,7 +73,10 @@ public final class WorkflowState {
   /** What the store holds as its agenda. */
   @Nullable Agenda storedAgenda;
 
-  /** Its history is in a segment, or was. It never changes again. */
+  /**
+   * Whether the history has been moved to {@link HistorySegments}. An archived workflow never
+   * changes again.
+   */
   boolean archived;
 
   /** What the store holds as its entry in the {@link StartIndex}. */
@@ -102,7 +111,8 @@ public final class WorkflowState {
             .setWorkflow(start.getWorkflow())
             .setType(start.getType())
             .setStartedWallMillis(start.getWallMillis());
-    // Revisions begin at the time, so an append meant for a purged namesake can match none.
+    // Revisions start from shard time, so a late append for a purged workflow with the same id
+    // matches none of them.
     var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
     return new WorkflowState(
         store, queue, record.setRevision((time << REVISION_COUNT_BITS) + 1).build());
@@ -147,7 +157,7 @@ public final class WorkflowState {
     return status.getEnding().getCommitted();
   }
 
-  /** Nothing has been appended yet, so its start is all that a worker needs. */
+  /** Whether nothing has been appended yet, so that a worker needs only the start. */
   public boolean isNew() {
     return record.getLastNonce() == 0;
   }
@@ -156,7 +166,7 @@ public final class WorkflowState {
     return status.hasPaused();
   }
 
-  /** A worker could append to it. */
+  /** Whether a worker may append to the workflow. */
   public boolean isOpen() {
     return !hasEnded() && !record.hasAttempt() && !isPaused();
   }
@@ -165,22 +175,31 @@ public final class WorkflowState {
     return isOpen() && (!record.getParked() || calls.hasUnseen());
   }
 
-  /** Its leader has more to do for it than to wait for a deadline, an answer or a tuple. */
+  /**
+   * Whether the leader has more to do for the workflow than wait for a deadline, an answer or a
+   * tuple.
+   */
   public boolean isActive() {
     return hasEnded() || isRunnable() || !calls.owners().isEmpty();
   }
 
-  /** Nothing is left to do for it, so it may be purged. */
+  /** Whether nothing is left to do for the workflow, so that it may be purged. */
   public boolean isFinished() {
     return isDormant() && !calls.hasUndelivered();
   }
 
-  /** It has ended, and needs no leader's attention. Any calls that it has wait in the queue. */
+  /**
+   * Whether the workflow has ended and needs no work from its leader. Any undelivered calls wait in
+   * the queue.
+   */
   public boolean isDormant() {
     return hasEnded() && children().isEmpty() && calls.owners().isEmpty();
   }
 
-  /** When it last became finished, if it has detached calls and so can do that more than once. */
+  /**
+   * The shard time at which the workflow last became finished. It is set only if there are detached
+   * calls, which can make that happen more than once.
+   */
   long deliveredAt() {
     return record.getDeliveredAt();
   }
@@ -208,7 +227,10 @@ public final class WorkflowState {
     return record.getFlow();
   }
 
-  /** Known only just after its end, since it is not stored. 0 if it made no attempt. */
+  /**
+   * The wall time of the first commit attempt, or 0 if there was none. It is not stored, so it is
+   * known only just after the workflow's end.
+   */
   public long firstAttemptWallMillis() {
     return firstAttemptWallMillis;
   }
@@ -237,7 +259,10 @@ public final class WorkflowState {
     return append.getNonce() == record.getLastNonce();
   }
 
-  /** The compare of compare-and-set: it fences replaced workers, and answers that did not stand. */
+  /**
+   * Whether an append passes its compare-and-set. This fences a worker that was replaced, and one
+   * that acted on an answer which the log did not record.
+   */
   public boolean accepts(Append append) {
     if (!isOpen() || append.getRevision() != revision()) {
       return false;
@@ -254,8 +279,9 @@ public final class WorkflowState {
   }
 
   /**
-   * Makes a refusal final. A repeat might otherwise be accepted once its answers have arrived, and
-   * give calls to a worker that is no longer listening.
+   * Makes the refusal of an append final, by raising the revision. A duplicate of the append might
+   * otherwise be accepted once its answers have arrived, and assign calls to a worker that no
+   * longer listens.
    */
   public void refuse(Append append) {
     if (isOpen() && append.getRevision() == revision()) {
@@ -302,13 +328,13 @@ public final class WorkflowState {
     }
   }
 
-  /** The new revision fences the worker that has it, whose progress is lost. */
+  /** Pauses the workflow. The new revision fences its worker, whose unappended progress is lost. */
   public void pause(PauseWorkflow pause) {
     boolean outdated =
         (pause.hasRevision() && pause.getRevision() != revision())
             || (!pause.getUnlessProgram().isEmpty()
                 && pause.getUnlessProgram().equals(start().getProgram()));
-    // A transaction never waits, and its client would not learn why this one did.
+    // A transaction is never paused, since its client expects a prompt outcome.
     if (isOpen() && !outdated && !start().getProgram().isEmpty()) {
       record.setRevision(revision() + 1);
       markPaused(pause.getPaused());
@@ -322,7 +348,10 @@ public final class WorkflowState {
     }
   }
 
-  /** Says whether it counted. The new revision fences a worker that still has the old program. */
+  /**
+   * Applies a migration, and returns whether it took effect. The new revision fences a worker that
+   * still has the old program.
+   */
   public boolean migrate(Migrate migrate) {
     var verdict = migrate.getVerdict();
     if (hasEnded()
@@ -398,7 +427,8 @@ public final class WorkflowState {
 
   public Receipt record(Answer answer, long time) {
     var receipt = isPurged() ? Receipt.TOO_LATE : calls.record(answer, time);
-    // The sender of the answer that stood may ask again for ever; any other is late after the end.
+    // After the workflow's end, only a repeat of the recorded answer is acknowledged. Any other
+    // answer is too late.
     boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.isRecorded(answer);
     return late ? Receipt.TOO_LATE : receipt;
   }
@@ -410,7 +440,10 @@ public final class WorkflowState {
     }
   }
 
-  /** When its last answer reached the cluster, or 0 if it has parked since. */
+  /**
+   * The wall time at which the last answer reached the cluster, or 0 if the workflow has parked
+   * since.
+   */
   public long answeredWallMillis() {
     return record.getAnsweredWallMillis();
   }
@@ -423,11 +456,11 @@ public final class WorkflowState {
     return record.getHandovers();
   }
 
-  /** Returns the calls that the heir is to send. */
+  /** Applies a reclaim, and returns the calls that the new sender must send. */
   public List<Intent> reclaim(Reclaim reclaim, long time) {
     if (reclaim.getDueCount() > 0) {
       if (calls.claim(reclaim)) {
-        // The heir is alive, so whoever gave it up before this must not take the calls from it.
+        // The new sender is alive, so invalidate any reclaim that reported it as lost before this.
         record.setHandovers(handovers() + 1);
       }
     } else if (!reclaim.getCall().isEmpty()) {
@@ -439,7 +472,7 @@ public final class WorkflowState {
     return calls.givenBy(reclaim.getNonce());
   }
 
-  /** Says whether it has such an undelivered call. */
+  /** Resends or discards undelivered calls, and returns whether there were any. */
   public boolean resolve(ResolveCalls resolve, long time) {
     return calls.resolve(resolve, time);
   }
@@ -482,12 +515,12 @@ public final class WorkflowState {
     return Digests.sha256(Json.withoutScale(start().getInput())).substring(0, DIGEST_BYTES);
   }
 
-  /** About what is kept of it once its journal is purged. */
+  /** The approximate bytes that remain once the journal is purged. */
   long outcomeBytes() {
     return OUTCOME_OVERHEAD_BYTES + (long) status().getSerializedSize();
   }
 
-  /** About what it has in the store besides the record that was last written. */
+  /** The approximate bytes in the store besides the record that was last written. */
   long separateBytes() {
     long segmentBytes = journal.hasSegments() ? Math.max(1, record.getJournalBytes()) : 0;
     return segmentBytes + calls.separateBytes() + largeFields.storedBytes();
@@ -500,7 +533,7 @@ public final class WorkflowState {
     record.setDigest(inputDigest()).clearStart().clearIncidents().clearLog();
   }
 
-  /** Null while it is dormant. */
+  /** What a new leader must know of the workflow, or null if it is dormant. */
   @Nullable Agenda agenda() {
     if (isDormant()) {
       return null;

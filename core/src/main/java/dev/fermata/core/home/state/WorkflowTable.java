@@ -16,18 +16,25 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workflows of one home. Those used in the last few seconds are in memory, and reach the store
- * only when they come to rest or the replica saves, so the dozen commands of a purchase cost about
- * two writes. A {@link WorkflowState} may be evicted between commands: hold on to its id instead.
+ * The workflows of one home, behind a write-back cache. Recently used workflows are in memory, and
+ * are written only when they become idle or the replica saves. So the dozen commands of a purchase
+ * cost about two writes. A {@link WorkflowState} may be evicted between commands, so callers must
+ * keep its id and not the object.
  */
 public final class WorkflowTable {
   private static final int SAVES_IN_MEMORY = 10;
   private static final int MAX_UNCHANGED_IN_MEMORY = 5_000;
 
-  /** Longer than the gaps within a burst of commands, such as a start and its first answers. */
+  /**
+   * A changed workflow is written after being idle for this long. That is longer than the gaps
+   * within a burst of commands, such as a start and its first answers.
+   */
   private static final long IDLE_MILLIS = 50;
 
-  /** No record that this version writes is as large. */
+  /**
+   * A restored record above this size is in the old format without pages. This version writes no
+   * record as large.
+   */
   private static final int MAX_RECORD_BYTES = 1 << 20;
 
   private final Store store;
@@ -39,7 +46,10 @@ public final class WorkflowTable {
   private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<WorkflowState> changed = new LinkedHashSet<>();
 
-  /** The changed ones that may be written before the next save, and when each last changed. */
+  /**
+   * The changed workflows that may be written before the next save, each with the time of its last
+   * change.
+   */
   private final SequencedMap<WorkflowState, Long> recentlyChanged = new LinkedHashMap<>();
 
   private long saves;
@@ -152,7 +162,9 @@ public final class WorkflowTable {
     }
   }
 
-  /** Only for a workflow that has just become dormant, and so is still in the processor's cache. */
+  /**
+   * Writes a workflow that has just become dormant at once, while it is still in the CPU's cache.
+   */
   public void finished(WorkflowState workflow) {
     if (changed.remove(workflow)) {
       recentlyChanged.remove(workflow);
@@ -161,9 +173,9 @@ public final class WorkflowTable {
   }
 
   /**
-   * Writes a workflow that has just finished. If it is one value and can no longer change, its
-   * history goes to that segment, and its record keeps only the outcome. Returns about how many
-   * bytes purging its journal will free.
+   * Writes a workflow that has just finished. If it fits in its record and can no longer change,
+   * its history goes to the given segment, and its record keeps only the outcome. Returns about how
+   * many bytes purging its journal will free.
    */
   long archive(WorkflowState workflow, long segment) {
     forget(workflow);
@@ -184,8 +196,9 @@ public final class WorkflowTable {
   }
 
   /**
-   * Does most of a save's work ahead of it and in small steps, since a save stops its lane. Each
-   * workflow gets that once between two saves, however often it rests.
+   * Writes the workflows that have become idle. This does most of a save's work early and in small
+   * steps, since a save blocks its lane. A workflow is written this way at most once between two
+   * saves.
    */
   public void writeIdle(long time) {
     while (!recentlyChanged.isEmpty()
@@ -204,14 +217,14 @@ public final class WorkflowTable {
     return suspendedIndex;
   }
 
-  /** Those whose entries in the stored indexes may be out of date. */
+  /** The changed workflows, whose entries in the stored indexes may be out of date. */
   public List<WorkflowState> unwritten() {
     return List.copyOf(changed);
   }
 
   /**
-   * Indexes a record that has just been restored, since a backup from before these indexes lacks
-   * them. A later backup has the same entries, and its own count follows and replaces this one.
+   * Indexes a record that has just been restored, since older backups lack these indexes. A newer
+   * backup has the same entries, and its own count is restored later and overwrites this one.
    */
   public void restored(byte[] key, byte[] value) {
     if (!Table.RECORDS.has(key)) {
@@ -219,7 +232,7 @@ public final class WorkflowTable {
     }
     var record = Stored.parse(WorkflowRecord.parser(), value);
     if (value.length > MAX_RECORD_BYTES) {
-      // It is from before there were pages, and so can be read without the keys that follow.
+      // The record predates pages, so it can be read before the keys that follow it are restored.
       store.put(key, new WorkflowState(store, callQueue, record).write().toByteArray());
     }
     var id = record.getStatus().getWorkflow();
@@ -267,7 +280,7 @@ public final class WorkflowTable {
     }
   }
 
-  /** Only for a workflow whose journal is purged. */
+  /** Deletes a workflow whose journal has been purged. */
   void delete(WorkflowState workflow) {
     forget(workflow);
     workflow.delete();
@@ -310,7 +323,7 @@ public final class WorkflowTable {
     }
   }
 
-  /** Writes all of a workflow but its record, and returns that. */
+  /** Writes everything of a workflow except its record, and returns the record. */
   private WorkflowRecord prepare(WorkflowState workflow) {
     var agenda = workflow.agenda();
     if (agenda == null && workflow.storedAgenda != null) {

@@ -1,6 +1,6 @@
 /**
- * What a home keeps of each workflow: its record, its call table, and its journal with checkpoints.
- * All of it is replicated state. Start at {@link dev.fermata.core.home.state.WorkflowState}. Knows
- * nothing of what the events mean, nor of leaders and workers.
+ * The replicated state of each workflow at its home: its record, its call table, and its journal
+ * with checkpoints. Start at {@link dev.fermata.core.home.state.WorkflowState}. This package does
+ * not interpret events, and knows nothing of leaders and workers.
  */
 package dev.fermata.core.home.state;

@@ -4,9 +4,9 @@ import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
 
 /**
- * The keys that are one prefix and an age. A queue deletes them from the front, and a store that
- * leaves tombstones would step over all the dead ones in each scan. So a range remembers where its
- * living keys began; since ages only grow, that is never wrong.
+ * The store keys that consist of one prefix and an age. A queue deletes its keys from the front,
+ * and each scan of an LSM store would have to skip all their tombstones. So the range remembers the
+ * age of its first live key. Ages only grow, so no live key can appear before that.
  */
 final class AgeRange implements Listing {
   private final Store store;

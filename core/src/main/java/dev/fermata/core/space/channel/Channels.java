@@ -22,14 +22,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed tuples of all of a shard's channels. The records of those lately used are cached,
- * and written back at {@link #save} or when they drop out. Visitors say whether to go on, and must
- * not use the channels themselves.
+ * The committed tuples of all of a shard's channels. The records of recently used channels are
+ * cached, and are written back at {@link #save} or on eviction. A visitor returns whether to
+ * continue, and must not call back into this object.
  */
 public final class Channels {
   public static final int USUAL_CAPACITY = 4_096;
 
-  /** For a step of an index that names no size, as none did in older logs. */
+  /** The size of an index step whose command gives no size, as in older logs. */
   private static final int USUAL_STEP_TUPLES = 256;
 
   private static final class Channel {
@@ -59,7 +59,7 @@ public final class Channels {
     this.savedAge = lastAge;
   }
 
-  /** The copies of all of a channel's tuples. */
+  /** The number of copies of all the channel's tuples. */
   public long total(ChannelId id) {
     return channel(id).total;
   }
@@ -69,8 +69,8 @@ public final class Channels {
   }
 
   /**
-   * The copies that match. A pattern with conditions and no counter costs a step for each
-   * candidate, so a leader first asks for {@link #lackingCounter}.
+   * Counts the copies that match. A pattern with conditions and no counter examines every
+   * candidate, so a leader first calls {@link #lackingCounter}.
    */
   public long count(Pattern pattern) {
     var channel = channel(pattern.getChannel());
@@ -84,23 +84,31 @@ public final class Channels {
     return channel.contents.count(pattern);
   }
 
-  /** Visits the tuples that match. If the slice runs out first, returns the age to go on from. */
+  /**
+   * Visits the matching tuples, oldest first. If the slice runs out, returns the age at which to
+   * continue.
+   */
   public OptionalLong oldestFirst(
       Pattern pattern, long fromAge, Slice slice, Predicate<StoredTuple> visitor) {
     return channel(pattern.getChannel()).contents.oldestFirst(pattern, fromAge, slice, visitor);
   }
 
   /**
-   * Visits the tuples that match and perhaps others, so that the visitor can bound the work.
+   * Visits a superset of the matching tuples in the order of their names. The visitor filters them,
+   * and so can bound the work.
    *
-   * @param maxSorted an index is used only if it names fewer tuples, since they must be sorted
+   * @param maxSorted an index is used only if it yields fewer tuples than this, since they must be
+   *     sorted
    */
   public void candidatesByName(
       Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor) {
     channel(pattern.getChannel()).contents.candidatesByName(pattern, from, maxSorted, visitor);
   }
 
-  /** The first keys, from this one on and by code point, under which this name has tuples. */
+  /**
+   * Returns the first keys, from {@code fromKey} on in code point order, under which this name has
+   * tuples.
+   */
   public List<String> keys(String name, String fromKey, int most) {
     writeBack();
     var named = Tables.CHANNELS.and(name);
@@ -129,16 +137,21 @@ public final class Channels {
   }
 
   /**
-   * The next step towards an index for this pattern, unless it has all that it needs or can get.
+   * Returns the next step in building an index for this pattern, or null if no more indexes are
+   * needed or allowed.
    *
-   * @param forRead a client's read asks, which may use up only some of a channel's indexes
+   * @param forRead the pattern is from a client's read, which may create fewer indexes than a
+   *     workflow
    */
   public @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
     var indexedContents = indexedContentsFor(pattern);
     return indexedContents == null ? null : indexedContents.lackingIndex(pattern, forRead);
   }
 
-  /** The next step towards a counter, unless it is complete or the channel is too small for one. */
+  /**
+   * Returns the next step in building a counter for this pattern, or null if the counter is
+   * complete or the channel is too small to need one.
+   */
   public @Nullable ExtendIndex lackingCounter(Pattern pattern) {
     var indexedContents = indexedContentsFor(pattern);
     return indexedContents == null || indexedContents.hasCounter(pattern)
@@ -156,8 +169,8 @@ public final class Channels {
   }
 
   /**
-   * What counting the pattern without a counter costs, in fetches of a small tuple. It is empty if
-   * that would examine more than so many tuples or bytes.
+   * Estimates the cost of counting the pattern without a counter, in fetches of a small tuple. The
+   * result is empty if the count would examine more than {@code maxTuples} or {@code maxBytes}.
    */
   public OptionalLong scanCost(Pattern pattern, int maxTuples, int maxBytes) {
     var indexedContents = indexedContentsFor(pattern);

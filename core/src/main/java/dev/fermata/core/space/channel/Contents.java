@@ -13,7 +13,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The tuples of one channel. A visitor says whether to go on, and must not change any. */
+/**
+ * The tuples of one channel. A visitor returns whether to continue, and must not change any tuple.
+ */
 sealed interface Contents permits InlineContents, IndexedContents {
   long distinct();
 
@@ -25,7 +27,7 @@ sealed interface Contents permits InlineContents, IndexedContents {
   /** The copies that meet a pattern's conditions. */
   long count(Pattern pattern);
 
-  /** Visits the tuples that match and perhaps others. */
+  /** Visits a superset of the matching tuples, oldest first. */
   void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor);
 
   void candidatesByName(
@@ -33,7 +35,10 @@ sealed interface Contents permits InlineContents, IndexedContents {
 
   void describeIn(StoredChannel.Builder record);
 
-  /** Visits the tuples that match. If the slice runs out first, returns the age to go on from. */
+  /**
+   * Visits the matching tuples, oldest first. If the slice runs out, returns the age at which to
+   * continue.
+   */
   default OptionalLong oldestFirst(
       Pattern pattern, long fromAge, Slice slice, Predicate<StoredTuple> visitor) {
     var matches = Patterns.matcher(pattern);
@@ -52,7 +57,7 @@ sealed interface Contents permits InlineContents, IndexedContents {
     return next[0];
   }
 
-  /** What a tuple's record becomes with a change. */
+  /** Returns a tuple's record after a change. */
   static StoredTuple changed(
       @Nullable StoredTuple before, ByteString tuple, long change, LongSupplier newAge) {
     long count = change + (before == null ? 0 : before.getCount());

@@ -13,18 +13,23 @@ import java.util.SequencedMap;
 import java.util.function.Predicate;
 
 /**
- * The counts of those patterns of a large channel that match too many tuples to be counted in one
- * task. Each is a materialized view: built a step at a time, oldest tuple first, and then kept up
- * to date by every change. The oldest make way for new ones, and are built again when needed.
+ * Keeps the counts of those patterns of a large channel that match too many tuples to be counted in
+ * one task. Each counter is a materialized view: it is built a step at a time, oldest tuple first,
+ * and then updated by every change. The oldest counters are evicted for new ones, and are rebuilt
+ * when needed.
  */
 public final class Counters {
   public static final int MAX_COUNTERS = 64;
 
-  /** They are stored in their channel's record. */
+  /**
+   * The most bytes of patterns, which is small because counters are stored in their channel's
+   * record.
+   */
   public static final int MAX_BYTES = 64 << 10;
 
   /**
-   * Invariant: it has the matching copies of all tuples whose age is below {@code coveredBelow}.
+   * Invariant: {@code count} is the number of matching copies among the tuples whose age is below
+   * {@code coveredBelow}.
    */
   static final class Counter {
     private final Predicate<Json> matches;
@@ -79,7 +84,7 @@ public final class Counters {
     }
   }
 
-  /** The counter of these conditions, which is new and empty if there was none. */
+  /** Returns the counter of these conditions, after creating an empty one if there is none. */
   Counter open(List<Condition> conditions) {
     var counter =
         byConditions.computeIfAbsent(

@@ -16,9 +16,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A large channel's tuples in the order of one field. Keys hold only the start of a long string and
- * the nearest double to a number, which keeps their order but may lump neighbours together. So an
- * index names candidates, and the pattern has the last word.
+ * A secondary index of a large channel, on one field. A key holds only the start of a long string,
+ * or the double nearest to a number. That keeps the order but may make distinct values equal. So
+ * the index yields candidates, which the caller must still test against the pattern.
  */
 final class FieldIndex {
   /** Above every age. */
@@ -35,7 +35,10 @@ final class FieldIndex {
   private final Key prefix;
   private StoredIndex record;
 
-  /** The values that were last asked for, each of which may be a queue of its own. */
+  /**
+   * An LRU cache of the ranges of recently queried values. The tuples with one value may be used as
+   * a queue, so each range remembers its head.
+   */
   private final LinkedHashMap<ByteString, AgeRange> runs = new LinkedHashMap<>(4, 0.75f, true);
 
   FieldIndex(Store store, Key prefix, StoredIndex record) {
@@ -82,8 +85,8 @@ final class FieldIndex {
   }
 
   /**
-   * Costs a step for each tuple in the range, since they must be sorted by age. For a range that is
-   * too wide for that, it lists all tuples.
+   * Lists the tuples in a range of values. It reads the whole range, since the tuples must be
+   * sorted by age. If the range is too wide to sort, it lists all tuples.
    */
   Listing within(Range range, Listing all) {
     var low = keyOfBound(range.getLow());

@@ -130,7 +130,7 @@ final class IndexedContents implements Contents {
     return count[0];
   }
 
-  /** Takes over a tuple that is not here yet. */
+  /** Adds a tuple that is not stored here yet, keeping its age and count. */
   void adopt(StoredTuple stored) {
     add(nameOf(stored.getTuple()), stored);
   }
@@ -195,7 +195,10 @@ final class IndexedContents implements Contents {
     indexes.remove(stored);
   }
 
-  /** The names of all that may match, unless they are so many that a plain scan will meet them. */
+  /**
+   * Returns the sorted names of all candidates, or null if there are so many that a plain scan is
+   * cheaper.
+   */
   private @Nullable NavigableSet<TupleName> fewNames(Pattern pattern, int maxSorted) {
     var names = new TreeSet<TupleName>();
     if (Patterns.isExact(pattern)) {

@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  * oldest tuple first, and is used once it is complete. Until then a pattern scans.
  */
 final class Indexes {
-  /** So many tuples are quicker to look through than to index. */
+  /** Up to this many tuples are quicker to scan than to index. */
   static final int SHORT_SCAN = 32;
 
   private static final int MAX = 24;
 
-  /** Reads get no new index once there are this many, so workflows always have 16 to choose. */
+  /** Reads create no index once there are this many, which reserves the other 16 for workflows. */
   private static final int MAX_FOR_READS = 8;
 
   /** What an index sorts by. */
@@ -63,7 +63,10 @@ final class Indexes {
     forEachCovering(stored, (index, tuple) -> index.remove(tuple, stored.getAge()));
   }
 
-  /** A field that the pattern would like indexed, and that is not yet but could be. */
+  /**
+   * Returns the next build step for a field of the pattern whose index is missing or incomplete, or
+   * null if there is none or the limit is reached.
+   */
   @Nullable ExtendIndex lacking(Pattern pattern, boolean forRead) {
     for (var condition : indexable(pattern)) {
       var index = byField.get(Field.of(condition));
@@ -103,7 +106,7 @@ final class Indexes {
     }
   }
 
-  /** The shortest listing that is at hand. */
+  /** Returns the shortest list of candidates that a complete index offers, or else all tuples. */
   Listing candidates(Pattern pattern) {
     Listing best = ages;
     for (var condition : indexable(pattern)) {
@@ -131,7 +134,10 @@ final class Indexes {
         : equalities;
   }
 
-  /** A wide range is dear to sort, but then one of the oldest tuples is likely to be in it. */
+  /**
+   * Lists the oldest few tuples before it turns to the range. A wide range is costly to sort, but
+   * one of the oldest tuples is then likely to be in it.
+   */
   private Listing afterShortScan(Listing range) {
     return (fromAge, visitor) -> {
       var oldest = oldest(fromAge, SHORT_SCAN);

@@ -14,8 +14,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tuples that fit in their channel's own record. Stock, a balance or a counter can then change any
- * number of times between saves for one write, and leaves no tombstones.
+ * The tuples of a small channel, which are stored in the channel's own record. Stock, a balance or
+ * a counter can then change any number of times between saves for one write, and leaves no
+ * tombstones.
  */
 final class InlineContents implements Contents {
   private static final int MAX_TUPLES = 8;

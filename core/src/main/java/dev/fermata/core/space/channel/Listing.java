@@ -1,15 +1,17 @@
 package dev.fermata.core.space.channel;
 
-/** Names of tuples, oldest first. It includes all that a pattern matches, and maybe more. */
+/**
+ * A sequence of tuple names, oldest first. It is a superset of the tuples that a pattern matches.
+ */
 interface Listing {
-  /** Looks at one entry, and says whether to go on. */
+  /** Receives one entry, and returns whether to continue. */
   interface Visitor {
     boolean visit(long age, byte[] name);
   }
 
   void visit(long fromAge, Visitor visitor);
 
-  /** How many entries there are, as far as it is worth counting. */
+  /** Counts the entries, and stops at {@code most}. */
   default int sizeUpTo(int most) {
     int[] size = {0};
     visit(0, (_, _) -> ++size[0] < most);

@@ -1,6 +1,9 @@
 package dev.fermata.core.space.channel;
 
-/** What one task may still examine. It always allows one item, so that every task gets further. */
+/**
+ * A budget of tuples and bytes that one task may examine. It always allows one item, so that every
+ * task makes progress.
+ */
 public final class Slice {
   private long tuples;
   private long bytes;

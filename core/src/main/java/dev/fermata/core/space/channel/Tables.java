@@ -3,7 +3,10 @@ package dev.fermata.core.space.channel;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.schema.ChannelId;
 
-/** Every table of the space, which owns the keys that begin with 0x10 to 0x3f. */
+/**
+ * The key prefixes of the space's tables, from 0x10 to 0x3f. Where a comment has a colon, the parts
+ * of the key are before it and the value is after it.
+ */
 public final class Tables {
   /** Channel's name, key: a {@code StoredChannel}. */
   public static final Key CHANNELS = Key.of(0x10);

@@ -5,9 +5,9 @@ import dev.fermata.core.tuple.Digests;
 import java.util.Arrays;
 
 /**
- * Stands for a tuple in keys and cursors: the tuple itself if it is short, or else its SHA-256.
- * Unlike its age, a tuple's name is the same when it is taken and put again, so paging in the order
- * of names neither skips nor repeats.
+ * Identifies a tuple in keys and cursors: the tuple itself if it is short, or else its SHA-256.
+ * Unlike its age, a tuple's name stays the same when it is taken and put again, so paging in the
+ * order of names neither skips nor repeats a tuple.
  */
 public record TupleName(ByteString bytes) implements Comparable<TupleName> {
   public static final int BYTES = 32;

@@ -13,11 +13,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Holds the change feed's long polls until a commit changes a channel of their name. An answer only
- * tells the asker to read again, so it needs no confirmation that this replica still leads.
+ * Holds the change feed's long polls until a commit changes a channel of the awaited name. An
+ * answer only tells the client to read again, so it needs no confirmation that this replica still
+ * leads.
  */
 final class ChangeWaiters {
-  /** A further poll is told after a pause that there may be a change, so its asker polls. */
+  /**
+   * Beyond this limit, a poll is answered with "changed" after {@link #POLL_MILLIS}, so its client
+   * falls back to polling.
+   */
   private static final int MAX_WAITERS = 50_000;
 
   private static final long POLL_MILLIS = 500;
@@ -83,7 +87,10 @@ final class ChangeWaiters {
     }
   }
 
-  /** Looks only at the last moments, and says yes if the position is older than that. */
+  /**
+   * Checks the newest deltas for a change. Returns true if the position is too old for that quick
+   * check.
+   */
   private boolean mayHaveChanged(AwaitChange await) {
     if (!space.recent.reachBackTo(await.getAfter())) {
       return true;

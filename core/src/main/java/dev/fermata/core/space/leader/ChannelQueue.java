@@ -13,8 +13,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contenders for one channel: those that wait, and those whose turn it is. Nobody is ever kept
- * back by a younger one, so the oldest of all gets through everywhere and lines cannot deadlock.
+ * The contenders for one channel: those that wait, and those that have a reservation.
+ *
+ * <p>Invariant: a contender is never delayed by a younger one. So the oldest contender proceeds on
+ * every channel, and the queues cannot deadlock.
  */
 final class ChannelQueue {
   private final NavigableMap<Contender, ChannelPart> waiting =
@@ -24,7 +26,7 @@ final class ChannelQueue {
   private final NavigableMap<Contender, ChannelPart> shared =
       new TreeMap<>(QueueEntry.OLDEST_FIRST);
 
-  /** The copies of each tuple that are kept for the shared turns. */
+  /** The copies of each tuple that shared reservations have set aside. */
   private final Map<ByteString, Long> kept = new HashMap<>();
 
   boolean isEmpty() {
@@ -57,7 +59,10 @@ final class ChannelQueue {
     return isBehind(shared, contender, channelPart);
   }
 
-  /** Whether it would take copies that are kept for shared turns, of which one is older. */
+  /**
+   * Whether the part would take copies that are set aside for shared reservations, of which the
+   * oldest is older than this contender.
+   */
   boolean intrudes(Contender contender, ChannelPart channelPart, Holds holds) {
     if (!isBehindShared(contender, channelPart)) {
       return false;

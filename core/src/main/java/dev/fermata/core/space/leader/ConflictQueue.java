@@ -21,20 +21,24 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Says when a workflow that has met a conflict should try again, so that the oldest is not starved
- * and a crowd does not rewind once for each of its commits. Safety never depends on it.
+ * Decides when a workflow that has met a conflict should retry. This keeps the oldest workflow from
+ * starving, and keeps many contenders from all rewinding after each commit. Safety never depends on
+ * it.
  *
  * <p>Contenders wait in a {@link ChannelQueue} for each channel that they contest, and only the
- * first is looked at. If it is busy, it waits for holds to end. If it could be granted, it gets a
- * shared turn. If it is stale, it is sent to observe again: at once if it is merely too late, as
- * when an item is sold out, and with an exclusive turn if it would only be overtaken again, as on a
- * counter.
+ * head of a queue is examined. If its verdict is BUSY, it waits for holds to end. If it could be
+ * granted, it gets a shared reservation. If it is STALE, it is told to read again: at once if
+ * retrying is unlikely to conflict, as when an item is sold out, and with an exclusive reservation
+ * if others would overtake it again, as on a counter.
  */
 final class ConflictQueue {
 
   private static final long ASIDE_MILLIS = 500;
 
-  /** Thousands that are looked at again twice a second would be much of a slow lane's work. */
+  /**
+   * The backoff grows by this much for each queued contender. Re-examining thousands of them twice
+   * a second would be much of a slow lane's work.
+   */
   private static final long ASIDE_MILLIS_EACH = 2;
 
   private static final long MAX_ASIDE_MILLIS = 8_000;
@@ -42,10 +46,13 @@ final class ConflictQueue {
   private static final int MAX_ENTRIES = 100_000;
   private static final int MAX_ENTRIES_IN_A_TASK = 256;
 
-  /** With so many conflicts, any contender that is overtaken gets an exclusive turn. */
+  /** After this many conflicts, any contender that is overtaken gets an exclusive reservation. */
   private static final int CONFLICTS_FOR_EXCLUSIVE = 2;
 
-  /** With so many, it keeps its turn here while it waits for one on the shard that refused it. */
+  /**
+   * After this many conflicts, a contender keeps its reservation here while it waits for one on the
+   * shard that refused it.
+   */
   private static final int CONFLICTS_FOR_KEEPING = 4;
 
   private final Space space;
@@ -54,7 +61,7 @@ final class ConflictQueue {
   private final Map<String, QueueEntry> queueEntries = new HashMap<>();
   private final Map<ChannelId, ChannelQueue> channelQueues = new HashMap<>();
 
-  /** Channels whose first waiter may now be able to go. */
+  /** The channels whose first waiter may now be able to proceed. */
   private final LinkedHashSet<ChannelId> changedChannels = new LinkedHashSet<>();
 
   private boolean sliceIsDue;
@@ -92,7 +99,7 @@ final class ConflictQueue {
     return channelQueues.isEmpty();
   }
 
-  /** Whether a prepare may go to the log, or would push in before an older contender. */
+  /** Whether a prepare may go to the log. It may not if it would overtake an older contender. */
   boolean admits(Prepare prepare) {
     if (channelQueues.isEmpty()) {
       return true;
@@ -120,7 +127,7 @@ final class ConflictQueue {
     }
   }
 
-  /** Takes note of a hold's end. {@link #advance} acts on it. */
+  /** Records that a hold has ended. The caller must then call {@link #advance}. */
   void released(Hold hold, boolean committed) {
     if (queueEntries.isEmpty()) {
       return;
@@ -140,7 +147,10 @@ final class ConflictQueue {
     }
   }
 
-  /** Lets go whoever can, a slice at a time: when an item sells out, that is its whole line. */
+  /**
+   * Answers the waiters that can proceed. It works a slice at a time, since an item that sells out
+   * releases its whole queue.
+   */
   void advance() {
     for (int left = MAX_ENTRIES_IN_A_TASK; !changedChannels.isEmpty(); left--) {
       if (left == 0) {
@@ -166,7 +176,7 @@ final class ConflictQueue {
     }
   }
 
-  /** Looks again at those who wait for a hold that has been found stuck. */
+  /** Re-examines the waiters on the channels of a hold that has been in doubt for long. */
   void reconsider(Hold stuck) {
     stuck.channelParts().forEach(channelPart -> changedChannels.add(channelPart.channel()));
     advance();
@@ -200,7 +210,10 @@ final class ConflictQueue {
         .toList();
   }
 
-  /** A waiter keeps younger ones back, which it must not do for as long as a home is down. */
+  /**
+   * Takes the waiter out of its queues if it waits for a hold that is stuck. Otherwise it would
+   * delay younger contenders for as long as that hold's home is down.
+   */
   private void waitForHolds(QueueEntry queueEntry) {
     if (queueEntry.contested.stream()
         .anyMatch(channelPart -> isStuck.test(channelPart.channel()))) {
@@ -237,7 +250,10 @@ final class ConflictQueue {
         .anyMatch(channelPart -> space.holds.on(channelPart.channel()).isChanging());
   }
 
-  /** Whether a stale contender will find something else, which others are likely to change too. */
+  /**
+   * Whether a stale contender will find other tuples when it reads again, and others are likely to
+   * change those too.
+   */
   private boolean wouldBeOvertaken(QueueEntry queueEntry) {
     boolean hasManyConflicts = queueEntry.contender.getConflicts() >= CONFLICTS_FOR_EXCLUSIVE;
     boolean overtaken = false;
@@ -255,7 +271,7 @@ final class ConflictQueue {
     return overtaken;
   }
 
-  /** There are too few copies of a tuple, and no other tuple has taken its place. */
+  /** Whether there are too few copies of a tuple, and no other tuple has replaced it. */
   private boolean isSoldOut(Pattern pattern, Bounds claimed, Bounds possible) {
     return !claimed.hasCeiling()
         && (possible.max() > 0 || space.channels.total(pattern.getChannel()) == 0);
@@ -282,7 +298,10 @@ final class ConflictQueue {
             });
   }
 
-  /** Who stood aside returns without being asked to, as asking would keep the holds from ending. */
+  /**
+   * Ends an entry whose time is up, or puts one that was set aside back in its queues. The worker
+   * is not made to ask again, since that load would delay the settling of the holds.
+   */
   private void timeOut(QueueEntry queueEntry) {
     long leftMillis = queueEntry.waitsUntilMillis - deadlines.millis();
     if (queueEntry.state == QueueEntry.State.ASIDE && leftMillis > 0) {

@@ -7,8 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 
 /**
- * A leader's deadlines. They are rounded up to a slot, so that thousands of waiting requests share
- * a few of the loop's timers, an idle shard has none, and all can be dropped at once.
+ * The timeouts of one leader. They are rounded up to a slot, so that thousands of waiting requests
+ * share a few of the loop's timers, an idle shard has no timer, and all can be cancelled at once.
  */
 final class DeadlineQueue {
   private static final long SLOT_MILLIS = 50;

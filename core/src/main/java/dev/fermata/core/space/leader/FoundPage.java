@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One page of a {@code Find}, as it fills. */
+/** Collects one page of the answer to a {@code Find}. */
 final class FoundPage {
   private static final int MAX_ROWS = 256;
   private static final int MAX_BYTES = 256 << 10;
@@ -30,8 +30,9 @@ final class FoundPage {
   }
 
   /**
-   * Adds a tuple, of which so many copies are of use, and says whether to go on. It does not look
-   * beyond a full page, as the next match may be far away: the page after it may be empty.
+   * Adds a tuple with {@code usable} available copies, and returns whether to continue. The search
+   * stops at a full page without looking for a further match, which may be far away. So the next
+   * page may be empty.
    */
   boolean add(StoredTuple stored, long usable) {
     tuples.add(stored);

@@ -16,8 +16,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Asks homes what became of holds that have been here a while. A shard never drops a hold on its
- * own, and a prepare that arrives after its home has given up on it is followed by no settle.
+ * Resolves in-doubt holds, by asking their homes for the decision. This is the termination protocol
+ * of two-phase commit. It is needed because a shard never drops a hold on its own, and no settle
+ * follows a prepare that arrives after its home has aborted the attempt.
  */
 final class InDoubtResolver {
   private static final int SWEEPS_UNTIL_ASKING = 3;
@@ -39,7 +40,7 @@ final class InDoubtResolver {
   /** The number of the latest hold at each of the last sweeps, newest first. */
   private final List<Long> marks = new ArrayList<>();
 
-  /** By home, the one inquiry that is out or whose answer is being logged. */
+  /** For each home, the one inquiry that is in flight or whose answer is being logged. */
   private final Map<Integer, PendingRequest> open = new TreeMap<>();
 
   private boolean sweeping;
@@ -52,7 +53,7 @@ final class InDoubtResolver {
     scheduleSweep();
   }
 
-  /** Sweeps for as long as there are holds. */
+  /** Schedules the next sweep, if there are holds and none is scheduled. */
   void scheduleSweep() {
     if (!sweeping && holds.size() > 0) {
       sweeping = true;

@@ -21,24 +21,30 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the indexes and counters built that a request needs, before it is served. That goes through
- * the log, one slice at a time for the whole shard: no lane is kept from its commits by a large
- * channel, and followers have them by the time that they must judge a claim.
+ * Builds the indexes and counters that a request needs, before the request is served. The build
+ * goes through the log, one slice at a time for the whole shard. So a large channel never blocks
+ * the lane's commits, and every replica has the index before it must judge a claim.
  *
- * <p>All the claims of a request are then judged in one task. So a request is refused if they would
- * together examine too many tuples, or need more counters than a channel keeps.
+ * <p>All the claims of a request are then judged in one task. So a request is refused if its claims
+ * would together examine too many tuples, or need more counters than a channel keeps.
  */
 final class Indexer {
-  /** Nobody waits for the index of a read, so only this bounds how many are asked for. */
+  /**
+   * Bounds the builds that reads start. Reads do not wait for their index, so nothing else limits
+   * them.
+   */
   private static final int MAX_CHANNELS_FOR_READS = 1_024;
 
-  /** What the counts of one request may cost, in fetches of a small tuple: some 0.2 s. */
+  /**
+   * The most that the counts of one request may cost, in fetches of a small tuple. That is about
+   * 0.2 s.
+   */
   static final long MAX_SCAN_COST = 1 << 16;
 
   /**
-   * One index or counter.
+   * The build of one index or counter.
    *
-   * @param lacking gives its step for as long as it is incomplete
+   * @param lacking returns the next step, or null once the build is complete
    */
   private record Build(Supplier<@Nullable ExtendIndex> lacking, List<Runnable> waiting) {}
 
@@ -46,7 +52,10 @@ final class Indexer {
   private final LaneScheduler scheduler;
   private final SpaceLeader.Host host;
 
-  /** Channels take steps in turn. Within one, each build is finished before the next begins. */
+  /**
+   * The builds by channel. Channels are served round-robin, and each channel's builds run one after
+   * another.
+   */
   private final SequencedMap<ChannelId, SequencedMap<ExtendIndex, Build>> builds =
       new LinkedHashMap<>();
 
@@ -59,10 +68,14 @@ final class Indexer {
     this.host = host;
   }
 
-  /** Runs one of the two tasks: at once, unless there is much to look at or to build. */
+  /**
+   * Runs {@code task} once the request's indexes and counters exist, or {@code tooCostly} if the
+   * request exceeds the limits. Usually that happens before this method returns.
+   */
   void whenReadyFor(SpaceRequest request, Runnable task, Runnable tooCostly) {
     var query = request.getRead().getQuery();
-    // A read scans a page at a time until its index is there. One of every key asks for none.
+    // A read does not wait for its index, and scans a page at a time until then. A read of every
+    // key starts no build.
     if (request.hasRead() && !query.getEveryKey() && builds.size() < MAX_CHANNELS_FOR_READS) {
       if (!builds.containsKey(query.getPattern().getChannel())) {
         var _ = build(() -> channels.lackingIndex(query.getPattern(), true));
@@ -77,7 +90,10 @@ final class Indexer {
     }
   }
 
-  /** What counting the pattern costs now. It is empty until {@link #whenCountable} has run. */
+  /**
+   * Returns the cost of counting the pattern now. It is empty if a counter is needed first, which
+   * {@link #whenCountable} builds.
+   */
   OptionalLong countingCost(Pattern pattern) {
     return channels.hasCounter(pattern) ? OptionalLong.of(1) : scanCost(pattern);
   }
@@ -97,7 +113,7 @@ final class Indexer {
     final Runnable task;
     final Runnable tooCostly;
 
-    /** By channel, those of the patterns so far that rely on a counter. */
+    /** The patterns examined so far that rely on a counter, by channel. */
     final Map<ChannelId, List<Pattern>> counted = new HashMap<>(0);
 
     int next;
@@ -132,12 +148,15 @@ final class Indexer {
       }
       if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)) {
         task.run();
-      } else { // A newer counter has replaced one of them meanwhile.
+      } else { // One of the counters has been evicted meanwhile, so start again.
         new Preparation(patterns, counts, task, tooCostly).proceed();
       }
     }
 
-    /** Returns what the pattern must wait for, or else adds up what counting it will take. */
+    /**
+     * Returns the build that the pattern must wait for. If there is none, adds the cost of counting
+     * the pattern and returns null.
+     */
     private @Nullable Build buildFor(Pattern pattern) {
       var index = build(() -> channels.lackingIndex(pattern, false));
       if (index != null || !counts) {
@@ -152,7 +171,10 @@ final class Indexer {
       return scan.isPresent() ? null : build(() -> channels.lackingCounter(pattern));
     }
 
-    /** It may rely on half of them, which leaves room for the counters of other requests. */
+    /**
+     * Whether the request needs over half of a channel's counters. The other half is left for other
+     * requests.
+     */
     private boolean needsTooManyCounters(ChannelId channel) {
       var own = counted.getOrDefault(channel, List.of());
       return own.size() > Counters.MAX_COUNTERS / 2
@@ -166,7 +188,9 @@ final class Indexer {
     return channels.scanCost(pattern, budgets.sliceTuples(), budgets.sliceBytes());
   }
 
-  /** Begins or joins the build of what is lacking, if anything is. */
+  /**
+   * Starts or joins the build of a missing index or counter. Returns null if nothing is missing.
+   */
   private @Nullable Build build(Supplier<@Nullable ExtendIndex> lacking) {
     var step = lacking.get();
     if (step == null) {
@@ -214,7 +238,10 @@ final class Indexer {
     stepSoon();
   }
 
-  /** Those with conditions that the request matches or counts. Watches are counted later. */
+  /**
+   * Returns the patterns with conditions that the request matches or counts. {@link Watchers}
+   * handles those of watches.
+   */
   private static List<Pattern> patternsOf(SpaceRequest request) {
     return switch (request.getKindCase()) {
       case FIND -> {

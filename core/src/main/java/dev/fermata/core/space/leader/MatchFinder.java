@@ -16,11 +16,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers provisional matches from the committed tuples, oldest first.
+ * Answers a {@code Find} from the committed tuples, oldest first. The answer is provisional, and
+ * ignores holds.
  *
- * <p>Takers are <i>steered</i>: each is offered tuples that no other has lately been offered and no
- * hold is taking, so that the workers of a queue do not all stage the same job. An offer reserves
- * nothing. If there are not enough other tuples, a taker gets the plain page like anyone else.
+ * <p>Takers are <i>steered</i>: each is offered tuples that no other taker was recently offered and
+ * that no hold is taking, so that the consumers of a queue do not all stage the same job. The
+ * effect is like SQL's SKIP LOCKED, but an offer reserves nothing. If there are too few such
+ * tuples, the taker gets the plain page.
  */
 final class MatchFinder {
   static final long OFFER_MILLIS = 10_000;
@@ -33,10 +35,13 @@ final class MatchFinder {
   /** The copies of one tuple that have been offered, and the taker that was offered them first. */
   private record Offer(String taker, long copies, long lapsesAt) {}
 
-  /** Where a search for a pattern may start. */
+  /** The age at which a search for a pattern may start. */
   private record Start(long age, long lapsesAt) {}
 
-  /** A pattern as one taker uses it, or, with an empty name, as newcomers do. */
+  /**
+   * A pattern and the taker that uses it. An empty taker stands for all takers that have not
+   * searched yet.
+   */
   private record Search(Pattern pattern, String taker) {}
 
   private final Space space;
@@ -70,7 +75,7 @@ final class MatchFinder {
     return page.found(false);
   }
 
-  /** A page ends when it has examined this much, even if it has found nothing. */
+  /** Returns the budget of one page. The page ends when that is used up, even if it is empty. */
   private Slice slice() {
     return new Slice(budgets.sliceTuples(), budgets.sliceBytes());
   }
@@ -83,8 +88,9 @@ final class MatchFinder {
   }
 
   /**
-   * A newcomer starts where the last one found something, and so does not step over everybody
-   * else's offers. A taker that has been here before starts at its own.
+   * Finds tuples that were not offered to other takers, or returns null if there are too few. A new
+   * taker starts where the previous new taker found a match, so it need not skip all earlier
+   * offers. A returning taker starts where its own first search found one.
    */
   private @Nullable Found steered(Find find, long from) {
     long now = deadlines.millis();
@@ -124,7 +130,10 @@ final class MatchFinder {
     return page.found(skipped[0]);
   }
 
-  /** A held copy has usually been offered too, so the two are not added up. */
+  /**
+   * Counts the copies that were offered to others or that holds are taking. A held copy has usually
+   * been offered too, so this is the maximum of the two and not their sum.
+   */
   private long offeredOrHeld(StoredTuple stored, Find find, Escrow escrow) {
     var offer = offersByAge.get(stored.getAge());
     long offered = offer == null || offer.taker().equals(find.getTaker()) ? 0 : offer.copies();

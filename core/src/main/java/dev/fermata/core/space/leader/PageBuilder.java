@@ -18,8 +18,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one page of a snapshot: the current rows, less the deltas above its position. It gathers
- * those deltas a slice at a time, and then merges them with one slice of the stored tuples.
+ * Builds one page of a snapshot: the current rows, with the deltas above the snapshot's position
+ * undone. It gathers those deltas a slice at a time, and then merges them with one slice of the
+ * stored tuples.
  */
 final class PageBuilder {
   private record Changed(String key, ByteString tuple) {}
@@ -49,8 +50,8 @@ final class PageBuilder {
   }
 
   /**
-   * Does one slice of work, and returns the page if that has finished it. The caller has seen to it
-   * that no hold below the position is left.
+   * Does one slice of work. Returns the page if it is finished, or else null. The caller must first
+   * wait for every hold that could commit below the position.
    */
   @Nullable Page advance() {
     if (!space.recent.reachBackTo(read.getPosition())
@@ -83,7 +84,10 @@ final class PageBuilder {
     return new Slice(budgets.sliceTuples(), budgets.sliceBytes());
   }
 
-  /** It adds up before it names the tuples, since naming one may take a hash. */
+  /**
+   * Adds one slice of later deltas to the undo set. It sums them by tuple first, since computing a
+   * tuple's name may take a hash.
+   */
   private boolean gatherLaterChanges() {
     Map<Changed, Long> sums = new LinkedHashMap<>();
     boolean done =
@@ -101,7 +105,7 @@ final class PageBuilder {
     return done;
   }
 
-  /** Says whether it got past the last stored tuple. */
+  /** Adds rows key by key. Returns whether it got past the last stored tuple. */
   private boolean fillFromEveryKey(Slice slice) {
     int most = Math.clamp(read.getLimit() + 2L, 1, budgets.sliceTuples());
     var name = query.getPattern().getChannel().getName();
@@ -117,7 +121,7 @@ final class PageBuilder {
     return true;
   }
 
-  /** Adds the rows of one key, and says whether it got past the last that is stored. */
+  /** Adds the rows of one key. Returns whether it got past that key's last stored tuple. */
   private boolean fillFrom(RowId first, Slice slice) {
     var channel = query.getPattern().getChannel().toBuilder().setKeyBytes(first.key());
     var pattern = query.getPattern().toBuilder().setChannel(channel).build();
@@ -140,7 +144,7 @@ final class PageBuilder {
     return page.getNext().isEmpty();
   }
 
-  /** Ends the page before this row, or earlier where the later changes are not known. */
+  /** Ends the page before this row, or at the end of the undo set if that is earlier. */
   private boolean stopAt(RowId row) {
     var end = undo.covers(row) ? row : undo.end();
     if (emitBefore(end) && end != null) {
@@ -149,7 +153,10 @@ final class PageBuilder {
     return false;
   }
 
-  /** Moves the rows before this one, or all for null, to the page. Says whether they fitted. */
+  /**
+   * Moves the rows before {@code row}, or all rows if that is null, to the page. Returns whether
+   * they fitted.
+   */
   private boolean emitBefore(@Nullable RowId row) {
     while (!undo.rows.isEmpty() && (row == null || undo.rows.firstKey().compareTo(row) < 0)) {
       if (!emitFirst()) {

@@ -9,27 +9,31 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A contender's place in the lines of a shard, and then its turn. */
+/**
+ * One contender's entry in a shard's {@link ConflictQueue}: first a waiter, and then a reservation.
+ */
 final class QueueEntry {
   static final Comparator<Contender> OLDEST_FIRST =
       Comparator.comparingLong(Contender::getSince).thenComparing(Contender::getWorkflow);
 
   enum State {
     WAITING,
-    /** Waits in no line, because what it waits for may take long. */
+    /** The contender is in no queue, because the hold that it waits for is stuck. */
     ASIDE,
-    /** The copies that it takes are kept for it; others that fit beside them may pass. */
+    /**
+     * The copies that the contender takes are reserved. Others may proceed if enough copies remain.
+     */
     SHARED,
-    /** It has to observe again, so no younger contender may disturb its channels. */
+    /** The contender must read again, so no younger contender may change its channels. */
     EXCLUSIVE,
-    /** Its hold has been granted, and keeps others off by itself. */
+    /** The contender's hold has been granted, so it needs no reservation. */
     HOLDING
   }
 
   final Contender contender;
   final List<ChannelPart> channelParts;
 
-  /** The stakes in whose lines it waits. */
+  /** The parts in whose channels' queues the contender waits. */
   final List<ChannelPart> contested;
 
   final long waitsUntilMillis;
@@ -59,7 +63,7 @@ final class QueueEntry {
     return state == State.WAITING || state == State.ASIDE;
   }
 
-  /** The stakes in whose lines it stands in its present state. */
+  /** The parts in whose channels' queues the entry is, in its current state. */
   List<ChannelPart> queuedParts() {
     return switch (state) {
       case WAITING, EXCLUSIVE -> contested;

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.space.channel.TupleName;
 
 /**
- * A row's place in a read: by its key's code points, and then by its tuple's name. No commit
- * changes that, so a cursor stays good while the channels change under it, and on another replica.
+ * A row's sort key in a read: its key's code points, and then its tuple's name. No commit changes
+ * that order, so a cursor stays valid while the channels change, and on another replica.
  *
  * @param key in UTF-8
  */

@@ -33,14 +33,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers checks and reads at a position, on a leader that has been confirmed since they arrived.
+ * Serves checks and reads at a position. The caller must have confirmed this replica's leadership
+ * since the request arrived, as in Raft's read index.
  *
- * <p>A hold that is granted later commits above the reader's {@link TimestampCache footprint}. So
- * whatever belongs in the snapshot is by now applied or held. A reader waits for the overlapping
- * holds that are there already, and never makes a writer wait.
+ * <p>Each read is recorded in the {@link TimestampCache}, so a hold that is granted later commits
+ * above the read's position. Invariant: every commit that belongs in the snapshot is already
+ * applied or held here. So a reader waits only for the overlapping holds that exist when it
+ * arrives, and never makes a writer wait.
  */
 final class SnapshotReader {
-  /** After this long the asker is told to ask again, so that none pile up behind a dead home. */
+  /**
+   * After this long a waiting reader is told to ask again, so that readers do not pile up behind a
+   * home that is down.
+   */
   static final long TIMEOUT_MILLIS = 4_000;
 
   private static final int MAX_WAITING = 50_000;
@@ -50,15 +55,15 @@ final class SnapshotReader {
       ChangePage.newBuilder().setOverloaded(true).build();
 
   /**
-   * The making of one page.
+   * The work of building one page.
    *
-   * @param slice does some of the work, and gives the page once that is finished
+   * @param slice does some of the work, and returns the page once it is finished
    * @param refusal the reply under overload
    */
   private record Scan<P>(
       Query query, long deadline, Supplier<@Nullable P> slice, Consumer<P> reply, P refusal) {}
 
-  /** Answers and returns 0, or returns the number of a hold to wait for. */
+  /** One try at a read. It answers and returns 0, or returns the number of a hold to wait for. */
   private interface Attempt {
     long tryUpTo(long mark);
   }
@@ -175,7 +180,10 @@ final class SnapshotReader {
     }
   }
 
-  /** Holds end roughly in order, so whoever waits for the youngest is seldom woken twice. */
+  /**
+   * Tries a read, and makes it wait for the youngest overlapping hold if there is one. Holds end
+   * roughly in order, so a reader is seldom woken twice.
+   */
   private void start(Attempt attempt, Runnable giveUp) {
     long mark = space.holds.lastNumber();
     long awaited = attempt.tryUpTo(mark);
@@ -206,7 +214,10 @@ final class SnapshotReader {
         giveUp);
   }
 
-  /** Whatever commits meanwhile lies above the read's position, and is undone like the rest. */
+  /**
+   * Schedules the next slice. Whatever commits meanwhile is above the read's position, and is
+   * undone with the other later commits.
+   */
   private <P> void sliceSoon(Scan<P> scan) {
     scheduler.submit(
         Priority.SCAN,
@@ -228,7 +239,10 @@ final class SnapshotReader {
         _ -> scan.reply.accept(scan.refusal));
   }
 
-  /** Without a position nobody can tell which holds count, so a claim must be sure either way. */
+  /**
+   * Checks claims without a position. Each claim must be true, or false, whichever holds commit.
+   * Otherwise the answer is "held up".
+   */
   private Checked checkNow(Check check) {
     timestampCache.checkedNow(check);
     var checked = Checked.newBuilder();

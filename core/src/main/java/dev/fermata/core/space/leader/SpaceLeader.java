@@ -18,21 +18,27 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
-/** Answers for a shard's space while its replica leads. Every request may be a repeat. */
+/**
+ * Serves the requests to a shard's space while its replica leads, as the participant in two-phase
+ * commit. Any request may arrive more than once.
+ */
 public final class SpaceLeader {
   /** The shard's log, as a leader uses it. */
   public interface Host {
     void propose(SpaceCommand command, Consumer<Verdict> applied);
 
-    /** Lets the command wait a few milliseconds for another, to share its entry. Order is kept. */
+    /**
+     * Proposes a command after a batch window of a few milliseconds, so that it can share a log
+     * entry. The order of commands is kept.
+     */
     default void proposeBatched(SpaceCommand command, Consumer<Verdict> applied) {
       propose(command, applied);
     }
 
-    /** Ends that wait. */
+    /** Closes the batch window, and proposes the commands that wait. */
     default void proposeBatchNow() {}
 
-    /** Ends that wait, and calls back once the commands that waited are applied. */
+    /** Closes the batch window, and calls back once the commands that waited are applied. */
     default void afterBatch(Runnable then) {
       then.run();
     }
@@ -91,7 +97,7 @@ public final class SpaceLeader {
                 () -> answer(request, timeoutMillis, reply),
                 () -> reply.accept(tooCostly(request)));
     if (request.hasFind() && isHeld(request.getFind().getPattern().getChannel())) {
-      // A find ignores holds, so it would miss a commit whose settle is being kept back.
+      // A find ignores holds, so it would miss a commit whose settle is still in the batch window.
       host.afterBatch(serve);
       return;
     }
@@ -101,7 +107,10 @@ public final class SpaceLeader {
     serve.run();
   }
 
-  /** A backup reads everything, at a position that is not known when it begins. */
+  /**
+   * Makes commits fetch their positions after their holds, until the backup ends. A backup reads
+   * everything, at a position that is not known when it begins.
+   */
   public void backupBegins() {
     timestampCache.invalidate();
   }
@@ -110,7 +119,7 @@ public final class SpaceLeader {
     timestampCache.renew();
   }
 
-  /** Drops every open request; their askers go on to the next leader. */
+  /** Drops every open request. Their senders retry with the next leader. */
   public void close() {
     closed = true;
     space.observe(Space.NOBODY);
@@ -164,7 +173,10 @@ public final class SpaceLeader {
     }
   }
 
-  /** After a refused prepare a worker asks for a turn and then for a check, which tells it why. */
+  /**
+   * Builds the answer to a request that is too costly. A prepare is told BUSY and a reservation is
+   * granted, which leads the worker to a check. Only the check can report the real reason.
+   */
   private static SpaceResponse tooCostly(SpaceRequest request) {
     var response = SpaceResponse.newBuilder();
     if (request.hasPrepare()) {
@@ -181,7 +193,10 @@ public final class SpaceLeader {
     return !space.holds.on(channel).channelParts().isEmpty();
   }
 
-  /** A check without a position never waits for a hold. It is repeated with one if it must. */
+  /**
+   * Whether the request could be delayed by settles in the batch window. A check without a position
+   * is not, since it never waits for a hold.
+   */
   private static boolean mayWaitForSettles(SpaceRequest request) {
     return request.hasCheck() ? request.getCheck().hasPosition() : !request.hasSettle();
   }
@@ -192,7 +207,7 @@ public final class SpaceLeader {
           conflictQueue.judged(prepare, verdict);
           reply.accept(verdict);
         };
-    // What has been applied is durable, so a repeat needs no entry of its own.
+    // A verdict that has been applied is durable, so a repeated prepare needs no log entry.
     var knownVerdict = space.knownVerdict(prepare.getAttempt());
     if (knownVerdict != null) {
       reply.accept(knownVerdict);
@@ -210,7 +225,10 @@ public final class SpaceLeader {
     return (latestAccess == null ? vote : vote.setLatestAccess(latestAccess)).build();
   }
 
-  /** The commit is acknowledged already, so only those who wait at this shard make it urgent. */
+  /**
+   * Proposes a settle in the batch window, since its commit is already acknowledged. The window is
+   * closed at once if any request on this shard is waiting.
+   */
   private void settle(Settle settle, Runnable applied) {
     host.proposeBatched(SpaceCommand.newBuilder().setSettle(settle).build(), _ -> applied.run());
     if (snapshotReader.hasWaiting()
@@ -221,7 +239,10 @@ public final class SpaceLeader {
     }
   }
 
-  /** Runs once for a whole batch of settles, and outside the applying of the log. */
+  /**
+   * Tells the waiting requests which holds have ended. It runs once for a whole batch of settles,
+   * after the log has been applied.
+   */
   private void announceReleases() {
     if (closed) {
       return;

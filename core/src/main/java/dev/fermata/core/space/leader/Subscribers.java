@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * queued until the home acknowledges it, or the subscription is marked to be ended.
  */
 public final class Subscribers {
-  /** For how long a poll is held. */
+  /** How long a long poll is held. */
   public static final long POLL_MILLIS = 10_000;
 
   /** A subscription ends when no request has come for a whole period of this length. */
@@ -58,8 +58,9 @@ public final class Subscribers {
   private record HeldPoll(Consumer<SubscriptionState> reply, Loop.Timer timeout) {}
 
   /**
-   * One home. The watches of an earlier subscription stay until the lease is next checked, so that
-   * their workflows still wake at once while the home's new leader sends them again.
+   * One home's subscription. The watches of its previous subscription stay until the next lease
+   * check, so that their workflows still wake promptly while the home's new leader sends the
+   * watches again.
    */
   private final class Subscriber {
     private final class Entry extends Watchers.Watcher {
@@ -99,7 +100,10 @@ public final class Subscribers {
     long acknowledged;
     boolean renewed;
 
-    /** A watch found no room. Ending the subscription makes the home send it again: polling. */
+    /**
+     * Whether a watch was refused for lack of room. The subscription is then ended at the next
+     * lease check, so the home sends its watches again, which amounts to polling.
+     */
     boolean overflowed;
 
     Subscriber(int home) {

@@ -13,11 +13,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest positions at which channels were read, checked or committed to. A commit fetches its
- * position while it prepares, and may keep it if it is above the footprints on all that it holds:
- * then nobody who missed the holds comes after it. See journal/fewer-hops.md.
+ * Records the latest position at which each channel was read, checked or changed, like
+ * CockroachDB's timestamp cache. A commit fetches its position while it prepares, and may keep that
+ * position only if it is above the entries of all channels that it holds. See
+ * journal/fewer-hops.md.
  *
- * <p>Channels that hash alike share a footprint, which at worst costs a commit a second position.
+ * <p>Invariant: a commit is ordered after every read that was served before its hold was granted.
+ *
+ * <p>Channels with the same hash share an entry, which at worst makes a commit fetch a second
+ * position.
  */
 final class TimestampCache {
   private static final int SLOTS = 1_024;
@@ -25,25 +29,28 @@ final class TimestampCache {
   private final Sequencer sequencer;
   private final Position[] latest = new Position[SLOTS];
 
-  /** Is above whatever has left no footprint here; null while that is not known. */
+  /** A position above every read that is not recorded here, or null while none is known. */
   private @Nullable Position lowWater;
 
   private long invalidations;
 
-  /** What earlier leaders have answered is unknown, but lies below any position fetched now. */
+  /**
+   * Starts with a new position as the low-water mark, since earlier leaders' reads are not recorded
+   * here.
+   */
   TimestampCache(Sequencer sequencer) {
     this.sequencer = sequencer;
     Arrays.fill(latest, Position.getDefaultInstance());
     renew();
   }
 
-  /** From now on the space is read in ways that leave no footprints. */
+  /** Discards the low-water mark, because reads that are not recorded here are about to begin. */
   void invalidate() {
     invalidations++;
     lowWater = null;
   }
 
-  /** All reading that left no footprints is over. */
+  /** Fetches a new low-water mark. All unrecorded reads must have taken their positions by now. */
   void renew() {
     long asOf = invalidations;
     sequencer.next(position -> lowWater = asOf == invalidations ? position : lowWater);
@@ -61,7 +68,10 @@ final class TimestampCache {
     checked(check, check.getPosition());
   }
 
-  /** A check without a position stands just after the last that happened on any of its channels. */
+  /**
+   * Records a check without a position. It is ordered just after the latest entry of any of its
+   * channels.
+   */
   void checkedNow(Check check) {
     var position = Position.getDefaultInstance();
     for (var claim : check.getClaimsList()) {
@@ -76,7 +86,10 @@ final class TimestampCache {
     }
   }
 
-  /** The latest footprint on a hold's channels, or null if only a new position is sure to do. */
+  /**
+   * Returns the position that the hold's commit must exceed, or null if the commit must fetch a new
+   * position.
+   */
   @Nullable Position latestAccess(Hold hold) {
     var latestAccess = lowWater;
     if (latestAccess != null) {

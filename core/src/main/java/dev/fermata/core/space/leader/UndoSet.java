@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the commits above a snapshot have changed, for the first rows from a cursor on. However much
- * they changed, it keeps one slice, and says where that ends.
+ * The changes that must be undone for a snapshot, for the first rows from a cursor on. It keeps at
+ * most one slice of rows, and {@link #end} says where those end.
  */
 final class UndoSet {
   /** Copies of a tuple, which are negative where they undo a put. */
@@ -22,7 +22,7 @@ final class UndoSet {
   private final Budgets budgets;
   final NavigableMap<RowId, Copies> rows = new TreeMap<>();
 
-  /** The first row about which it knows nothing; null if it knows about all. */
+  /** The first row that the set does not cover, or null if it covers all rows. */
   private @Nullable RowId end;
 
   private long bytes;
@@ -46,7 +46,7 @@ final class UndoSet {
     }
     bytes += rows.containsKey(row) ? 0 : tuple.size();
     if (rows.merge(row, new Copies(tuple, -change), Copies::plus).count == 0) {
-      // A tuple that was put and taken again needs no room, which matters to an old snapshot.
+      // Drop a tuple that was put and taken again. An old snapshot may have many of those.
       rows.remove(row);
       bytes -= tuple.size();
     }

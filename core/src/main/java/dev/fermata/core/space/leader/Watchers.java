@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fires the watch of a blocked workflow when a commit makes one of its claims false.
  *
- * <p>To avoid a thundering herd, a commit wakes only as many takers as it brought copies: those
- * that want fewest first, and of those the oldest. A woken taker may never commit, though, so while
- * the tuples stay, the others are woken in waves that double.
+ * <p>To avoid a thundering herd, a commit wakes only as many takers as it added copies: those that
+ * want the fewest first, and among those the oldest. A woken taker may never commit, so while the
+ * tuples remain, the other takers are woken in waves that double in size.
  *
- * <p>Patterns with conditions are counted a slice at a time, and never without a counter if they
- * need one. A commit whose tuples are too many to test against its channel's patterns has all of
- * those counted again instead.
+ * <p>Patterns with conditions are counted a slice at a time, and wait for a counter if they need
+ * one. If a commit has too many tuples to test against its channel's patterns, all those patterns
+ * are counted again instead.
  */
 final class Watchers {
   static final long WAVE_MILLIS = 250;
@@ -54,7 +54,9 @@ final class Watchers {
     FLOOR,
     /** The count rises above its maximum. */
     READER,
-    /** The same, for a workflow that will take what it waits for. */
+    /**
+     * The count rises above its maximum, and the workflow will take the tuples that it waits for.
+     */
     TAKER
   }
 
@@ -76,7 +78,7 @@ final class Watchers {
     }
   }
 
-  /** Someone who is told once that a claim is false. */
+  /** A callback that is fired once, when one of its claims is false. */
   abstract static class Watcher {
     private List<Interest> interests = List.of();
 
@@ -105,13 +107,19 @@ final class Watchers {
   private final Indexer indexer;
   private final Map<ChannelId, PatternMap<Topic>> topics = new HashMap<>();
 
-  /** The topics that have yet to be looked at, and for how many copies each may wake takers. */
+  /**
+   * The topics whose counts have changed, each with the number of copies for which it may wake
+   * takers.
+   */
   private final SequencedMap<Topic, Long> changed = new LinkedHashMap<>();
 
-  /** The same, for topics that are new or only may have changed. They come second. */
+  /** Like {@link #changed}, for topics that are new or may have changed. They are served second. */
   private final SequencedMap<Topic, Long> uncounted = new LinkedHashMap<>();
 
-  /** The same, for channels of which every topic may have changed. They come last. */
+  /**
+   * Like {@link #changed}, for channels of which every topic may have changed. They are served
+   * last.
+   */
   private final SequencedMap<ChannelId, Long> uncountedChannels = new LinkedHashMap<>();
 
   private boolean sliceIsDue;
@@ -214,7 +222,10 @@ final class Watchers {
     return !changed.isEmpty() || !uncounted.isEmpty() || !uncountedChannels.isEmpty();
   }
 
-  /** Takers that this does not wake, since copies came meanwhile, are woken by the next waves. */
+  /**
+   * Wakes the topic's watchers once its counter is built. Copies that arrive meanwhile are not
+   * counted here, so later waves wake their takers.
+   */
   private void wakeWhenCountable(Topic topic, long newCopies) {
     topic.awaitsCounter = true;
     indexer.whenCountable(

@@ -37,8 +37,8 @@ class OpenAttemptTest {
 
     assertThat(committed).hasSize(2 * 10_100);
     assertThat(settledBytes()).isLessThanOrEqualTo(bytes + 8);
-    assertThat(rig.space(0).standing(committed.get(5_000))).isEqualTo(Verdict.SETTLED);
-    assertThat(rig.space(0).standing(stuck)).isNull();
+    assertThat(rig.space(0).knownVerdict(committed.get(5_000))).isEqualTo(Verdict.SETTLED);
+    assertThat(rig.space(0).knownVerdict(stuck)).isNull();
 
     rig.failOver(0);
     rig.failOver(1);

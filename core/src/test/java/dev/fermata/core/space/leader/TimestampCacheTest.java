@@ -92,15 +92,15 @@ class TimestampCacheTest {
     var timestampCache = new TimestampCache(asked::add);
     var prepare = Messages.prepare(Messages.attempt(0, 1), putOn("stock/a")).getPrepare();
     var hold = new Hold(1, prepare, ChannelPart.of(prepare.getPart()));
-    assertThat(timestampCache.under(hold)).isNull();
+    assertThat(timestampCache.latestAccess(hold)).isNull();
 
-    timestampCache.blur();
+    timestampCache.invalidate();
     asked.get(0).accept(Messages.position(1));
-    assertThat(timestampCache.under(hold)).isNull();
+    assertThat(timestampCache.latestAccess(hold)).isNull();
 
     timestampCache.renew();
     asked.get(1).accept(LATE);
-    assertThat(timestampCache.under(hold)).isEqualTo(LATE);
+    assertThat(timestampCache.latestAccess(hold)).isEqualTo(LATE);
   }
 
   private void read(String channel, boolean everyKey) {
