@@ -1,16 +1,17 @@
 package dev.fermata.core.admission;
 
 /**
- * The bounds on a lane's work. A simulation shrinks them, to reach the paths that only large data
- * and heavy load reach otherwise.
+ * The bounds on a lane's work. A simulation shrinks them, to reach the code paths that otherwise
+ * need large data and heavy load.
  *
- * @param minLimit the lowest concurrency limit. Below it, replicated writes would carry too little
- * @param restingLimit where the limit returns to while nothing moves it
+ * @param minLimit the lowest concurrency limit. Below it, the batches of replicated writes would be
+ *     too small
+ * @param restingLimit the concurrency limit to which an idle lane returns
  * @param maxLimit the highest concurrency limit
- * @param queueBytes what the refusable tasks of one class may hold
+ * @param queueBytes the memory that the refusable tasks of one class may hold
  * @param sliceTuples how many tuples or deltas one task may examine
  * @param sliceBytes how many bytes of them, beyond the first
- * @param readBytes what the open reads of a lane may have gathered
+ * @param readBytes the memory that the open reads of a lane may hold
  */
 public record Budgets(
     int minLimit,

@@ -4,15 +4,15 @@ import java.util.Locale;
 
 /** Why work was refused. */
 public enum Cause {
-  /** It waited for longer than its class allows. */
+  /** The task waited for longer than its class allows. */
   QUEUE_DELAY,
-  /** Its class's queue had no room for its bytes. */
+  /** The queue of the task's class had no room for its bytes. */
   QUEUE_FULL,
-  /** Its sender had stopped waiting for it. */
+  /** The task's sender had stopped waiting. */
   DEADLINE,
-  /** Its shard's log has too many bytes that are not yet replicated. */
+  /** The shard's log has too many bytes that are not yet replicated. */
   LOG_FULL,
-  /** The lane holds too many bytes for its shard, which has not answered for them. */
+  /** The lane holds too many bytes of requests that the shard has not answered. */
   PENDING_BYTES,
   /** Too many reads wait for the control group. */
   NO_POSITION,

@@ -2,12 +2,12 @@ package dev.fermata.core.admission;
 
 /**
  * An adaptive limit on a lane's work in progress. At each step it shrinks by a tenth if the event
- * loop's queue delay is over its target. It grows by a tenth if it has held work back while that
- * delay was under half the target.
+ * loop's lag is over its target. It grows by a tenth if it has delayed work while the lag was under
+ * half the target.
  *
- * <p>A limit on rate swings, since half of a purchase's cost comes a second after its start. A
- * limit on work in progress needs no foresight: when the commits come, they take the starts'
- * places.
+ * <p>A limit on the rate of starts oscillates, since half of a purchase's cost comes a second after
+ * its start. A limit on work in progress does not: when the commits come, they use the capacity and
+ * so delay new starts.
  */
 final class ConcurrencyLimit {
   static final long STEP_MILLIS = 25;
@@ -17,7 +17,7 @@ final class ConcurrencyLimit {
 
   private static final double CHANGE = 1.1;
 
-  /** The share of the way back to the resting limit that a quiet step goes. */
+  /** The fraction of the distance to the resting limit that one idle step covers. */
   private static final double RELAXATION = 0.02;
 
   private final Budgets budgets;
@@ -39,7 +39,7 @@ final class ConcurrencyLimit {
     heldWorkBack = true;
   }
 
-  /** Takes a step if one is due, and says whether it did. */
+  /** Adjusts the limit if a step is due, and returns whether one was. */
   boolean step(long now, long lagMillis) {
     long steps = (now - steppedAt) / STEP_MILLIS;
     if (steps == 0) {

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The waiting tasks of one class. Flows are served round-robin (Nagle, RFC 970), and each in order
- * of arrival. A flow is passed over while the cost of its tasks in progress fills its share.
+ * of arrival. A flow is skipped while the cost of its tasks in progress fills its share.
  */
 final class FairQueue {
-  /** Exists while it has a task that waits or is in progress. */
+  /** The tasks of one flow. The object exists only while a task waits or is in progress. */
   static final class Flow {
     private final int key;
     private final Queue<Task> waiting = new ArrayDeque<>(2);
@@ -76,7 +76,7 @@ final class FairQueue {
     refusableBytes += terms == null ? 0 : terms.bytes();
   }
 
-  /** Takes the next task of a flow with less than {@code share} in progress, and counts it so. */
+  /** Starts the next task of a flow that has less than {@code share} in progress. */
   @Nullable Task start(double share) {
     while (!ready.isEmpty()) {
       var flow = ready.removeFirst();
@@ -115,7 +115,7 @@ final class FairQueue {
     }
   }
 
-  /** The share has changed, so all flows are to be tried again. */
+  /** Makes all flows eligible again, after the share has changed. */
   void reconsider() {
     ready.addAll(atShare);
     atShare.clear();

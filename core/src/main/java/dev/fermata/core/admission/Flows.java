@@ -6,8 +6,9 @@ import dev.fermata.core.tuple.ChannelHashes;
 import java.util.List;
 
 /**
- * Names the flow that a task belongs to. As in fair queueing, a flow is a hash: that of the first
- * channel that the work depends on, so that a crowd for one item is one flow.
+ * Computes the flow that a task belongs to. As in stochastic fair queueing, a flow is a hash. It is
+ * the hash of the first channel that the work depends on, so all contenders for one item form one
+ * flow.
  */
 public final class Flows {
   /** For work that depends on no channel. */

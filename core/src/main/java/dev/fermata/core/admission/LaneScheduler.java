@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides which of a lane's waiting work runs next, and which is refused. It serves the {@link
- * Priority classes} in order, and the {@link Flows flows} of a class in turn. While there is room,
- * a task runs in the turn of the event loop in which it was submitted.
+ * Priority classes} in priority order, and the {@link Flows flows} of a class round-robin. While
+ * there is room, a task runs in the turn of the event loop in which it was submitted.
  *
  * <p>There is room while the work in progress is below the {@link ConcurrencyLimit}, and the turn's
  * time slice is not used up. New work is refused by its time in the queue, as in CoDel (Nichols and
@@ -25,15 +25,18 @@ import java.util.stream.Stream;
  * <p>Invariant: each task is either started or refused, exactly once. See journal/scheduler.md.
  */
 public final class LaneScheduler {
-  /** How long queued work may keep the sockets waiting, and with them replication. */
+  /** How long queued work may run before the loop returns to its sockets, and so to replication. */
   private static final long TIME_SLICE_MICROS = 1_000;
 
-  /** What these give rise to is done before more are started, and uses the same time slice. */
+  /**
+   * How many tasks start together. Their follow-up work runs before the next batch, in the same
+   * time slice.
+   */
   private static final int TASKS_IN_A_BATCH = 8;
 
   /**
-   * Work that takes longer waits for something other than this lane, such as a shard without a
-   * leader. Its permit lapses, so that it cannot keep other work out.
+   * How long a permit lasts. Work that takes longer is waiting for something outside this lane,
+   * such as a shard without a leader, and must not keep other work out.
    */
   private static final long PERMIT_MILLIS = 250;
 
@@ -43,7 +46,7 @@ public final class LaneScheduler {
   /** The longest that a start waits in a queue that does not drain. */
   private static final long FLOODED_WAIT_MILLIS = 100;
 
-  /** About what a waiting request holds besides its message. */
+  /** The approximate memory of a waiting request, besides its message. */
   private static final int TASK_BYTES = 1_024;
 
   private final class Lease implements Permit {
@@ -105,9 +108,10 @@ public final class LaneScheduler {
   }
 
   /**
-   * Queues work for a sender who can be told to ask again.
+   * Queues work that may be refused under overload.
    *
-   * @param timeoutMillis how much longer the sender waits. 0 is for ever, and never refused
+   * @param timeoutMillis how much longer the sender waits. With 0 there is no limit, and the work
+   *     is never refused
    * @param bytes the size of the request
    * @param refused is called in place of the work, perhaps before this returns
    */
@@ -146,7 +150,7 @@ public final class LaneScheduler {
         });
   }
 
-  /** Counts a refusal by the bound of some queue that lies beyond this one. */
+  /** Counts a refusal that was made by a bounded queue outside this scheduler. */
   public void countRefusal(Priority priority, Cause cause) {
     refusals.count(priority, cause);
   }
@@ -212,7 +216,10 @@ public final class LaneScheduler {
         });
   }
 
-  /** Waits for a permit's release, or else for what time brings: lapses, steps and refusals. */
+  /**
+   * Stops serving until a permit is released or a timer fires. The timer is needed to expire
+   * permits, adjust the limit and refuse old tasks.
+   */
   private void awaitRoom() {
     serving = false;
     if (!timerIsSet) {
@@ -235,7 +242,7 @@ public final class LaneScheduler {
     }
   }
 
-  /** Starts or refuses one task, unless none can be. */
+  /** Starts or refuses one task. Returns false if none can be. */
   private boolean serveOne(long now, boolean acceptedWorkOnly) {
     boolean backlogged = false;
     for (var queue : queues) {
@@ -319,10 +326,10 @@ public final class LaneScheduler {
   }
 
   /**
-   * After a refusal, starts may wait only briefly, so that those which get in are not late. Their
-   * wait then grows back slowly, or each lull in a flood would let the queue build up again. Reads
-   * always wait in full: their clients ask until they are answered, so a quicker refusal would only
-   * bring each of them back more often.
+   * Returns how long a task may wait before it is refused. After a refusal, starts may wait only
+   * briefly, so that the admitted ones have low latency. Their wait then grows back slowly, or the
+   * queue would build up again at each short gap in the overload. Reads always get the full wait:
+   * their clients retry until answered, so a quicker refusal would only cause more retries.
    */
   private long maxWaitMillis(Priority priority, long now) {
     return priority == Priority.START

@@ -2,14 +2,17 @@ package dev.fermata.core.admission;
 
 import java.util.function.Consumer;
 
-/** A task's place under the concurrency limit. */
+/** A task's slot under the concurrency limit. */
 public interface Permit {
   Permit NONE = () -> {};
 
-  /** Says that the work is done. Repeats do nothing, and a permit that is kept lapses by itself. */
+  /**
+   * Frees the slot. Further calls do nothing, and a permit that is never released expires by
+   * itself.
+   */
   void release();
 
-  /** Wraps a callback that ends the work. */
+  /** Returns a callback that releases this permit and then calls {@code then}. */
   default <T> Consumer<T> releasing(Consumer<T> then) {
     return result -> {
       release();

@@ -6,8 +6,9 @@ import java.util.Locale;
  * The classes of work that a lane queues, in the order in which it serves them. Replication,
  * decisions, settles, appends and all responses come before them, and are never queued.
  *
- * <p>Each class starts tasks only while all work in progress is below its multiple of the one
- * {@link ConcurrencyLimit}. So as a lane fills, reads stop first, then starts, and commits never.
+ * <p>Each class starts tasks only while all work in progress is below the class's multiple of the
+ * lane's {@link ConcurrencyLimit}. So as a lane fills, reads stop first and then starts. Commits
+ * never stop.
  */
 public enum Priority {
   /** A prepare or a check, for a workflow that is running. */
@@ -27,14 +28,14 @@ public enum Priority {
   final double laneShare;
 
   /**
-   * The multiple of the limit that one flow of this class may have in progress. It is smaller the
-   * more work a task brings: a resume leads to a whole commit, on several lanes.
+   * The multiple of the limit that one flow of this class may have in progress. It is smaller for
+   * classes whose tasks cause more work: a resume leads to a whole commit, on several lanes.
    */
   final double flowShare;
 
   /**
-   * The longest that a refusable task waits. It is long enough to ride out a burst, an election or
-   * code that is not yet compiled. 0 for accepted work, which waits until its deadline.
+   * The longest that a refusable task waits. It is long enough to outlast a burst, an election or
+   * JIT warm-up. It is 0 for accepted work, which waits until its deadline.
    */
   final long maxWaitMillis;
 

@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Counts a lane's refusals by class and cause, and logs when overload starts and ends. It starts
- * with a refusal, and ends after a second without one.
+ * Counts a lane's refusals by class and cause, and logs when overload starts and ends. Overload
+ * starts with a refusal, and ends after a second without one.
  */
 final class Refusals {
   private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 /** Work that waits in a {@link FairQueue}. */
 final class Task {
   /**
-   * What makes a task refusable.
+   * The deadline and the callback of a task that may be refused.
    *
-   * @param bytes the memory that it holds while it waits
+   * @param bytes the memory that the task holds while it waits
    */
   record Refusable(long deadlineMillis, int bytes, Consumer<Cause> refused) {}
 

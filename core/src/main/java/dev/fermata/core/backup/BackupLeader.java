@@ -12,16 +12,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * What a shard's leader does for a backup: it takes the image, and seals it at a position. From
- * then on {@link Images} serves it alone. Nothing is in the log, so a backup that is abandoned
- * leaves nothing behind.
+ * Serves the first two steps of a backup on a shard's leader: it freezes an image of the store, and
+ * then seals the image at the backup's position. After that {@link Images} serves the image without
+ * the leader. No step is logged, so an abandoned backup leaves nothing behind.
+ *
+ * <p>Invariant: a sealed image and its tail have every commit below the position, and none above
+ * it.
  */
 public final class BackupLeader {
   /** The shard, as a backup uses it. */
   public interface Host {
     /**
-     * Brings the store up to date, and gives the shard time of what it then holds. Until the end,
-     * whoever is granted a hold takes a position only afterwards.
+     * Saves the shard's state to the store, and returns its shard time. Until {@link #end}, a
+     * commit that gets a hold here must fetch its position after that grant.
      */
     long begin();
 
@@ -32,11 +35,14 @@ public final class BackupLeader {
     /** Calls back once all that has been proposed so far is applied. */
     void flush(Runnable applied);
 
-    /** A test of whether the attempts and holds that are open now are all over. */
+    /** Returns a test of whether all the attempts and holds that are open now have ended. */
     BooleanSupplier openCommitsAreOver();
   }
 
-  /** The tail grows only until the seal, which waits for the commits that are open. */
+  /**
+   * The limit on a backup's log tail. The tail grows until the seal, which waits for the open
+   * commits.
+   */
   private static final long MAX_TAIL_BYTES = 64 << 20;
 
   private static final long SEAL_POLL_MILLIS = 10;
@@ -105,7 +111,10 @@ public final class BackupLeader {
     return BackupResponse.newBuilder().setImage(backup.id).setNode(images.node).build();
   }
 
-  /** Whatever commits below the position was prepared and proposed before this request came. */
+  /**
+   * Seals an image once the open commits have ended. Every commit below the position was prepared
+   * and proposed before this request arrived.
+   */
   private void seal(Seal seal, Consumer<BackupResponse> reply) {
     host.flush(() -> sealOnce(host.openCommitsAreOver(), seal, reply));
   }

@@ -18,7 +18,9 @@ import dev.fermata.core.schema.Restored;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.function.Consumer;
 
-/** Takes one step of a backup or a restore to the group that it is for. Any node can do that. */
+/**
+ * Routes one step of a backup or a restore to the group that must serve it. Any node can do that.
+ */
 public final class Backups {
   public static final String RESTORING =
       "This cluster is being restored, and serves nobody until 'fermata restore' has finished.";
@@ -39,7 +41,10 @@ public final class Backups {
     this.atEnd = atEnd;
   }
 
-  /** Gives {@code atEnd} what calls off each request that it makes. */
+  /**
+   * Routes one step. For each request that it sends, it passes {@code atEnd} a task that cancels
+   * the request.
+   */
   public static void relay(
       Router router,
       Sequencer positions,
@@ -49,7 +54,10 @@ public final class Backups {
     new Backups(router, positions, then, atEnd).dispatch(step);
   }
 
-  /** How a backup is named to people: CLUSTER@POSITION, and +INITIAL_SHARDS after a resharding. */
+  /**
+   * Formats a backup's name as CLUSTER@POSITION, followed by +INITIAL_SHARDS if the cluster was
+   * resharded.
+   */
   public static String text(Origin origin) {
     var map = origin.getInitialShards() == 0 ? "" : "+" + origin.getInitialShards();
     return origin.getCluster() + "@" + SerialOrder.text(origin.getPosition()) + map;
@@ -68,7 +76,7 @@ public final class Backups {
         .build();
   }
 
-  /** What a client is told of a shard's answer. */
+  /** Converts a shard's response into the outcome for the client. */
   public static Outcome<BackupResponse> outcomeOf(BackupRequest step, BackupResponse answer) {
     return answer.hasRefusal()
         ? new Outcome.Refused<>(
@@ -98,7 +106,10 @@ public final class Backups {
     }
   }
 
-  /** The view is fetched first, so that the shards have every program in it below the position. */
+  /**
+   * Builds the manifest and takes the backup's position. The view is refreshed first, so every
+   * program that it names was stored on the shards before that position.
+   */
   private void describe() {
     await(
         ControlRequests.refresh(

@@ -18,13 +18,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The images that one lane holds for backups. They belong to the lane and not to a leader, since
- * reading a large shard takes longer than a lead can be counted on to last.
+ * leadership may move before a large shard has been read.
  */
 public final class Images {
   private static final Logger LOG = LoggerFactory.getLogger(Images.class);
   private static final long ABANDONED_AFTER_MILLIS = 60_000;
 
-  /** Each keeps old files on disk. More than one, so that a failed try does not block the next. */
+  /**
+   * The most images of one shard, since each keeps old files on disk. More than one are allowed, so
+   * that a failed backup does not block the next.
+   */
   private static final int MAX_FOR_A_SHARD = 4;
 
   private static final class Held {
@@ -32,7 +35,10 @@ public final class Images {
     long askedAt;
     @Nullable Piece lastPiece;
 
-    /** Who waits for the piece that another thread is reading. Null if none is. */
+    /**
+     * The reply that waits for the piece which another thread is reading, or null if no read is
+     * running.
+     */
     @Nullable Consumer<BackupResponse> reader;
 
     Held(ShardBackup backup) {
@@ -50,7 +56,7 @@ public final class Images {
     this.loop = loop;
   }
 
-  /** Is told of each command straight after a shard has applied it. */
+  /** Adds a command that a shard has just applied to the tails of that shard's backups. */
   public void applied(int shard, Command command, Object result) {
     if (!images.isEmpty()) {
       of(shard).forEach(backup -> backup.note(command, result));

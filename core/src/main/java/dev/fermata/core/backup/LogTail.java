@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The commands that a shard has applied since its image, and those of them that belong in a backup.
+ * Collects the commands that a shard has applied since its image, and selects those that belong in
+ * a backup.
  *
- * <p>A commit is prepared, and its attempt proposed, before it takes its position. So all of that
- * precedes the first command that mentions a position above the backup's, and up to there the log
- * is kept as it is. From the rest, only what carries out a lower position is kept.
+ * <p>A commit is prepared, and its attempt proposed, before it takes its position. So for every
+ * commit in the backup, those commands precede the first command that mentions a position above the
+ * backup's. Up to that command the whole log is kept. After it, only cancels and the commands that
+ * carry out a lower position are kept.
  */
 final class LogTail {
   private final List<Command> commands = new ArrayList<>();
@@ -25,10 +27,12 @@ final class LogTail {
 
   void note(Command command, Object result) {
     var home = command.getHome();
-    // Replayed without the decision that beat it, a cancel would win.
+    // Drop a cancel that came too late. It would take effect if it were replayed without the
+    // decision before it.
     boolean lostCancel =
         home.hasCancel() && ((HomeResponse) result).getStatus().getEnding().hasPosition();
-    // The child's shard may have been sealed before the child came. Starting it again is harmless.
+    // Drop "children started", since a child's shard may have been sealed before the child arrived.
+    // Starting a child again is harmless.
     if (!lostCancel && !command.hasWriteMode() && !home.hasChildrenStarted()) {
       commands.add(command);
       bytes += command.getSerializedSize();
@@ -46,7 +50,8 @@ final class LogTail {
       var positions = positionsIn(command).toList();
       passed |= positions.stream().anyMatch(position -> isBefore(cut, position));
       passed |= isBefore(cut, command.getHome().getAppend().getProgress().getSnapshot());
-      // A cancel that won stays, or the decision that it beat would commit after all.
+      // Keep a cancel that took effect, or the decision after it would commit the workflow in the
+      // restore.
       if (!passed || command.getHome().hasCancel()) {
         kept.add(command);
       } else if (positions.stream().anyMatch(position -> isBefore(position, cut))) {

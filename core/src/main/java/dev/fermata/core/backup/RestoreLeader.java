@@ -13,8 +13,8 @@ import dev.fermata.core.schema.Response;
 import java.util.function.Consumer;
 
 /**
- * Leads a shard while its cluster is being restored, and so in place of all that could run a
- * workflow or show a tuple. Requests for those wait, and pass to the leader that follows.
+ * Leads a shard while its cluster is being restored, in place of the ordinary leader. It only loads
+ * pieces of the backup. Other requests wait, and pass to the ordinary leader when that starts.
  */
 public final class RestoreLeader implements Server {
   private static final long TICK_MILLIS = 20;

@@ -10,7 +10,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * How much of a backup a shard has loaded. Each piece counts once, so a restore can be repeated.
+ * Records how much of a backup a shard has loaded. Each piece is applied once, so a restore can be
+ * repeated.
  */
 public final class RestoreProgress {
   private static final byte[] LOADED = {0x02};
@@ -22,8 +23,8 @@ public final class RestoreProgress {
   }
 
   /**
-   * If it is this piece's turn, writes its entries and leaves the rest to the shard. Each value is
-   * shown to {@code written} once it is whole.
+   * Loads a piece if it is the next one: writes its entries, and passes the piece to {@code shard}
+   * for its commands. Each value is passed to {@code written} once all its parts are there.
    */
   public void load(Piece piece, BiConsumer<byte[], byte[]> written, Consumer<Piece> shard) {
     if (piece.getNumber() == loaded()) {
@@ -42,7 +43,7 @@ public final class RestoreProgress {
     if (entry.getOffset() > 0) {
       var earlier = store.get(key);
       if (earlier == null || earlier.length != entry.getOffset()) {
-        return; // Not from a backup. A command must never stop the replicas that apply it.
+        return; // Malformed input. Skip it, since a command must never stop a replica.
       }
       value = unsafeWrap(earlier).concat(value);
     }

@@ -13,35 +13,41 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's part in one backup: a frozen image of its store, and the tail of its log from there
- * to the backup's position. Once it is sealed nothing in it changes, whatever the shard goes on to
- * do, so it can be read on another thread and for as long as its size requires.
+ * One shard's part of one backup: a frozen image of its store, and the tail of its log from there
+ * to the backup's position. It is immutable once sealed, so it can be read on another thread and
+ * for as long as its size requires.
  */
 final class ShardBackup {
   private static final int PIECE_BYTES = 1 << 20;
   private static final int BYTES_OF_AN_ENTRY = 96;
 
-  /** Keys before this one are a replica's own: its clock, and how far it has been restored. */
+  /**
+   * The first key of a backup. Earlier keys are local to the shard, such as its clock and its
+   * restore progress.
+   */
   private static final byte[] FIRST = {0x10};
 
   private static final byte[] END = {(byte) 0xff};
 
   final int shard;
 
-  /** The number that the backup has drawn. */
+  /** The random number that identifies the backup. */
   final long backup;
 
-  /** Tells this image from one that a late repeat of the same request has taken, too late. */
+  /**
+   * Identifies this image. A late duplicate of the request may take another image for the same
+   * backup, after the position.
+   */
   final long id;
 
   private final long time;
   private final Store.Frozen image;
   private final Queue<ByteString> commands = new ArrayDeque<>();
 
-  /** Null once it is sealed. */
+  /** The commands since the image, or null after the seal. */
   private @Nullable LogTail tail = new LogTail();
 
-  /** Null once the image has been read. */
+  /** The next key of the image to read, or null once all have been read. */
   private byte @Nullable [] unread = FIRST;
 
   private long pieces;
@@ -68,7 +74,10 @@ final class ShardBackup {
     return tail == null;
   }
 
-  /** Every commit below the position must have been decided and applied on this shard. */
+  /**
+   * Cuts the tail at the position. Every commit below the position must have been decided and
+   * applied on this shard.
+   */
   void seal(Position position) {
     if (tail != null) {
       tail.below(position).forEach(command -> commands.add(command.toByteString()));
@@ -76,7 +85,10 @@ final class ShardBackup {
     }
   }
 
-  /** Only after the seal, and on one thread at a time. First comes the image, then the tail. */
+  /**
+   * Returns the next piece: first the image, then the tail. Call it only after the seal, and on one
+   * thread at a time.
+   */
   Piece nextPiece() {
     var piece = Piece.newBuilder().setShard(shard).setNumber(pieces++).setTime(time);
     if (unread != null) {

@@ -15,12 +15,15 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One lane's readers of the committed changes to the channels of one name. */
+/**
+ * Serves one lane's reads of the change feed: the committed changes to the channels of one name, in
+ * the serial order.
+ */
 public final class ChangeFeed {
   /**
-   * What a client asks for.
+   * A client's request for one page.
    *
-   * @param after the default position stands before all commits
+   * @param after the page begins above this position. The default position precedes all commits
    * @param limit the page ends with the commit that brings it to this many changes
    * @param waitMillis how long to wait while there is no change
    */
@@ -38,7 +41,7 @@ public final class ChangeFeed {
 
   public static final int MAX_LIMIT = 10_000;
 
-  /** A read that gives up stays in the sequencer's queue, so that queue needs a bound here. */
+  /** Backpressure on the sequencer's queue, in which a read stays even after it has timed out. */
   private static final int MAX_AWAITING_POSITIONS = 20_000;
 
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -50,7 +53,7 @@ public final class ChangeFeed {
   private final ChangeWatches watches;
   private int awaitingPositions;
 
-  /** What the open reads have gathered. */
+  /** The bytes that the open reads hold in memory. */
   long gatheredBytes;
 
   public ChangeFeed(Router router, Loop loop, LaneScheduler scheduler, Sequencer sequencer) {
@@ -82,7 +85,10 @@ public final class ChangeFeed {
     }
   }
 
-  /** Reads once more when the wait is over, so that the page's {@code next} is recent. */
+  /**
+   * Reads until there is a change or the long poll ends. It reads once more at that end, so that
+   * the page's {@code next} is recent.
+   */
   private void poll(Request request, long waitEnd, Consumer<Outcome<Page>> then) {
     readOnce(
         request,

@@ -36,13 +36,19 @@ final class ChangeMerge {
   private static final int MIN_SHARD_BYTES = 16 << 10;
   private static final long PAUSE_MILLIS = 50;
 
-  /** After this long, a page that has any change ends short of its limit. */
+  /** After this long, a page that has any change is returned even if it is not full. */
   private static final long MAX_GATHERING_MILLIS = 3_000;
 
-  /** How often a slow read asks whether this node is cut off, so that another might do better. */
+  /**
+   * How often a slow read checks whether this node is cut off. If it is, the read fails early so
+   * that the client can try another node.
+   */
   private static final long CUT_OFF_CHECK_MILLIS = 1_250;
 
-  /** Does not depend on the shards, so a commit reads the same before and after a split. */
+  /**
+   * The order of deltas within a commit. It does not depend on the shards, so it is the same before
+   * and after a split.
+   */
   private static final Comparator<Delta> TAKES_FIRST =
       Comparator.comparing((Delta delta) -> delta.getChange() > 0)
           .thenComparing(delta -> delta.getChannel().getKey())
@@ -209,8 +215,9 @@ final class ChangeMerge {
   }
 
   /**
-   * A page is a read at its {@code next}, which shows only commits below that, and the page after
-   * it begins above that. So {@code next} must not be the position of one of the channel's commits.
+   * Whether the page may end at {@code covered}. A page shows only commits below its {@code next},
+   * and the following page begins above that. So {@code next} must not be the position of one of
+   * the channel's commits.
    */
   private boolean mayEndHere() {
     return commits.isEmpty() || isBefore(commits.getLast().getPosition(), covered);
@@ -220,7 +227,10 @@ final class ChangeMerge {
     return feed.gatheredBytes - receivedBytes > feed.scheduler.budgets().readBytes();
   }
 
-  /** Gives what the earlier rounds have found, if anything. The next page meets the problem. */
+  /**
+   * Returns the commits of the earlier rounds, if there are any, and otherwise the problem. The
+   * next page will then meet the problem.
+   */
   private void endEarly(Outcome<ChangeFeed.Page> problem) {
     if (!commits.isEmpty() && mayEndHere()) {
       succeed();
@@ -239,7 +249,7 @@ final class ChangeMerge {
     if (left > 0 && !cutOff) {
       cutOffCheck = loop.after(Math.min(left, CUT_OFF_CHECK_MILLIS), this::checkCutOff);
     } else if (!cutOff && commits.isEmpty() && isBefore(request.after(), covered)) {
-      succeed(); // A search through a long history that has no match must still get somewhere.
+      succeed(); // No match yet, but return the progress, so that a long search can finish.
     } else {
       endEarly(
           new Outcome.Unknown<>(

@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * One lane's readers that wait for a change. All who wait on one name share one long poll at each
- * shard, which stays open while other shards wake them. So a shard where nothing changes is asked
+ * The long polls of one lane's change feed readers. All readers of one channel name share one long
+ * poll at each shard, which stays open when another shard wakes them. So an idle shard is asked
  * once in a few seconds, however busy the others are.
  */
 final class ChangeWatches {
@@ -26,7 +26,10 @@ final class ChangeWatches {
   /** Each name costs a request at every shard. */
   private static final int MAX_NAMES = 1_024;
 
-  /** Also the longest that a deposed leader, which sees no commits, can keep a reader waiting. */
+  /**
+   * The timeout of a poll at a shard. It bounds how long a deposed leader, which sees no commits,
+   * can delay a reader.
+   */
   private static final long SHARD_POLL_MILLIS = 5_000;
 
   private record Poll(Position after, PendingRequest pending) {}
@@ -51,7 +54,10 @@ final class ChangeWatches {
       this.name = name;
     }
 
-    /** A poll above a later position could miss this reader's change, and is replaced. */
+    /**
+     * Ensures that each shard has a poll for changes above this position. A poll that starts at a
+     * later position could miss a change, so it is replaced.
+     */
     void cover(Position after) {
       for (int shard = 0; shard < router.shardMap().count(); shard++) {
         var open = polls.get(shard);

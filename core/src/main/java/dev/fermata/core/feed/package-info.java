@@ -1,6 +1,6 @@
 /**
- * The asking side of the change feed: merges the shards' changes into the serial order, and holds
- * long polls. Start at {@link ChangeFeed}. Builds on {@code route}, and holds no state beyond the
+ * The client side of the change feed: merges the shards' changes into the serial order, and holds
+ * long polls. Start at {@link ChangeFeed}. Builds on {@code rpc}, and holds no state beyond the
  * requests that are open.
  */
 package dev.fermata.core.feed;

@@ -11,7 +11,10 @@ import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One client's request about one workflow. It ends exactly once, as unknown if time runs out. */
+/**
+ * One client's request about one workflow. It completes exactly once. If it times out, its outcome
+ * is "unknown".
+ */
 final class ClientRequest<T> {
   private final String workflow;
   private final Router router;
@@ -33,7 +36,7 @@ final class ClientRequest<T> {
     this.deadline = loop.after(timeoutMillis, this::giveUp);
   }
 
-  /** Asks the workflow's home, in place of whatever was being asked. */
+  /** Sends a request to the workflow's home, and cancels any earlier one. */
   void ask(HomeRequest.Builder request, Consumer<HomeResponse> answered) {
     if (!over) {
       stopAsking();
@@ -47,12 +50,12 @@ final class ClientRequest<T> {
     }
   }
 
-  /** How much longer the client is kept waiting. */
+  /** The time that remains until the deadline. */
   long timeoutMillis() {
     return Math.max(1, deadlineMillis - loop.millis());
   }
 
-  /** Runs the task when it ends, or now if it has. */
+  /** Runs the task when the request completes, or now if it already has. */
   void atEnd(Runnable task) {
     if (over) {
       task.run();
@@ -69,7 +72,10 @@ final class ClientRequest<T> {
     end(new Outcome.Refused<>(why, detail));
   }
 
-  /** A refusal says that nothing changed, which one that was asked twice cannot know. */
+  /**
+   * Refuses the request for overload. A refusal promises that nothing changed, so the outcome is
+   * "unknown" if an earlier send may have taken effect.
+   */
   void refuseForOverload() {
     var detail = "The cluster has more work than it can take. Send the same request again shortly.";
     boolean uncertain = pending != null && pending.isUncertain();
@@ -79,7 +85,7 @@ final class ClientRequest<T> {
             : new Outcome.Refused<>(Outcome.Why.OVERLOADED, detail));
   }
 
-  /** Clients repeat a request whose outcome is unknown, which is what they should do here. */
+  /** Answers a write to a read-only cluster with "unknown", because that makes clients retry it. */
   void deferForReadOnly() {
     end(
         new Outcome.Unknown<>(

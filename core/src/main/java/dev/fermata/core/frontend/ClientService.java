@@ -37,12 +37,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks what a client asks, takes it to the right shards, and gives up at a deadline. */
+/** Validates clients' requests, routes them to the right shards, and times them out. */
 public final class ClientService {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long TRANSACTION_TIMEOUT_MILLIS = 20_000;
 
-  /** A wait starts again when its leader changes, so the desk ends it if the home has not. */
+  /**
+   * How long after its end a long poll is ended here. The home usually ends it, but starts the wait
+   * again when its leader changes.
+   */
   private static final long WAIT_SLACK_MILLIS = 250;
 
   private static final int MAX_ID_BYTES = 256;
@@ -83,10 +86,10 @@ public final class ClientService {
   }
 
   /**
-   * Lets a request with a {@link Flows#isLarge large} body begin, from its parsing on. It waits its
-   * turn between other work, and is refused before any small request is.
+   * Lets a request with a {@link Flows#isLarge large} body begin, from its parsing on. It is queued
+   * at the lowest priority, and is refused before any small request is.
    *
-   * @param request is to release its permit when it is answered
+   * @param request must release its permit when it is answered
    */
   public void admitLarge(int bytes, Consumer<Permit> request, Consumer<Outcome<Void>> refused) {
     scheduler.submit(
@@ -208,7 +211,10 @@ public final class ClientService {
     change(id, HomeRequest.newBuilder().setCancel(id), then);
   }
 
-  /** Sets a workflow aside for an operator. One that is committing is not, as its status shows. */
+  /**
+   * Pauses a workflow at an operator's request. A workflow that is committing is not paused, which
+   * the returned status shows.
+   */
   public void pause(String id, Consumer<Outcome<Status>> then) {
     var paused = Paused.newBuilder().setReason("operator").setDetail("It was paused by hand.");
     var pause = PauseWorkflow.newBuilder().setWorkflow(id).setPaused(paused);
@@ -308,7 +314,8 @@ public final class ClientService {
   }
 
   /**
-   * A type may have been deployed since this node's view, so that is refreshed before a refusal.
+   * Loads the program of a workflow type. If the type is unknown, the view is refreshed before a
+   * refusal, since the type may just have been deployed.
    */
   private void load(String type, ClientRequest<?> clientRequest, Consumer<Program> then) {
     Runnable load =
@@ -336,7 +343,7 @@ public final class ClientService {
       Program program,
       Start.Builder start,
       Consumer<Status> started) {
-    // The work here is over once the start is passed on. Its home has a queue of its own.
+    // Release the permit at once, since the home's lane applies its own admission control.
     scheduler.submit(
         Priority.START,
         start.getWorkflow().hashCode(),

@@ -7,8 +7,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the bodies that a lane holds while their homes have not answered. Each class has its own
- * bound for each shard, so neither starts nor a shard without a leader can keep answers out.
+ * Bounds the bytes of the requests that a lane has sent to homes and that are not answered yet.
+ * There is a separate bound for each class and shard, so neither starts nor a shard without a
+ * leader can crowd out answers.
  */
 final class PendingBytes {
   private record Account(Priority priority, int shard) {}
@@ -20,7 +21,10 @@ final class PendingBytes {
     this.scheduler = scheduler;
   }
 
-  /** Counts a body in until its request ends, or refuses the request and returns false. */
+  /**
+   * Counts a body's bytes until its request completes. If the bound is reached, refuses the request
+   * and returns false.
+   */
   boolean hold(Priority priority, int shard, int bytes, ClientRequest<?> clientRequest) {
     var account = new Account(priority, shard);
     if (held.getOrDefault(account, 0L) >= scheduler.budgets().queueBytes() / 4) {

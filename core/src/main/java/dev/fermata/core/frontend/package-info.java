@@ -1,5 +1,6 @@
 /**
- * What clients can ask of any node, apart from how they say it: the gateway turns HTTP into calls
- * of {@link dev.fermata.core.frontend.ClientService}. It keeps nothing between requests.
+ * The operations that any node offers to clients, independent of HTTP. The gateway turns HTTP
+ * requests into calls of {@link dev.fermata.core.frontend.ClientService}, which is where to start.
+ * This package keeps no state between requests.
  */
 package dev.fermata.core.frontend;

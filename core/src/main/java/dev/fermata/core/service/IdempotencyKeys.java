@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.Base64;
 
 /**
- * The {@code Idempotency-Key} of a call. It is a hash of the call's key, because services log it
- * and operators see it, and it must not give the reply token away.
+ * Derives the {@code Idempotency-Key} of a call. It is a hash of the call's key, because services
+ * log it and operators see it, and it must not reveal the reply token.
  */
 public final class IdempotencyKeys {
   private static final int KEY_BYTES = 16;
@@ -21,7 +21,10 @@ public final class IdempotencyKeys {
         Arrays.copyOf(Digests.sha256().digest(call.toByteArray()), KEY_BYTES));
   }
 
-  /** The call that the service knows this request by. A cancellation uses the cancelled call's. */
+  /**
+   * Returns the call key under which the service sees this request. A cancellation notice uses that
+   * of the cancelled call.
+   */
   public static ByteString subjectOf(Intent intent) {
     return intent.getCancelledCall().isEmpty() ? intent.getCall() : intent.getCancelledCall();
   }

@@ -22,7 +22,10 @@ public final class Retries {
     return status >= 200 && status < 300;
   }
 
-  /** Whether the status says that the service cannot serve now, rather than refuses the request. */
+  /**
+   * Whether the status means that the service is unavailable now, as opposed to refusing this
+   * request.
+   */
   public static boolean isTransient(int status) {
     return status == 408 || status == 429 || (status >= 500 && status < 600);
   }
@@ -36,7 +39,10 @@ public final class Retries {
         && (statuses.isEmpty() ? isTransient(status) : statuses.contains(status));
   }
 
-  /** Whether so many retried statuses end the call. None end a detached call. */
+  /**
+   * Whether this many failed statuses exhaust the call's attempts. A detached call has no such
+   * limit.
+   */
   public static boolean isUsedUp(Intent intent, int failedStatuses) {
     int attempts = intent.getRetry().getAttempts();
     return !intent.getDetached()

@@ -6,7 +6,7 @@ import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.HashSet;
 import java.util.function.BooleanSupplier;
 
-/** A shard and its leader's term, as they sit for a backup. */
+/** Adapts a shard and its leader's term to what {@link BackupLeader} needs. */
 record BackupHost(Shard shard, Term term, SpaceLeader space) implements BackupLeader.Host {
   @Override
   public long begin() {

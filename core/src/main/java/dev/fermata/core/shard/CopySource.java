@@ -14,11 +14,11 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a shard's store to a new shard while it goes on changing: pre-copy, as in the live
- * migration of virtual machines. It scans the store once, and sends again each key that is written
+ * Copies a shard's store to a new shard while the store goes on changing: pre-copy, as in the live
+ * migration of virtual machines. It scans the store once, and resends each key that is written
  * behind the scan. It knows nothing of what the keys mean.
  *
- * <p>Invariant: each key before the scan's cursor is dirty, or on its way, or equal in both stores.
+ * <p>Invariant: each key before the scan's cursor is dirty, or in flight, or equal in both stores.
  */
 final class CopySource {
   /** A step costs a round trip and a log entry, so smaller ones would not be worth it. */
@@ -26,7 +26,9 @@ final class CopySource {
 
   private static final int BYTES_OF_AN_ENTRY = 64;
 
-  /** With more, the new shard is taken to be down, and the copy is given up. */
+  /**
+   * With more dirty keys than this, the new shard is assumed to be down, and the copy is abandoned.
+   */
   private static final int MAX_DIRTY_KEYS = 1 << 20;
 
   private final Shard shard;
@@ -45,8 +47,9 @@ final class CopySource {
   private @Nullable PendingRequest sending;
 
   /**
-   * Calls {@code oneStepBehind} each time that the new shard lacks only what was written during the
-   * last step, and {@code caughtUp} too if that is nothing. A busy shard must stop for the latter.
+   * Creates a copy. It calls {@code oneStepBehind} whenever the new shard lacks only what was
+   * written during the last step, and also {@code caughtUp} if that is nothing. A busy shard
+   * catches up only if it stops its writes.
    */
   CopySource(Shard shard, int child, long copy, Runnable oneStepBehind, Runnable caughtUp) {
     this.oneStepBehind = oneStepBehind;
@@ -63,7 +66,9 @@ final class CopySource {
     send(CopyStep.newBuilder().setClear(true));
   }
 
-  /** Sends what has been written since it last caught up, and calls {@code caughtUp} again. */
+  /**
+   * Sends what has been written since the copy last caught up, and calls {@code caughtUp} again.
+   */
   void resume() {
     if (!busy) {
       busy = true;
@@ -71,7 +76,7 @@ final class CopySource {
     }
   }
 
-  /** Whether it was given up, or refused by the new shard. */
+  /** Whether the copy was abandoned, or refused by the new shard. */
   boolean isClosed() {
     return closed;
   }
@@ -116,7 +121,7 @@ final class CopySource {
     } else if (!progress.getClearFrom().isEmpty()) {
       send(CopyStep.newBuilder().setClear(true));
     } else if (isScanned()) {
-      sendEntries(); // The shard may be waiting for these.
+      sendEntries(); // Send at once, since the shard may be paused for these.
     } else {
       shard.scheduler.slice(Flows.NONE, this::sendEntries);
     }

@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a new shard while a {@link CopySource} fills its store. */
 final class CopyTarget {
-  /** Keys before this one are a shard's own, such as its clock, and are not copied. */
+  /** The first key that is copied. Earlier keys are local to the shard, such as its clock. */
   static final byte[] FIRST_KEY = {0x10};
 
   static final byte[] END_OF_KEYS = {(byte) 0xff};
 
-  /** What the space and the home are built on meanwhile, since half a copy makes no sense. */
+  /**
+   * An empty store, on which the space and the home are built during the copy, since a partial copy
+   * is inconsistent.
+   */
   static final Store EMPTY =
       new Store() {
         @Override
@@ -55,7 +58,7 @@ final class CopyTarget {
     return progress.getCopy() >= needed.getCopy() && progress.getSteps() >= needed.getSteps();
   }
 
-  /** Applies a step if it is the next of the latest copy, and says how far that has got. */
+  /** Applies a step if it is the next one of the latest copy, and returns that copy's progress. */
   CopyProgress apply(CopyStep step) {
     var stored = store.get(PROGRESS);
     var progress =
@@ -90,7 +93,10 @@ final class CopyTarget {
     }
   }
 
-  /** Returns the key from which to go on, or none. */
+  /**
+   * Deletes a batch of keys. Returns the key at which to continue, or an empty one if all are
+   * deleted.
+   */
   private ByteString clear(byte[] from) {
     var keys = new ArrayList<byte[]>();
     store.scan(from, END_OF_KEYS, (key, _) -> keys.add(key) && keys.size() < CLEARED_AT_ONCE);

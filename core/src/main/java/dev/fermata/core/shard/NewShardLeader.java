@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leads a shard that has no keys yet, and logs the steps of its parent's copy. Other requests wait,
- * and pass to the ordinary leader that {@code activated} starts.
+ * Leads a shard that owns no keys yet, and logs the steps of the copy from its parent. Other
+ * requests wait, and pass to the ordinary leader that {@code activated} starts.
  */
 final class NewShardLeader implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(NewShardLeader.class);
@@ -45,8 +45,9 @@ final class NewShardLeader implements Server {
   }
 
   /**
-   * A copy begins only once every voter is proven. One that has missed the founding counts as a
-   * lost disk, so the shard could not afford to lose another.
+   * Proposes a step of the copy. The first step waits until every voter is proven. A voter that
+   * missed the group's bootstrap counts as a lost disk, so the shard could not survive another
+   * loss.
    */
   private void serve(CopyStep step, int pollsLeft, Consumer<CopyProgress> reply) {
     if (closed) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated record of which keys a shard owns. A shard that has never taken part in a split
- * has none: every map sends it the same keys.
+ * has no record, since every shard map routes the same keys to it.
  */
 final class OwnedKeys {
   private static final byte[] KEY = {0x6f};
@@ -24,11 +24,11 @@ final class OwnedKeys {
     this.shard = shard;
     var bytes = store.get(KEY);
     var stored = bytes == null ? null : Stored.parse(Ownership.parser(), bytes);
-    // A copy brings its parent's record along.
+    // Ignore the parent's record, which is copied with the rest of its store.
     this.ownership = stored != null && stored.getShard() == shard ? stored : null;
   }
 
-  /** The number of shards just after its last split, or 0 if it has had none. */
+  /** The number of shards just after this shard's last split, or 0 if it has had none. */
   int shards() {
     return ownership == null ? 0 : ownership.getShards();
   }
@@ -44,12 +44,18 @@ final class OwnedKeys {
             == shard;
   }
 
-  /** Whether data that is found in the store is this shard's. Free once the sweep is over. */
+  /**
+   * Whether data that is found in the store belongs to this shard. Once the sweep is over, all of
+   * it does.
+   */
   boolean ownsStored(String keyOrId) {
     return sweepFrom().isEmpty() || owns(keyOrId);
   }
 
-  /** Empty if the store has none of the other half's data. */
+  /**
+   * The key at which the sweep continues. It is empty if the store has none of the other half's
+   * data.
+   */
   ByteString sweepFrom() {
     return ownership == null ? ByteString.EMPTY : ownership.getSweepFrom();
   }

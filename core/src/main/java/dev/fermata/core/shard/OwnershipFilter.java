@@ -19,10 +19,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Turns away the requests that were routed by a map from before this shard's last split, and hides
- * the other half's data until it has been swept.
+ * Refuses the requests that were routed by a shard map from before this shard's last split, and
+ * hides the other half's data until it has been swept.
  *
- * <p>Invariant: after a split, neither half reads or changes a key of the other for anybody.
+ * <p>Invariant: after a split, neither half serves a read or a change of the other half's keys.
  */
 record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
   @Override
@@ -63,8 +63,9 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
   }
 
   /**
-   * The router itself sends a request with one key on to its new shard. The asker of any other gets
-   * the answer after which it divides its work among the shards anew.
+   * Builds the response to a misrouted request. The router itself redirects a request that has one
+   * key. For any other request, this response makes the sender divide its work among the shards
+   * again.
    */
   private static SpaceResponse.Builder tryAgain(SpaceRequest request) {
     var response = SpaceResponse.newBuilder();
@@ -80,7 +81,10 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
     };
   }
 
-  /** Recent deltas are not swept, so a page at an old position may have such rows for a while. */
+  /**
+   * Removes the other half's rows from a response. Recent deltas are not swept, so a page at an old
+   * position may have such rows for a while.
+   */
   private Response withoutOtherHalf(Response response) {
     var filtered = response.toBuilder();
     if (response.getSpace().hasPage()) {

@@ -57,7 +57,10 @@ public final class Shard implements StateMachine<Command, Object> {
 
   private static final Object NOTHING = new Object();
 
-  /** Below the keys that a backup holds, so a restored cluster takes writes. */
+  /**
+   * The key of the write mode. It lies below the keys that a backup holds, so a restored cluster
+   * takes writes.
+   */
   private static final byte[] WRITE_MODE = {0x03};
 
   final int number;
@@ -74,14 +77,14 @@ public final class Shard implements StateMachine<Command, Object> {
   final Images images;
   final RestoreProgress progress;
 
-  /** These three are built again when a backup or a copy has been loaded beneath them. */
+  /** These three fields are rebuilt when a backup or a copy has been loaded into the store. */
   OwnedKeys owned;
 
   Space space;
 
   Home home;
 
-  /** Ends what this replica does as the leader. */
+  /** Closes this replica's leader, or is null if it does not lead. */
   private @Nullable Runnable stepDown;
 
   public Shard(
@@ -155,7 +158,7 @@ public final class Shard implements StateMachine<Command, Object> {
     };
   }
 
-  /** The last that was logged. */
+  /** The write mode that was last logged. */
   WriteMode writeMode() {
     var stored = store.get(WRITE_MODE);
     return stored == null
@@ -171,7 +174,7 @@ public final class Shard implements StateMachine<Command, Object> {
       case SPLIT -> {
         invariant(
             !home.hasAttempts() && space.holds() == 0, "shard %s splits in mid-commit", number);
-        save(); // The sweep looks only in the store.
+        save(); // The sweep reads only the store.
         owned.split(command.getSplit());
       }
       case SWEEP -> SplitCleaner.apply(command.getSweep(), this);
@@ -185,7 +188,8 @@ public final class Shard implements StateMachine<Command, Object> {
       return copyTarget.apply(step);
     }
     if (!copyTarget.hasLoaded(step.getActivate().getCopied())) {
-      return CopyProgress.getDefaultInstance(); // Most of its disks were lost. It never serves.
+      return CopyProgress
+          .getDefaultInstance(); // Most disks of the copy were lost, so the shard must not serve.
     }
     copyTarget.finish();
     clock.advanceTo(step.getShardTime());
@@ -194,7 +198,7 @@ public final class Shard implements StateMachine<Command, Object> {
     return CopyProgress.getDefaultInstance();
   }
 
-  /** The piece's entries, if it has any, are in the store by now. */
+  /** Applies a piece's commands. Its entries, if it has any, are already in the store. */
   private void restore(Piece piece) {
     clock.advanceTo(piece.getTime());
     if (piece.getEntriesCount() > 0) {

@@ -16,12 +16,14 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
 /**
- * Gives each request to a shard's leader its class and flow in the lane's scheduler. Settles,
- * appends, long polls and the like are served at once: they end work, or cost nothing while they
- * wait.
+ * Assigns each request to a shard's leader a class and a flow in the lane's scheduler. Settles,
+ * appends, long polls and the like bypass the scheduler, since they either finish work or cost
+ * nothing while they wait.
  */
 final class ShardAdmission implements Server {
-  /** The bound of the log's queue, for the requests that can be refused. */
+  /**
+   * Backpressure on the log: starts are refused while more bytes than this wait to be replicated.
+   */
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
   private static final Response OVERLOADED =
@@ -53,7 +55,7 @@ final class ShardAdmission implements Server {
     }
   }
 
-  /** What is still queued will be dropped. The router sends its askers to the next leader. */
+  /** Drops the requests that are still queued. The router sends them to the next leader. */
   void close() {
     closed = true;
   }
@@ -70,13 +72,16 @@ final class ShardAdmission implements Server {
         queueRefusable(
             Priority.START, large ? Flows.LARGE : start.getWorkflow().hashCode(), request, reply);
       }
-      // All children of one type are one flow, so however they multiply, clients get their turns.
+      // All children of one type are one flow, so they cannot starve clients' starts.
       case CHILD -> queue(Priority.START, home.getChild().getType().hashCode(), request, reply);
       default -> leader.serve(request, reply);
     }
   }
 
-  /** A read is queued later, by the space's leader, when the holds that it waits for are gone. */
+  /**
+   * Queues prepares, checks and the later pages of finds. The space's leader queues reads itself,
+   * after the holds that they wait for have ended.
+   */
   private void serve(SpaceRequest space, Request request, Consumer<Response> reply) {
     if (space.hasPrepare()) {
       queue(Priority.COMMIT, Flows.of(space.getPrepare().getPart()), request, reply);
@@ -112,7 +117,7 @@ final class ShardAdmission implements Server {
         timeoutMillis,
         request.getSerializedSize(),
         permit -> {
-          // Answers may fill it further than starts, so they are the last to be refused.
+          // Answers may fill the log further than starts, so they are the last to be refused.
           long maxBytes = priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
           if (closed) {
             permit.release();

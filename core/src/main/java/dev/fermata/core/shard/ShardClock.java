@@ -6,10 +6,12 @@ import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;
 
 /**
- * Shard time, which is what deadlines are in. Each command carries it. A new leader goes on from
- * the last command's time plus what its own monotonic clock has counted since it heard of that
- * command, which is never more than has really passed. So no jump of a wall clock and no failover
- * makes a timer early, and the time for which all replicas were down makes it late.
+ * Shard time, in which all deadlines are expressed. Each command carries a timestamp. A new leader
+ * continues from the last command's time, plus what its own monotonic clock has counted since it
+ * received that command.
+ *
+ * <p>Invariant: shard time never advances faster than real time. So neither a jump of a wall clock
+ * nor a failover makes a timer early. Timers are late by the time for which all replicas were down.
  */
 final class ShardClock {
   private static final byte[] KEY = {0x01};
@@ -35,7 +37,7 @@ final class ShardClock {
     return applied;
   }
 
-  /** The clock that a leader who starts now stamps its commands with. */
+  /** Returns the clock with which a leader that starts now stamps its commands. */
   LongSupplier lead(long millisSinceLastCommand) {
     long offset = applied + millisSinceLastCommand - loop.millis();
     return () -> loop.millis() + offset;

@@ -13,7 +13,7 @@ import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.function.Consumer;
 
-/** Passes each request to the leader of the part that it is for. */
+/** Leads one shard: dispatches each request to the space, the home, the JAR store or the backup. */
 final class ShardLeader implements Server {
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_BETWEEN_REPORTS = 10;
@@ -64,7 +64,10 @@ final class ShardLeader implements Server {
     ticker = shard.loop.every(TICK_MILLIS, this::tick);
   }
 
-  /** Apart from the constructor, so that it can be closed if these reads of the store fail. */
+  /**
+   * Starts the leader. This is separate from the constructor, so that the leader can be closed if
+   * these reads of the store fail.
+   */
   void open() {
     logChangeRetention();
     gate.open();
@@ -130,7 +133,10 @@ final class ShardLeader implements Server {
         .build();
   }
 
-  /** Logs this node's setting if the shard has another. The first such entry starts the feed. */
+  /**
+   * Logs this node's change retention if it differs from the shard's. The first such entry switches
+   * the change feed on.
+   */
   private void logChangeRetention() {
     if (hasLoggedRetention || !Formats.isOn(Formats.CHANGE_FEED, shard.router.view())) {
       return;

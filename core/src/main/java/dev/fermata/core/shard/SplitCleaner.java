@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes, a slice at a time, the channels and workflows that a split has given to the other half.
- * The leader searches, and each command names what it deletes, so that all replicas delete alike.
+ * The leader searches for them, and each command lists what it deletes, so that all replicas delete
+ * the same keys.
  */
 final class SplitCleaner {
   static final ByteString FIRST_KEY = ByteString.copyFrom(Tables.CHANNELS.bytes());
@@ -21,7 +22,7 @@ final class SplitCleaner {
   private static final int SLICE_KEYS = 256;
   private static final int SLICE_BYTES = 256 << 10;
 
-  /** A workflow may have many keys. */
+  /** This is lower than the limit on keys, since one workflow may have many. */
   private static final int SLICE_WORKFLOWS = 32;
 
   private final Shard shard;
@@ -42,7 +43,7 @@ final class SplitCleaner {
     shard.owned.sweptUpTo(sweep.getNext());
   }
 
-  /** Goes on from where the last leader has stopped, if there is anything left. */
+  /** Continues the sweep from its stored cursor, if it is not finished. */
   void resume() {
     if (!shard.owned.sweepFrom().isEmpty()) {
       shard.scheduler.slice(Flows.NONE, this::proposeSlice);

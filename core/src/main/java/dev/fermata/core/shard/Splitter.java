@@ -24,12 +24,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a shard's {@link ShardLeader} for one term, and splits the shard when it is its turn.
+ * Runs a shard's {@link ShardLeader} for one term, and splits the shard when the view asks for
+ * that.
  *
- * <p>The shard is copied whole to the new one while it serves. Then it lets its open commits end,
+ * <p>The whole shard is copied to the new one while it serves. Then it lets its open commits end,
  * stops, sends its last writes, and logs the split. That entry is the commit point: before it a new
- * leader copies afresh, and after it any leader activates the new shard. To everything else a split
- * looks like a failover of both halves.
+ * leader starts the copy again, and after it any leader activates the new shard. To everything else
+ * a split looks like a failover of both halves.
  *
  * <p>Invariant: at the split's entry the two stores are equal, and neither has an attempt or a
  * hold. See journal/resharding.md.
@@ -39,27 +40,27 @@ final class Splitter implements Server {
   private static final long TICK_MILLIS = 200;
   private static final long DRAIN_POLL_MILLIS = 2;
 
-  /** For how long a shard may hold back requests before it puts its split off. */
+  /** How long a shard may delay requests before it postpones its split. */
   private static final long MAX_PAUSE_MILLIS = 600;
 
-  /** How long it then serves before it tries again. */
+  /** How long the shard serves before it retries a postponed split. */
   private static final long RETRY_MILLIS = 5 * MAX_PAUSE_MILLIS;
 
-  /** Leaders and copies are numbered by the Raft term, and within it by this many bits. */
+  /** A leader's or a copy's number is the Raft term, followed by a counter of this many bits. */
   private static final int NUMBER_BITS = 16;
 
   private enum Phase {
     SERVING,
     COPYING,
-    /** New attempts of its own workflows wait. */
+    /** New commit attempts of the shard's own workflows wait. */
     DRAINING_ATTEMPTS,
-    /** So do prepares. */
+    /** Prepares wait too. */
     DRAINING_HOLDS,
     /** The leader is closed, and its last proposals are being applied. */
     STOPPING,
     SENDING_LAST_WRITES,
     LOGGING_SPLIT,
-    /** It serves its half, and tells the new shard and then the control group. */
+    /** The shard serves its half, activates the new shard, and then tells the control group. */
     ACTIVATING
   }
 
@@ -83,8 +84,9 @@ final class Splitter implements Server {
   private boolean closed;
 
   /**
-   * Builds from before resharding number a leader by its Raft term alone. While one of those may
-   * lead next, so does this one: shards refuse attempts whose number is lower than earlier ones.
+   * Whether the leader's number is the plain Raft term, as in builds from before resharding. That
+   * is needed while such a build may lead next, since shards refuse attempts whose number is lower
+   * than earlier ones.
    */
   private boolean numberedByTerm;
 
@@ -96,7 +98,10 @@ final class Splitter implements Server {
     this.ticker = shard.loop.every(TICK_MILLIS, this::tick);
   }
 
-  /** Starts a leader. Those who were waiting for the last one are sent to look for it. */
+  /**
+   * Starts a leader. Requests that waited for the previous one are redirected, so their senders
+   * retry.
+   */
   void open() {
     waiting.clear();
     openPrepares = 0;
@@ -201,7 +206,10 @@ final class Splitter implements Server {
     }
   }
 
-  /** Its own attempts may need holds here, so they end first. */
+  /**
+   * Waits for the shard's own attempts to end, and then for all holds. The attempts come first,
+   * since they may need holds on this shard.
+   */
   private void drain() {
     if (closed || leader == null || !mayDrain()) {
       return;
@@ -286,7 +294,10 @@ final class Splitter implements Server {
     pending = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
   }
 
-  /** The answer brings the view in which the new shard serves. */
+  /**
+   * Tells the control group that the split is done. The answer brings the view in which the new
+   * shard serves.
+   */
   private void report() {
     var request = ControlRequest.newBuilder().setServingShards(target.count());
     pending = ControlRequests.control(shard.router, request, _ -> phase = Phase.SERVING);
@@ -308,7 +319,10 @@ final class Splitter implements Server {
     return target.count() - 1;
   }
 
-  /** If not, after tens of thousands of tries in one term, the next leader goes on trying. */
+  /**
+   * Whether this term has numbers left for another try. If not, the split waits for the next
+   * leader.
+   */
   private boolean hasNumbersLeft() {
     return number + 1 < lastNumber;
   }

@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** One leader's use of the shard's log: it stamps each command with shard time. */
+/**
+ * Proposes one leader's commands to the shard's log. It stamps each with shard time, and batches
+ * those that are not urgent.
+ */
 final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private static final long BATCH_WINDOW_MILLIS = 8;
@@ -112,7 +115,8 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
       return;
     }
     lastStamp = now();
-    // A split ends this object while the Raft term, and so its proposals, go on.
+    // A split can end this object while the Raft term continues, so its proposals may still be
+    // applied.
     log.propose(
         command.setTime(lastStamp).build(),
         result -> {
@@ -148,7 +152,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     propose(Command.newBuilder().setWriteMode(mode), _ -> {});
   }
 
-  /** Logs the time if nothing else has for this long. */
+  /** Logs the current shard time, if no command has been proposed for this long. */
   void markTimeAfter(long quietMillis) {
     if (now() - lastStamp >= quietMillis) {
       propose(Command.newBuilder(), _ -> {});

@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps writes from a shard's leader while the cluster is read-only. Clients' writes are refused.
- * Workers' appends, which every commit begins with, wait here. Reads, and the commits that are
- * already open, go on.
+ * Blocks writes to a shard while the cluster is read-only. Clients' writes are refused. Workers'
+ * appends, with which every commit begins, wait here. Reads, and the commits that are already open,
+ * continue.
  *
  * <p>The mode comes with the view and is then logged, so a later leader obeys it even if its own
  * view is old. Invariant: once {@link #quietSince} names a mode, this shard starts and commits
@@ -36,7 +36,10 @@ final class WriteGate implements Server {
   private final Term term;
   private final Server leader;
 
-  /** Each is a request that its sender holds open, so the workers' own limits bound them. */
+  /**
+   * The requests that wait for the mode to end. Their senders keep them open, so the workers' own
+   * limits bound this queue.
+   */
   private final Queue<Held> held = new ArrayDeque<>();
 
   private WriteMode mode = WriteMode.getDefaultInstance();
@@ -88,14 +91,20 @@ final class WriteGate implements Server {
     return mode.getReadOnly();
   }
 
-  /** The version of the view that made it read-only, once that has taken full effect; else 0. */
+  /**
+   * The version of the view that made the shard read-only, once that has taken full effect, or else
+   * 0.
+   */
   long quietSince(int committing) {
     boolean quiet =
         mode.getReadOnly() && mode.equals(shard.writeMode()) && openWrites + committing == 0;
     return quiet ? mode.getSince() : 0;
   }
 
-  /** The response to a call that was already on its way is still recorded. */
+  /**
+   * Whether the request is blocked in read-only mode. The response to a call that was already in
+   * flight is not, so that it is still recorded.
+   */
   private static boolean isWrite(Request request) {
     var home = request.getHome();
     return request.hasHome()

@@ -13,20 +13,25 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Counts, in linear time, the comparisons that a workflow's claims and deltas would cost a shard. A
- * shard judges them in one task, and two things make that quadratic: each change is tested against
- * the patterns of its channel, and values with equal hashes are compared with each other.
+ * Estimates, in linear time, how many comparisons a workflow's claims and deltas would cost a
+ * shard. A shard judges them in one task, and two things make that quadratic: each change is tested
+ * against the patterns of its channel, and values with equal hashes are compared with each other.
  *
- * <p>The maps here have strings and numbers as keys, which stay fast when their hashes are equal.
+ * <p>The maps here have strings and numbers as keys, which stay fast when their hashes collide.
  */
 final class ComparisonCost {
-  /** A shard makes each about three times, which then takes some 0.2 s in all. */
+  /**
+   * The limit. A shard makes each comparison about three times, which then takes about 0.2 s in
+   * all.
+   */
   static final long MAX_COMPARISONS = 2_000_000;
 
   /** So few claims and deltas are not worth counting. */
   private static final int FEW = 32;
 
-  /** The patterns of one channel, filed as {@link dev.fermata.core.space.PatternMap} does. */
+  /**
+   * The patterns of one channel, grouped as {@link dev.fermata.core.space.PatternMap} groups them.
+   */
   private static final class ChannelPatterns {
     final Set<String> fieldLists = new HashSet<>();
     final Map<String, Long> testsByEqualities = new HashMap<>();

@@ -15,11 +15,17 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One workflow's standing among those that want the same tuples: its age, and its turn. */
+/**
+ * The worker's side of one workflow's conflicts. It keeps the workflow's age as a contender, and
+ * asks the shard that refused an attempt for a reservation before the next attempt.
+ */
 final class ConflictRetry {
   private static final long FIRST_WAIT_MILLIS = 10_000;
 
-  /** The wait doubles up to this, or a slow line would be slowed further by its own asking. */
+  /**
+   * The cap on the long poll's timeout, which doubles each time. Frequent requests would slow a
+   * long queue further.
+   */
   private static final long MAX_WAIT_MILLIS = 60_000;
 
   /**
@@ -59,7 +65,10 @@ final class ConflictRetry {
     }
   }
 
-  /** Its age is fixed at its first attempt. A turn passes to the attempt, if that needs it. */
+  /**
+   * Returns the contender for a new attempt. Its age is fixed at the first attempt. A reservation
+   * on one of the attempt's shards is left for the attempt to use.
+   */
   Contender attempt(List<Part> parts, long wallMillis) {
     if (contender.getSince() == 0) {
       contender = contender.toBuilder().setSince(wallMillis).build();
@@ -75,7 +84,7 @@ final class ConflictRetry {
     conflict = met;
   }
 
-  /** What the last attempt met, if the run has yet to deal with it. */
+  /** Returns and clears the last attempt's conflict, or null if the run has already handled it. */
   @Nullable Conflict takeConflict() {
     var met = conflict;
     conflict = null;
@@ -83,27 +92,33 @@ final class ConflictRetry {
   }
 
   /**
-   * Calls back when it is this workflow's turn on the part's shard, with any of the part's claims
-   * that the shard knows to be false.
+   * Asks the part's shard for a reservation. Once that is granted, calls back with those of the
+   * part's claims that the shard knows to be false.
    */
   void queue(Part part, Consumer<List<Claim>> granted) {
     contender = contender.toBuilder().setConflicts(contender.getConflicts() + 1).build();
     keepQueueing(part, FIRST_WAIT_MILLIS, granted);
   }
 
-  /** Nobody may keep a turn while waiting for something outside. */
+  /**
+   * Gives up the reservation or the place in the queue. A workflow must not keep either while it
+   * waits for something else.
+   */
   void leave() {
     stopQueueing.run();
     stopQueueing = () -> {};
     if (reservation != null) {
-      var done = Reservation.newBuilder().setContender(contender).setPart(reservation).setDone(true);
-      router.askSpace(reservation.getShard(), SpaceRequest.newBuilder().setReservation(done), 0, _ -> {});
+      var done =
+          Reservation.newBuilder().setContender(contender).setPart(reservation).setDone(true);
+      router.askSpace(
+          reservation.getShard(), SpaceRequest.newBuilder().setReservation(done), 0, _ -> {});
       reservation = null;
     }
   }
 
   private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
-    reservation = part; // A place in the line must be given up too, or it would become an unused turn.
+    reservation =
+        part; // A place in the line must be given up too, or it would become an unused turn.
     var ask = Reservation.newBuilder().setContender(contender).setPart(part);
     var request =
         router.askSpace(

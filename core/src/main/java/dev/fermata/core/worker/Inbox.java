@@ -5,7 +5,9 @@ import dev.fermata.core.schema.Wake;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What wakes have said that a run has not acted on. They may come late, twice or out of order. */
+/**
+ * Collects the wakes that a run has not acted on yet. Wakes may arrive late, twice or out of order.
+ */
 final class Inbox {
   private List<Answer> answers = new ArrayList<>();
   private Wake newest = Wake.getDefaultInstance();

@@ -11,9 +11,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Points the workflows that a commit will start at the latest deploy of their type, so that a chain
- * of workflows gets a fix. One whose input that deploy refuses keeps its parent's program, which
- * has accepted the input: a promised start is never dropped.
+ * Moves the child workflows of a commit to the latest deploy of their type, so that a chain of
+ * workflows picks up a fix. If that deploy refuses a child's input, the child keeps its parent's
+ * program, which has accepted the input. So a promised start is never dropped.
  */
 final class LatestDeploy {
   private final Worker worker;
@@ -27,7 +27,7 @@ final class LatestDeploy {
     latest = worker.router.view().getTypesMap();
   }
 
-  /** Calls back once the programs are at hand. */
+  /** Loads the programs that the children need, and then calls back. */
   void load(Runnable then) {
     for (var child : ending.getSequel().getWorkflowsList()) {
       var hash = newerProgram(child);

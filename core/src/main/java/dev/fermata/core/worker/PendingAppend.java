@@ -9,7 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a run's next append has to tell besides its progress: answers seen, rewinds and resumes. */
+/**
+ * What a run's next append reports besides its progress: the answers seen, and the counts of
+ * rewinds and resumes.
+ */
 final class PendingAppend {
   private final Map<ByteString, Seen> seen = new LinkedHashMap<>();
   private int rewinds;
@@ -20,7 +23,7 @@ final class PendingAppend {
     seen.putIfAbsent(answer.getCall(), Answers.seen(answer));
   }
 
-  /** The execution has been replaced by one that has had just these since the last append. */
+  /** Replaces the answers seen, after the execution has been reloaded. */
   void sawInstead(List<Seen> answers) {
     seen.clear();
     answers.forEach(answer -> seen.put(answer.getCall(), answer));

@@ -9,19 +9,25 @@ import dev.fermata.core.schema.Wake;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A run's place in its lane's scheduler, from a wake until it waits again or its commit ends. */
+/**
+ * A run's permit from its lane's scheduler. It is held from a wake until the run waits again or its
+ * commit ends.
+ */
 final class RunPermit {
   /**
-   * Resumes go before starts because accepted work soon ends. A workflow that has appended more
-   * often than this may never end, so all such workflows together take turns with the starts, as in
-   * a multilevel feedback queue.
+   * Resumes have priority over starts, because accepted work usually ends soon. A workflow that has
+   * appended more often than this may never end, so all such workflows form one flow in the class
+   * of starts, as in a multilevel feedback queue.
    */
   private static final long MAX_PREFERRED_REVISIONS = 32;
 
   private @Nullable Permit held;
   private boolean queued;
 
-  /** Calls back when the run may go on: at once if it has a permit, and once for all who wait. */
+  /**
+   * Calls back when the run has a permit, which may be at once. If a request is already queued,
+   * only its callback is called.
+   */
   void acquire(LaneScheduler scheduler, Wake wake, Runnable then) {
     if (held != null) {
       then.run();

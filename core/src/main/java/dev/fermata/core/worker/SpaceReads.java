@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run's looks at the space. Only its first for a pattern may be a {@link SpeculativeReads
- * hunch}.
+ * One run's reads of the space. Only the first read of each pattern may be {@link SpeculativeReads
+ * speculative}.
  */
 final class SpaceReads {
   private static final int MAX_SPECULATIVE_READS = 8;
@@ -24,7 +24,7 @@ final class SpaceReads {
   private final SpeculativeReads speculativeReads;
   private final List<Pattern> guessed = new ArrayList<>(2);
 
-  /** Those that no check has confirmed or refuted yet. */
+  /** The patterns of speculative reads that no check has confirmed or refuted yet. */
   private final List<Pattern> unproven = new ArrayList<>(2);
 
   private @Nullable PendingRequest pending;
@@ -34,7 +34,10 @@ final class SpaceReads {
     this.speculativeReads = speculativeReads;
   }
 
-  /** Null if the shard must be asked. One without a leader is, or holds would wait for it. */
+  /**
+   * Returns a speculative result, or null if the shard must be asked. A shard without a leader is
+   * always asked, or the commit would keep holds elsewhere while it waited for that shard.
+   */
   @Nullable Found guess(Find find) {
     boolean allowed =
         guessed.size() < MAX_SPECULATIVE_READS
@@ -70,7 +73,9 @@ final class SpaceReads {
     unproven.clear();
   }
 
-  /** These claims are false. Says whether all of them were only hunches. */
+  /**
+   * Records that these claims are false. Returns whether all of them came from speculative reads.
+   */
   boolean refuted(List<Claim> stale) {
     var wrong = stale.stream().map(Claim::getPattern).filter(unproven::contains).toList();
     unproven.removeAll(wrong);

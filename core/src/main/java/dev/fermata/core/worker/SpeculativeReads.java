@@ -14,20 +14,22 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a look for so many copies of one tuple without asking its shard, on channels where there
- * have lately always been enough. A look is provisional anyway: what the program makes of it
- * becomes a claim, which is checked or prepared before anything leaves. See journal/fewer-hops.md.
+ * Answers a read of some copies of one exact tuple without asking its shard, on channels where
+ * recent reads have always found enough. That is safe because every read is provisional: the
+ * program's use of it becomes a claim, which is checked or prepared before any effect is visible.
+ * See journal/fewer-hops.md.
  *
- * <p>It also remembers what has just run out, since a crowd may still have claims on that.
+ * <p>It also remembers which tuples have just run out, since many workflows may still have claims
+ * on them.
  */
 final class SpeculativeReads {
   private static final int MAX_NAMES = 1_024;
   private static final int MAX_SHORTAGES = 64;
 
-  /** By channel name, how many looks in a row have found enough. */
+  /** By channel name, how many reads in a row have found enough. */
   private final Map<String, Integer> streaks = new HashMap<>();
 
-  /** How many copies the latest looks found, where that was too few. Oldest first. */
+  /** For the recent reads that found too few copies, how many they found. Oldest first. */
   private final SequencedMap<Pattern, Long> shortages = new LinkedHashMap<>();
 
   private final int longEnough;
@@ -36,13 +38,13 @@ final class SpeculativeReads {
     this.longEnough = longEnough;
   }
 
-  /** What the shard is likely to say, or null if it must be asked. */
+  /** Returns the shard's likely answer, or null if the shard must be asked. */
   @Nullable Found about(Find find) {
     if (!isForCopies(find) || streaks.getOrDefault(nameIn(find), 0) < longEnough) {
       return null;
     }
     var enough = Row.newBuilder().setTuple(find.getPattern().getExact()).setCount(find.getCopies());
-    // As after steering, the rows say nothing of how many more there are.
+    // Mark the page as steered, so that the caller assumes nothing about further copies.
     return Found.newBuilder().addRows(enough).setSteered(true).build();
   }
 
@@ -67,7 +69,7 @@ final class SpeculativeReads {
     }
   }
 
-  /** Whether one of these is probably false by now. */
+  /** Whether one of the claims is probably false, going by the recent shortages. */
   boolean distrusts(List<Claim> claims) {
     return !shortages.isEmpty()
         && claims.stream()
@@ -76,7 +78,7 @@ final class SpeculativeReads {
                     shortages.getOrDefault(claim.getPattern(), Long.MAX_VALUE) < claim.getMin());
   }
 
-  /** A check has found these true. */
+  /** Forgets the shortages of claims that a check has found true. */
   void trust(List<Claim> claims) {
     claims.forEach(claim -> shortages.remove(claim.getPattern()));
   }

@@ -19,12 +19,17 @@ import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** One lane's runs: which are ready, which are due to be parked, and which can be forgotten. */
+/**
+ * Runs workflows on one lane. It schedules each {@link Run}, parks those that have waited for a
+ * while, and evicts idle ones.
+ */
 public final class Worker {
   private static final long TICK_MILLIS = 250;
   private static final long LEAVING_TICK_MILLIS = 10;
 
-  /** A worker that leaves does not wait for a service for longer than this after the last send. */
+  /**
+   * A worker that is shutting down waits for responses for at most this long after its last send.
+   */
   private static final long SLOW_CALL_MILLIS = 4_000;
 
   private static final int MAX_RESTING = 10_000;
@@ -40,13 +45,19 @@ public final class Worker {
 
   private final Map<String, Run> runs = new HashMap<>();
 
-  /** Runs that have used up a slice. They get the lane one at a time, between its other work. */
+  /**
+   * The runs that have used up a time slice. They continue one at a time, between the lane's other
+   * work.
+   */
   private final Queue<Run> lengthy = new ArrayDeque<>();
 
-  /** Runs that wait and have progress to append, with the time since when. Oldest first. */
+  /**
+   * The waiting runs that have progress to append, each with the time at which it began to wait.
+   * Oldest first.
+   */
   private final SequencedMap<Run, Long> unparked = new LinkedHashMap<>();
 
-  /** Runs that have nothing that their home lacks. */
+  /** The idle runs, whose progress is all at their home. They are only a cache. */
   private final SequencedMap<Run, Long> resting = new LinkedHashMap<>();
 
   private boolean lengthyIsDue;
@@ -94,7 +105,7 @@ public final class Worker {
     }
   }
 
-  /** Runs nothing more, and calls back once all calls that it has taken on are seen through. */
+  /** Stops all runs, and calls back once the calls that this worker is sending have completed. */
   public void leave(Runnable then) {
     leaving = true;
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
@@ -159,7 +170,7 @@ public final class Worker {
     run.advanceBetweenOtherWork();
     lengthyIsDue = !lengthy.isEmpty();
     if (lengthyIsDue) {
-      // A crowd of runaways gets half of the lane at most.
+      // Runs that are likely to exceed their CPU limit get at most half of the lane's time.
       loop.after(risky ? loop.millis() - began : 0, this::advanceLengthy);
     }
   }

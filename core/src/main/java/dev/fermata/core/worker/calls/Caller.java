@@ -25,8 +25,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Sends the calls that a home has given to this process. It never decides to send one itself: each
- * send follows a log entry that names this process, and so none follows a recorded answer.
+ * Sends the calls that a home has assigned to this process, and reports their results.
+ *
+ * <p>Invariant: each send follows a log entry that names this process as the sender. So a once call
+ * is never sent twice, and no call is sent after its answer is recorded.
  */
 public final class Caller {
   private static final int OK = 200;
@@ -34,19 +36,28 @@ public final class Caller {
   private static final int NOT_IMPLEMENTED = 501;
   private static final int BAD_GATEWAY = 502;
 
-  /** The home times the call out first, so that the program hears "timed out" and not "lost". */
+  /**
+   * Added to the transport's timeout, so that the home times the call out first and the program
+   * sees "timed out" and not "lost".
+   */
   private static final long EXTRA_TIMEOUT_MILLIS = 5_000;
 
-  /** For one attempt at a detached call, if its operation has no timeout. */
+  /** The timeout of one attempt at a detached call, if its operation has none. */
   private static final long DETACHED_TIMEOUT_MILLIS = 60_000;
 
-  /** Of an oversized answer, and of a failed attempt: error pages must not fill the log. */
+  /**
+   * How much is kept of an oversized answer or of a failed attempt's body, so that error pages
+   * cannot fill the log.
+   */
   private static final int MAX_EXCERPT_BYTES = 16 << 10;
 
   /** One call that the request with this nonce has given to this process. */
   private record Grant(String workflow, String trace, Intent intent, long nonce, boolean repeat) {}
 
-  /** These two keep a request of several answers far below the largest command. */
+  /**
+   * This limit and the next keep a request of several answers far below the size of the largest
+   * command.
+   */
   private static final int MAX_TOGETHER = 64;
 
   private static final int SHARED_BYTES = 16 << 10;
@@ -56,7 +67,7 @@ public final class Caller {
   private final Loop loop;
   private final CallTransport callTransport;
 
-  /** Requests to homes, and to services, that have no answer yet. */
+  /** The number of unanswered requests to homes and to the control group. */
   private int openRequests;
 
   private int inFlight;
@@ -75,7 +86,7 @@ public final class Caller {
         HomeRequest.newBuilder().setAppend(append),
         counted(
             response -> {
-              // Whatever has become of the run that asked, nobody else will send these.
+              // Send the calls even if their run has stopped, since nobody else will.
               var given = new HashSet<>(response.getAppended().getCallsList());
               for (var intent : append.getProgress().getIntentsList()) {
                 if (given.remove(intent.getCall())) {
@@ -93,7 +104,7 @@ public final class Caller {
     }
   }
 
-  /** Asks for calls that are due in their home's queue. */
+  /** Asks a home to assign its due calls to this process. */
   public void claim(String workflow, List<QueuedCall> due) {
     reclaim(Reclaim.newBuilder().setWorkflow(workflow).addAllDue(due));
   }
@@ -114,14 +125,17 @@ public final class Caller {
             }));
   }
 
-  /** This node's view may be older than the deploy that named the service. */
+  /**
+   * Sends a call. If its service is unknown the view is refreshed first, since the service may just
+   * have been deployed.
+   */
   private void send(Grant grant) {
     if (router.view().containsServices(grant.intent.getService())) {
       sendOrFail(grant);
       return;
     }
     openRequests++;
-    // One of its own, since a shared one drops those who wait when they are too many.
+    // Use a separate refresher, since a shared one drops its waiters when there are too many.
     var refresher = new ViewRefresher(router);
     refresher.refresh(
         () -> {
@@ -146,7 +160,10 @@ public final class Caller {
     }
   }
 
-  /** Wraps the callback of a request to a home, without which a call may be lost. */
+  /**
+   * Wraps the callback of a request to a home, to count the request as open. Stopping while it is
+   * open could lose a call.
+   */
   private <T> Consumer<T> counted(Consumer<T> callback) {
     openRequests++;
     return value -> {
@@ -155,7 +172,10 @@ public final class Caller {
     };
   }
 
-  /** Whether this process could end without losing a call, other than one that is this slow. */
+  /**
+   * Whether this process could stop without losing a call. Calls in flight are ignored once the
+   * last was sent over {@code slowMillis} ago.
+   */
   public boolean isDrained(long slowMillis) {
     return openRequests == 0
         && arrived.isEmpty()
@@ -199,7 +219,10 @@ public final class Caller {
     return timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_TIMEOUT_MILLIS);
   }
 
-  /** Quotes that arrive in one turn share a request, a command and a wake. */
+  /**
+   * Sends an answer to its home. A workflow's answers that arrive in one turn of the event loop
+   * share a request, a command and a wake.
+   */
   private void deliver(String workflow, Answer answer) {
     if (arrived.isEmpty()) {
       loop.soon(this::deliverArrived);
@@ -221,7 +244,7 @@ public final class Caller {
     router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), counted(_ -> {}));
   }
 
-  /** What to tell the home. It alone decides whether a failed attempt is followed by another. */
+  /** Converts a call's result into a report for the home, which alone decides whether to retry. */
   private Answer answerOf(Grant grant, CallTransport.Result result) {
     return switch (result) {
       case CallTransport.Responded response -> answerOf(grant, response);
@@ -276,7 +299,7 @@ public final class Caller {
     return Formats.isOn(Formats.ATTEMPT_DETAILS, router.view());
   }
 
-  /** What a service has said, in a response or in a reply of its own. */
+  /** Builds an answer from a service's response, or from a reply that the service posted later. */
   public static Answer answer(ByteString call, int status, ByteString body) {
     var kind = Retries.isSuccess(status) ? Answer.Kind.VALUE : Answer.Kind.FAILED;
     var answer = Answer.newBuilder().setCall(call).setKind(kind).setBody(body);

@@ -9,8 +9,8 @@ import java.util.Base64;
 import java.util.Optional;
 
 /**
- * Names one call to the outside. It cannot be guessed, because the call's key derives from the
- * workflow's secret.
+ * The token with which a service posts its reply to one call. It cannot be guessed, because the
+ * call's key derives from the workflow's secret.
  */
 public record ReplyToken(String workflow, ByteString call) {
   private static final int KEY_BYTES = 16;

@@ -1,6 +1,6 @@
 /**
- * Sending a workflow's outside calls, and bringing what comes of them to its home. Start at {@link
- * dev.fermata.core.worker.calls.Caller}. Knows nothing of programs: a call outlives its workflow's
- * stay on a worker.
+ * Sends a workflow's outside calls, and reports their results to its home. Start at {@link
+ * dev.fermata.core.worker.calls.Caller}. This package knows nothing of programs, since a call may
+ * continue after its workflow has left the worker.
  */
 package dev.fermata.core.worker.calls;
