@@ -215,12 +215,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return;
     }
     var others = guard.engine.voters().stream().filter(not(host.self::equals)).toList();
+    var sources = repair.sources(others);
     if (batcher != null) {
       batcher.changeMembers(membershipChanger -> others.forEach(membershipChanger::handOver));
     }
-    if (receiver == null && !others.isEmpty() && host.copies.tryStartReceiving()) {
+    if (receiver == null && !sources.isEmpty() && host.copies.tryStartReceiving()) {
       long atLeast = repair.lowestUsefulIndex(log.floor());
-      var source = repair.nextSource(others, leader());
+      var source = repair.nextSource(sources, leader());
       receiver = new CopyReceiver(host, group, source, atLeast, this::install);
     }
   }
@@ -531,6 +532,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   @Override
   public void needsCopyFrom(String leader) {
+    repair.onCopyOffered(leader);
     if (receiver == null && host.copies.tryStartReceiving()) {
       receiver = new CopyReceiver(host, group, leader, 0, this::install);
     }

@@ -3,6 +3,7 @@ package dev.fermata.replication;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.store.StateStore;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ final class StateRepair {
   private String damage = "";
   private long foundAtMillis;
   private int attempts;
+  private @Nullable String offeredBy;
 
   /** The last index that the replica's own log turned out to lack. A copy must have applied it. */
   private long missingIndex;
@@ -67,6 +69,18 @@ final class StateRepair {
   String nextSource(List<String> others, @Nullable String leader) {
     int first = leader == null ? 0 : Math.max(0, others.indexOf(leader));
     return others.get((first + attempts++) % others.size());
+  }
+
+  void onCopyOffered(String leader) {
+    offeredBy = leader;
+  }
+
+  /**
+   * The nodes to copy from. A replica that is far behind may know only voters that have since left,
+   * so the last leader that offered it a copy is among them.
+   */
+  List<String> sources(List<String> otherVoters) {
+    return Stream.concat(Stream.ofNullable(offeredBy), otherVoters.stream()).distinct().toList();
   }
 
   void onCopyInstalled() {

@@ -72,6 +72,33 @@ class StateRepairTest {
   }
 
   @Test
+  void aDamagedReplicaThatKnowsOnlyVotersWhoHaveLeftCopiesFromItsNewLeader() {
+    var old = s.c.disk.image();
+    for (var server : List.of(s.d, s.e)) {
+      server.stop(MemoryDisk::crash);
+      server.holdsGroup = true;
+      server.start(false);
+    }
+    s.keepMovingTo("CDE");
+    s.keepWriting(10);
+    s.runFor(10_000);
+    s.a.stop(MemoryDisk::crash);
+    s.b.stop(MemoryDisk::crash);
+    s.expectWhole("CDE");
+
+    s.links = (_, to, _) -> to != s.c;
+    s.c.replaceMachine(old);
+    rotAll(s.c);
+    s.c.disk.scrub(true);
+    s.runFor(1000);
+    assertThat(s.c.report().damage()).isNotEmpty();
+    s.connectAll();
+
+    assertThat(s.runUntil(() -> s.c.report().damage().isEmpty(), 60_000)).isTrue();
+    s.expectWhole("CDE");
+  }
+
+  @Test
   void aReplicaWithoutAStateStillMakesAMajority() {
     s.b.stop(MemoryDisk::crash);
     s.links = (_, _, sent) -> !sent.hasChunk();
