@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -65,18 +66,21 @@ sealed interface LiveFile {
     private static final int MAGIC = 2395959;
     private static final int RECORD_HEADER_BYTES = 32;
 
+    /** Every kind that some build has written. Their codes differ in more than one bit. */
+    private static final List<CompressionType> COMPRESSIONS =
+        List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION);
+
+    private static final int HEADER_BYTES = 30;
+
     /** The expected header, which has no checksum: version 1, default column family, no expiry. */
-    private static final byte[] HEADER =
-        ByteBuffer.allocate(30)
-            .order(LITTLE_ENDIAN)
-            .putInt(MAGIC)
-            .putInt(1)
-            .put(13, Tuning.BLOB_COMPRESSION.getValue())
-            .array();
+    private static ByteBuffer header(CompressionType compression) {
+      var header = ByteBuffer.allocate(HEADER_BYTES).order(LITTLE_ENDIAN);
+      return header.putInt(MAGIC).putInt(1).put(13, compression.getValue()).rewind();
+    }
 
     @Override
     public boolean verify(InputStream in) throws IOException {
-      if (!Arrays.equals(read(in, HEADER.length).array(), HEADER)) {
+      if (COMPRESSIONS.stream().map(Blobs::header).noneMatch(read(in, HEADER_BYTES)::equals)) {
         return false;
       }
       var crc = new CRC32C();
