@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells one shard of one home's decisions, a batch at a time. */
 final class DecisionSender {
-  private static final int LARGEST_BATCH = 1_000;
+  /** A shard applies a batch in one task, so a batch is closed once it changes this many tuples. */
+  private static final int MAX_BATCH_CHANGES = 256;
+
+  private record Unsent(Decision decision, int changes) {}
 
   private final int shard;
   private final Router router;
@@ -28,7 +31,7 @@ final class DecisionSender {
   /** The attempts whose decision has not been sent yet. The first is the next low-water mark. */
   private final NavigableSet<AttemptId> unsettled = new TreeSet<>(AttemptIds.ORDER);
 
-  private final Queue<Decision> untold = new ArrayDeque<>();
+  private final Queue<Unsent> untold = new ArrayDeque<>();
   private @Nullable PendingRequest telling;
 
   /** The last low-water mark sent. The shard drops every hold below it. */
@@ -50,8 +53,11 @@ final class DecisionSender {
     unsettled.add(attempt);
   }
 
-  void tell(Decision decision) {
-    untold.add(decision);
+  /**
+   * @param changes how many tuples the attempt changes on this shard, as far as that is still known
+   */
+  void tell(Decision decision, int changes) {
+    untold.add(new Unsent(decision, Math.max(1, changes)));
     tellNext();
   }
 
@@ -67,8 +73,9 @@ final class DecisionSender {
     }
     lowWater = unsettled.getFirst();
     var batch = Settle.newBuilder().setLowWater(lowWater);
-    while (!untold.isEmpty() && batch.getDecisionsCount() < LARGEST_BATCH) {
-      var decision = untold.remove();
+    for (int changes = 0; !untold.isEmpty() && changes < MAX_BATCH_CHANGES; ) {
+      changes += untold.element().changes();
+      var decision = untold.remove().decision();
       batch.addDecisions(decision);
       boolean expected = unsettled.remove(decision.getAttempt());
       invariant(expected, "a shard would be told %s twice, or without a prepare", decision);
