@@ -101,3 +101,11 @@ Reading found nothing in the counter, in pipelining, in the lazy takeover or in 
 
 Still open, by reading: a leader that is frozen for longer than the outcome retention, with a commit's last acknowledgement unread, could
 give that outcome to a long poll for a later workflow of the same id.
+
+## Found by 100,000 seeds and by the audit's upgrade, at `f5c4bf8`
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A replica whose state was damaged, and whose log was so old that every voter it knew had left, asked only those voters for a copy, for ever. That also kept it from taking the copy that its leader offered. | Seeds 3030171 and 3094738 | The last leader that offered a copy is among its sources (`StateRepairTest`). |
+| One settle could carry 1,000 commits of any size, which the shard applied in one task. | Seed 3014031, `BOUNDS` | A batch is closed after 256 changed tuples. |
+| After an upgrade every replica was reported as damaged and copied again. The scrubber accepted only its own build's compression in a blob file's header. | The audit's rolling upgrade from `0800ced` | It accepts each kind that a build has written (`LiveFileTest`). A change of storage settings is a change of format too. |

@@ -205,7 +205,9 @@ public final class Coordinator {
     invariant(open.decision == null, "an attempt was decided twice, lastly as %s", decision);
     stopVoting(open);
     open.decision = decision;
-    open.attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).tell(decision, part.getDeltasCount()));
+    open.attempt
+        .getPartsList()
+        .forEach(part -> settlingOf(part.getShard()).tell(decision, part.getDeltasCount()));
   }
 
   private void onSettled(AttemptId id) {

@@ -23,7 +23,8 @@ import org.rocksdb.SstFileManager;
 final class Tuning implements AutoCloseable {
   /**
    * Each value is compressed alone, as it is flushed, and Zstandard took an eighth of a node's CPU
-   * for that. Before changing this, make the scrubber accept the new kind: see {@link LiveFile.Blobs}.
+   * for that. Before changing this, make the scrubber accept the new kind: see {@link
+   * LiveFile.Blobs}.
    */
   static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
