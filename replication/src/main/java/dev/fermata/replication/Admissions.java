@@ -4,6 +4,7 @@ import dev.fermata.replication.Admission.Step;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Admit;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Fences;

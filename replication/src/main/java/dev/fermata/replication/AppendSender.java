@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import dev.fermata.replication.FollowerProgress.InFlightAppend;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Point;
@@ -15,7 +16,6 @@ import java.util.List;
  * come from the heap or the disk, and if neither has them the follower is told to copy the state.
  */
 final class AppendSender {
-  static final int MAX_ENTRIES = 512;
 
   /** How many entries may be in flight to a follower when the log is pipelined. */
   static final int MAX_AHEAD = 32;
@@ -61,7 +61,8 @@ final class AppendSender {
    * sync only for entries that it sends itself.
    */
   void onOffer(FollowerProgress follower, InstallSnapshotRequest offer) {
-    int count = (int) Math.min(guard.engine.commit() - follower.matchIndex, MAX_ENTRIES);
+    int count =
+        (int) Math.min(guard.engine.commit() - follower.matchIndex, Engine.MAX_APPEND_ENTRIES);
     follower.flow = offer.getFlowControlSequenceNumber();
     sendAbove(follower, follower.matchIndex, count, follower.flow);
   }
@@ -128,7 +129,8 @@ final class AppendSender {
   }
 
   private void load(FollowerProgress follower, long index, long flow) {
-    long last = Math.min(Math.min(log.commit(), log.durableIndex()), index + MAX_ENTRIES);
+    long last =
+        Math.min(Math.min(log.commit(), log.durableIndex()), index + Engine.MAX_APPEND_ENTRIES);
     if (last <= index) {
       return;
     }

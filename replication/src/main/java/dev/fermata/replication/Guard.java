@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.microraft.Engine;
+import dev.fermata.replication.microraft.RaftMessages;
 import dev.fermata.replication.schema.Accepted;
 import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Envelope;

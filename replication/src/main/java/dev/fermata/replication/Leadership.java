@@ -2,6 +2,8 @@ package dev.fermata.replication;
 
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.microraft.Engine;
+import dev.fermata.replication.microraft.RaftMessages;
 import dev.fermata.replication.schema.Accepted;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Members;

@@ -7,6 +7,7 @@ import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;

@@ -10,6 +10,7 @@ import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
@@ -34,8 +35,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   /**
    * A replica without a usable state does not campaign until the group has had no leader for this
-   * long. It must campaign eventually, since it may have the best log while no peer has a state new
-   * enough to copy. It then leads only until its log is committed, and thus on a majority.
+   * many Raft timeouts. It must campaign eventually, since it may have the best log while no peer
+   * has a state new enough to copy. It then leads only until its log is committed, and thus on a
+   * majority.
    */
   private static final int TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE = 5;
 
@@ -386,7 +388,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return;
     }
     long first = unapplied.last() + 1;
-    int count = (int) Math.min(committed.index() - unapplied.last(), AppendSender.MAX_ENTRIES);
+    int count = (int) Math.min(committed.index() - unapplied.last(), Engine.MAX_APPEND_ENTRIES);
     if (log.recent().has(first)) {
       log.recent().from(first, host.settings.batchBytes(), count).forEach(unapplied::add);
       host.loop.after(0, this::resume);

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StopToken;
 import java.util.List;

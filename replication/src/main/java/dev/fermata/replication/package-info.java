@@ -2,7 +2,7 @@
  * Implements the log port with Raft groups. It does not depend on what the commands mean.
  *
  * <p>Start at {@link Replicas}, which runs one {@code Replica} for each group. MicroRaft (in {@code
- * Engine}) decides terms, votes, conflicts and commits. It trusts every disk and has bugs of its
+ * microraft}) decides terms, votes, conflicts and commits. It trusts every disk and has bugs of its
  * own, so all its messages pass through the {@code Guard}, which enforces each {@link
  * dev.fermata.replication.host.Rule}. Where the state machine allows, only the leader applies
  * commands, and followers write the diffs that it saves ({@code UnappliedEntries}).

@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.microraft;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Translates our records into MicroRaft's. */
-final class RaftMessages {
+public final class RaftMessages {
   /** A snapshot has no content, and is never sent. It only lets MicroRaft forget old entries. */
   static final Object SNAPSHOT = "snapshot";
 
@@ -35,7 +35,7 @@ final class RaftMessages {
    * Carries an entry through MicroRaft to the log, which takes it out so that MicroRaft retains
    * nothing.
    */
-  static final class Payload {
+  public static final class Payload {
     private @Nullable Entry entry;
 
     Payload(Entry entry) {
@@ -51,7 +51,7 @@ final class RaftMessages {
 
   private RaftMessages() {}
 
-  static RaftMessage append(String from, int term, Append append) {
+  public static RaftMessage append(String from, int term, Append append) {
     return FACTORY
         .createAppendEntriesRequestBuilder()
         .setGroupId(GROUP)
@@ -65,7 +65,7 @@ final class RaftMessages {
         .build();
   }
 
-  static RaftMessage accepted(String from, int term, long index, long flow) {
+  public static RaftMessage accepted(String from, int term, long index, long flow) {
     return FACTORY
         .createAppendEntriesSuccessResponseBuilder()
         .setGroupId(GROUP)
@@ -76,7 +76,7 @@ final class RaftMessages {
         .build();
   }
 
-  static RaftMessage rejected(String from, int term) {
+  public static RaftMessage rejected(String from, int term) {
     return FACTORY
         .createAppendEntriesFailureResponseBuilder()
         .setGroupId(GROUP)
@@ -85,7 +85,7 @@ final class RaftMessages {
         .build();
   }
 
-  static RaftMessage preVoteRequest(String from, int term, Candidacy candidacy) {
+  public static RaftMessage preVoteRequest(String from, int term, Candidacy candidacy) {
     return FACTORY
         .createPreVoteRequestBuilder()
         .setGroupId(GROUP)
@@ -96,7 +96,7 @@ final class RaftMessages {
         .build();
   }
 
-  static RaftMessage preVote(String from, int term, boolean granted) {
+  public static RaftMessage preVote(String from, int term, boolean granted) {
     return FACTORY
         .createPreVoteResponseBuilder()
         .setGroupId(GROUP)
@@ -106,7 +106,7 @@ final class RaftMessages {
         .build();
   }
 
-  static RaftMessage voteRequest(String from, int term, Candidacy candidacy) {
+  public static RaftMessage voteRequest(String from, int term, Candidacy candidacy) {
     return FACTORY
         .createVoteRequestBuilder()
         .setGroupId(GROUP)
@@ -118,7 +118,7 @@ final class RaftMessages {
         .build();
   }
 
-  static RaftMessage vote(String from, int term, boolean granted) {
+  public static RaftMessage vote(String from, int term, boolean granted) {
     return FACTORY
         .createVoteResponseBuilder()
         .setGroupId(GROUP)
@@ -128,7 +128,7 @@ final class RaftMessages {
         .build();
   }
 
-  static RaftMessage takeOver(String from, int term, Candidacy candidacy) {
+  public static RaftMessage takeOver(String from, int term, Candidacy candidacy) {
     return FACTORY
         .createTriggerLeaderElectionRequestBuilder()
         .setGroupId(GROUP)

@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.microraft;
 
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.store.DurableLog;

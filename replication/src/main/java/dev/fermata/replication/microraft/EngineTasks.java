@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.microraft;
 
 import dev.fermata.core.port.Timings;
 import dev.fermata.replication.host.Host;

@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.microraft;
 
 import io.microraft.RaftEndpoint;
 import java.util.List;
@@ -7,11 +7,11 @@ import java.util.List;
  * MicroRaft's endpoint for a node. As a record it hashes alike in every run, which keeps the order
  * of MicroRaft's maps deterministic.
  */
-record Peer(String name) implements RaftEndpoint {
+public record Peer(String name) implements RaftEndpoint {
   /** A placeholder that matches no member. */
   static final Peer NOBODY = new Peer("");
 
-  static String nameOf(RaftEndpoint endpoint) {
+  public static String nameOf(RaftEndpoint endpoint) {
     return ((Peer) endpoint).name;
   }
 

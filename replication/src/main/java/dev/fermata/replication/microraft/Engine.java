@@ -1,4 +1,4 @@
-package dev.fermata.replication;
+package dev.fermata.replication.microraft;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
@@ -30,9 +30,12 @@ import org.jspecify.annotations.Nullable;
  * MicroRaft only advances the commit index and applies nothing, because its handlers would swallow
  * a state machine's exceptions.
  */
-final class Engine {
+public final class Engine {
+  /** The most entries in one append. */
+  public static final int MAX_APPEND_ENTRIES = 512;
+
   /** Is called from inside MicroRaft, and so must not call back into the engine. */
-  interface Listener {
+  public interface Listener {
     void onSend(String to, RaftMessage message);
 
     /**
@@ -61,7 +64,7 @@ final class Engine {
   private long lastRun;
   private @Nullable Throwable failure;
 
-  Engine(Host host, int group, DurableLog log, Point applied, Listener listener) {
+  public Engine(Host host, int group, DurableLog log, Point applied, Listener listener) {
     this.host = host;
     this.log = log;
     this.listener = listener;
@@ -92,30 +95,30 @@ final class Engine {
         .setLeaderElectionTimeoutMillis(EngineTasks.ELECTION_MILLIS)
         .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
         .setMaxPendingLogEntryCount(MAX_UNCOMMITTED + uncommitted)
-        .setAppendEntriesRequestBatchSize(AppendSender.MAX_ENTRIES)
+        .setAppendEntriesRequestBatchSize(MAX_APPEND_ENTRIES)
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .build();
   }
 
-  void start() {
+  public void start() {
     expectAccepted(node.start());
   }
 
-  void deliver(RaftMessage message) {
+  public void deliver(RaftMessage message) {
     node.handle(message);
   }
 
-  void append(Entry.Builder entry) {
+  public void append(Entry.Builder entry) {
     expectAccepted(node.replicate(wrap(entry)));
   }
 
-  void changeMembers(String member, MembershipChangeMode mode) {
+  public void changeMembers(String member, MembershipChangeMode mode) {
     long current = node.getCommittedMembers().getLogIndex();
     expectAccepted(node.changeMembership(new Peer(member), mode, current));
   }
 
-  void tick() {
+  public void tick() {
     // A sole voter with a lost disk gets no ticks. It would elect itself from a timer, without any
     // message that the guard could stop.
     if (!(isLoneVoter() && log.standing() == Standing.LOST)) {
@@ -124,19 +127,19 @@ final class Engine {
   }
 
   /** Acts as if the leader had been silent for too long. Its next message undoes that. */
-  void timeOutLeader() {
+  public void timeOutLeader() {
     tasks.skip(host.timings.leaderTimeoutMillis());
     tick();
   }
 
-  void retryElection() {
+  public void retryElection() {
     tasks.runElectionTimer();
   }
 
   /**
    * Runs MicroRaft's pending flush, and rethrows any failure. Call it after each use of the engine.
    */
-  void finishCall() {
+  public void finishCall() {
     tasks.runFlushIfDurable();
     if (failure != null) {
       throw new IllegalStateException("replication failed inside MicroRaft", failure);
@@ -148,21 +151,21 @@ final class Engine {
    * Whether the engine should be replaced because its ring buffer, which cannot grow, is filling
    * up. That happens after many terms without a commit.
    */
-  boolean isNearlyFull() {
+  public boolean isNearlyFull() {
     return log.last() - commit() > uncommittedAtStart + MAX_UNCOMMITTED / 2;
   }
 
-  long commit() {
+  public long commit() {
     return Math.max(lastRun, node.getCommittedMembers().getLogIndex());
   }
 
-  @Nullable String leader() {
+  public @Nullable String leader() {
     RaftEndpoint leader = node.getTerm().getLeaderEndpoint();
     return leader == null ? null : Peer.nameOf(leader);
   }
 
   /** The members according to the latest entry, committed or not. */
-  Members members() {
+  public Members members() {
     RaftGroupMembers now = node.getEffectiveMembers();
     if (now != translated) {
       translated = now;
@@ -171,23 +174,23 @@ final class Engine {
     return members;
   }
 
-  List<String> voters() {
+  public List<String> voters() {
     return members().getVotersList();
   }
 
-  int majority() {
+  public int majority() {
     return voters().size() / 2 + 1;
   }
 
-  boolean isVoter() {
+  public boolean isVoter() {
     return voters().contains(host.self);
   }
 
-  boolean isLoneVoter() {
+  public boolean isLoneVoter() {
     return voters().size() == 1 && isVoter();
   }
 
-  boolean isMember(String name) {
+  public boolean isMember(String name) {
     return voters().contains(name) || members().getLearnersList().contains(name);
   }
 
