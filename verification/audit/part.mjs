@@ -3,6 +3,7 @@ import fs from 'node:fs';
 import { checkContract } from './contract/contract.mjs';
 import { verdictOn } from './judge/verdict.mjs';
 import { Faults } from './load/faults.mjs';
+import { Operations } from './load/operations.mjs';
 import { trial } from './load/trial.mjs';
 import { Cluster } from './rig/cluster.mjs';
 import { writeLines } from './rig/lines.mjs';
@@ -10,7 +11,7 @@ import { writeLines } from './rig/lines.mjs';
 const RUSH_PER_SECOND = 60;
 
 const [name, dir, seed, deadline] = process.argv.slice(2);
-const cluster = new Cluster(`${dir}/${name}`);
+const cluster = new Cluster(`${dir}/${name}`, name === 'upgrade' ? process.env.OLD_FERMATA_HOME : undefined);
 
 async function underFaults(nodes, replicas, perSecond = 0) {
   await cluster.up(nodes, replicas);
@@ -18,7 +19,23 @@ async function underFaults(nodes, replicas, perSecond = 0) {
     const faults = new Faults(cluster, record, dice, rush);
     return faults.inflict(perSecond > 0 ? faults.rushPlan : faults.plan, lastStart, lastEnd);
   };
-  const lines = await trial(cluster, { seed: Number(seed), deadline: Number(deadline), disturb, rush: perSecond });
+  return recordAndJudge({ disturb, rush: perSecond });
+}
+
+/** `planOf` may work on the cluster before it returns the faults. */
+async function underOperations(nodes, replicas, planOf) {
+  await cluster.up(nodes, replicas);
+  const disturb = async ({ record, dice, workload, lastStart, lastEnd }) => {
+    const operations = new Operations(cluster, record, dice, workload);
+    await operations.inflict(await planOf(operations), lastStart, lastEnd);
+  };
+  return recordAndJudge({ disturb, withFeatures: true });
+}
+
+const only = (plan, ...names) => Object.fromEntries(names.map((name) => [name, plan[name]]));
+
+async function recordAndJudge(options) {
+  const lines = await trial(cluster, { seed: Number(seed), deadline: Number(deadline), ...options });
   await cluster.kill(cluster.nodes);
   writeLines(`${dir}/${name}.jsonl`, lines);
   return verdictOn(lines);
@@ -30,6 +47,15 @@ const PARTS = {
   '3-nodes': () => underFaults(3, 3),
   '3-rushed': () => underFaults(5, 3, RUSH_PER_SECOND),
   '5-rushed': () => underFaults(5, 5, RUSH_PER_SECOND),
+  '3-operated': () => underOperations(5, 3, ({ resharding, machines, plan }) => ({ ...resharding, ...machines, ...plan })),
+  '5-operated': () => underOperations(5, 5, ({ resharding, machines, plan }) => ({ ...resharding, ...machines, ...plan })),
+  reboots: () =>
+    underOperations(3, 3, ({ resharding, reboots, machines, plan }) => ({ ...resharding, ...only(plan, 'cut off the sequencer'), ...reboots, ...machines })),
+  upgrade: () =>
+    underOperations(3, 3, async (operations) => {
+      await operations.upgrade();
+      return { ...operations.resharding, ...only(operations.plan, 'cut off the sequencer', 'freeze a minority', 'old-disk trap', 'kill all') };
+    }),
   contract: () => checkContract(cluster),
 };
 

@@ -8,11 +8,11 @@ import { RemoteCluster } from './rig/remote.mjs';
 
 const USAGE =
   'node record.mjs --nodes ID=URL,… --listen HOST:PORT --fermata COMMAND --jar TIDEWELL ' +
-  '--seed N --rush PER_SECOND --seconds N --out FILE.jsonl';
+  '--seed N --rush PER_SECOND --seconds N --shards N --reshard-after SECONDS --out FILE.jsonl';
 // For the last purchases to end, and for every outcome to be asked for again.
 const CLOSING_MILLIS = 180_000;
 
-const flags = USAGE.match(/(?<=--)\w+/g);
+const flags = USAGE.match(/(?<=--)[\w-]+/g);
 const { values } = parseArgs({ options: Object.fromEntries(flags.map((flag) => [flag, { type: 'string' }])) });
 if (!flags.every((flag) => values[flag])) {
   console.error(`Every flag is needed: ${USAGE}`);
@@ -21,6 +21,7 @@ if (!flags.every((flag) => values[flag])) {
 
 const nodes = values.nodes.split(',').map((pair) => pair.split('=')).map(([id, http]) => ({ id, http }));
 const cluster = new RemoteCluster(nodes, values.fermata, values.jar);
+cluster.newCommand = process.env.FERMATA_HOME && `${process.env.FERMATA_HOME}/fermata`;
 const [host, port] = values.listen.split(':');
 const lastPurchase = now() + 1000 * values.seconds;
 
@@ -29,7 +30,10 @@ const lines = await trial(cluster, {
   rush: Number(values.rush),
   door: { host, port: Number(port) },
   deadline: lastPurchase + CLOSING_MILLIS,
-  disturb({ record }) {
+  withFeatures: true,
+  disturb({ record, workload: { client } }) {
+    const reshard = () => client.insist({ op: 'reshard' }, 'PUT', '/v1/admin/shards', { shards: Number(values.shards) });
+    sleep(1000 * values['reshard-after']).then(reshard);
     watchRecovery(cluster, record);
     console.log('The load is on: the faults may begin.');
     return sleep(lastPurchase - now());

@@ -14,6 +14,12 @@ const PROMISES = {
   finishes: 'Whatever was accepted ends',
   reasons: 'No abort without a business reason',
   answers: 'Answers and calls keep their form under faults',
+  retries: 'No retry before Retry-After',
+  migration: 'A migration moves a workflow, or leaves it as it was',
+  delivery: 'Calls and starts after the commit happen if and only if it commits',
+  feed: 'The change feed has exactly the commits',
+  consumers: 'Each copy of a tuple is consumed once',
+  operations: 'Resharding, upgrades and reboots need no operator',
   contract: 'The contract, to the letter',
   judge: 'The judge can fail',
 };

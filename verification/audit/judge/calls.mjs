@@ -3,15 +3,17 @@ import { canonical, clock, equal, groupBy, sum } from '../rig/basics.mjs';
 import { cite, earliest } from './history.mjs';
 
 // A send that was decided in time still has to cross a busy machine.
-const TRANSIT_MILLIS = 2000;
+export const TRANSIT_MILLIS = 2000;
+// A node that is told to stop gives its calls this long.
+const STOP_GRACE_MILLIS = 4000;
 
 export function* calls(history) {
-  for (const purchase of history.purchases) {
+  for (const purchase of [...history.purchases, ...history.shipments]) {
     for (const [slot, sends] of groupBy(purchase.calls, ({ slot }) => slot)) {
       const name = `${purchase.id} ${slot}, sent at ${sends.map(({ arrived }) => clock(arrived)).join(' and ')},`;
       for (const complaint of repeats(history, purchase, slot, sends)) yield ['4', `${name} ${complaint}`];
       const [{ request, workflow }] = sends;
-      if (workflow !== purchase.id || !equal(request, expectedRequest(purchase, sends[0]))) {
+      if (workflow !== purchase.id || (purchase.input && !equal(request, expectedRequest(purchase, sends[0])))) {
         yield ['answers', `${name} has the wrong form: ${workflow} ${canonical(request)}`];
       }
     }
@@ -27,7 +29,7 @@ export function* calls(history) {
 
 function* repeats(history, purchase, slot, sends) {
   if (sends.length === 1) return;
-  if (purchase.input.suppliers.some(({ name, keyed }) => name === slot && !keyed)) yield 'is a once call';
+  if (slot === 'label' || purchase.input?.suppliers.some(({ name, keyed }) => name === slot && !keyed)) yield 'is a once call';
   for (const field of ['key', 'token', 'bytes']) {
     const values = new Set(sends.map((send) => send[field]));
     if (values.size > 1) yield `changed its ${field}: ${[...values].join(' to ')}`;
@@ -38,11 +40,25 @@ function* repeats(history, purchase, slot, sends) {
     const before = sends[index];
     if (history.overlaps('freeze', repeat.arrived - TRANSIT_MILLIS, repeat.arrived)) continue;
     if (repeat.arrived > recorded?.ended + TRANSIT_MILLIS) yield `was fetched again after ${cite(recorded)}`;
+    const outlasts = ({ from, until }) => before.arrived < until && before.responded - Math.max(before.arrived, from) > STOP_GRACE_MILLIS;
+    if (history.all('rolling').some((restart) => restart.from < repeat.arrived && outlasts(restart))) continue;
     const answered = Math.min(before.responded ?? Infinity, repeat.arrived);
-    if (before.manner !== 'hang-up' && !history.isDisturbed(before.arrived, answered)) {
+    if (before.manner !== 'hang-up' && !isRetry(purchase, sends.slice(0, index + 1), repeat) && !history.isDisturbed(before.arrived, answered)) {
       yield `was fetched again, though nothing was lost; the first was answered at ${clock(answered)}`;
     }
   }
+}
+
+/** Whether the last of the `earlier` sends got a status after which the call is to be sent again. */
+function isRetry({ input, requests }, earlier, repeat) {
+  const { manner, status, slot, responded } = earlier.at(-1);
+  if (manner !== 'refuse') return false;
+  if (status === 400) {
+    const mayHaveActed = (resend) => resend.status !== 200 || resend.ended > responded;
+    return requests.some((request) => request.op === 'resend' && request.sent < repeat.arrived && mayHaveActed(request));
+  }
+  const attempts = input ? (input.attempts ?? 1) : { book: 10, notify: Infinity }[slot];
+  return earlier.filter((send) => send.manner === 'refuse').length < attempts;
 }
 
 function expectedRequest({ id: order, input }, { path, slot, request: { round, digest } }) {

@@ -1,5 +1,7 @@
 // Shows that the judge can fail: each forgery doctors the real record, and must draw a new complaint.
 import { calls } from './calls.mjs';
+import { repeat, retell, rewrite, swap } from './doctoring.mjs';
+import { FEATURE_FORGERIES } from './feature-forgeries.mjs';
 import { History, showsEnd } from './history.mjs';
 import { judge } from './judge.mjs';
 import { majorities, realTime } from './order.mjs';
@@ -8,17 +10,7 @@ import { purchases } from './purchases.mjs';
 import { replay } from './replay.mjs';
 import { views } from './views.mjs';
 
-const swap = (record, event, change) => record.map((other) => (other === event ? { ...event, ...change } : other));
-
-const retell = (record, { id }, change) =>
-  record.map((event) => (event.id === id && showsEnd(event) ? { ...event, answer: { ...event.answer, ...change } } : event));
-
-const rewrite = (record, page, change) =>
-  swap(record, page, { answer: { ...page.answer, results: page.answer.results.map(change) } });
-
 const sale = ({ commits }) => commits.findLast(({ input }) => input);
-
-const repeat = (record, call, change) => [...record, { ...call, ...change }];
 
 /** For each: the promise that it breaks, the rule that must notice, and the doctoring. */
 const FORGERIES = {
@@ -73,13 +65,18 @@ const FORGERIES = {
 /** The names of the forgeries that were caught, and of those that were not. */
 export function forge(record) {
   const history = new History(record);
+  const calmRecord = record.filter(({ kind }) => !['fault', 'election', 'freeze'].includes(kind));
   const genuine = new Map();
   const verdicts = { caught: [], missed: [] };
-  for (const [name, [promise, rule, doctor]] of Object.entries(FORGERIES)) {
-    if (!genuine.has(rule)) genuine.set(rule, judge(record, [rule]));
+  const forgeries = { ...FORGERIES, ...(history.all('features').length > 0 && FEATURE_FORGERIES) };
+  for (const [name, [promise, rule, doctor, { needs, calm } = {}]] of Object.entries(forgeries)) {
+    if (needs && history.all(needs).length === 0) continue;
+    const basis = calm ? calmRecord : record;
+    const key = `${rule.name} ${calm}`;
+    if (!genuine.has(key)) genuine.set(key, judge(basis, [rule]));
     const count = (complaints) => complaints.filter(([broken]) => broken === promise).length;
     try {
-      const isCaught = count(judge(doctor(record, history), [rule])) > count(genuine.get(rule));
+      const isCaught = count(judge(doctor(basis, history), [rule])) > count(genuine.get(key));
       verdicts[isCaught ? 'caught' : 'missed'].push(name);
     } catch (error) {
       verdicts.missed.push(`${name} (the record has nothing to make it from: ${error.message})`);

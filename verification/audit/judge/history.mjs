@@ -25,10 +25,18 @@ export class History {
     const byId = groupBy(this.requests.filter(({ id }) => id), ({ id }) => id);
     this.workflows = [...byId].map(([id, requests]) => workflow(id, requests, calls.get(id) ?? []));
     this.purchases = this.workflows.filter(({ input }) => input);
+    this.shipments = this.workflows.filter(({ parcel }) => parcel);
     this.commits = this.workflows.filter(({ outcome }) => outcome?.state === 'committed');
 
-    const pages = this.requests.filter(({ op, status }) => op === 'read' && status === 200);
-    this.snapshots = [...groupBy(pages, ({ snapshot }) => snapshot).values()].map(snapshot);
+    const answered = (wanted) => this.requests.filter(({ op, status }) => op === wanted && status === 200);
+    const snapshots = (op) => [...groupBy(answered(op), ({ snapshot }) => snapshot).values()].map(snapshot);
+    this.censuses = [...groupBy(this.requests.filter(({ census }) => census), ({ census }) => census).values()];
+    this.snapshots = [...snapshots('read'), ...this.censuses.flatMap(censusAsSnapshot)];
+    this.tallies = snapshots('tally').filter(({ isWhole }) => isWhole);
+    this.feedPages = answered('changes');
+    // A rolling restart moves leads too, but may lose nothing.
+    const elections = this.all('election').filter(({ from, until }) => !this.overlaps('rolling', from, until));
+    this.#kinds.set('election', elections);
     const places = this.requests.filter(({ op, key, status }) => op === 'place' && key && status === 200);
     this.shardOf = new Map(places.map(({ key, answer }) => [key, answer.shard]));
   }
@@ -44,12 +52,14 @@ export class History {
 function workflow(id, requests, calls) {
   const submission = requests.find(({ op }) => op === 'start' || op === 'transact');
   const ack = earliest(requests.filter(showsEnd));
+  const { type, input } = submission.body;
   return {
     id,
     requests,
     statuses: requests.filter(({ op }) => STATUS_OPS.has(op)),
     began: submission.sent,
-    input: submission.body.input,
+    input: type === 'purchase' ? input : undefined,
+    parcel: type === 'ship' ? input : undefined,
     transaction: submission.op === 'transact' ? submission.body : undefined,
     home: requests.find(({ op, status }) => op === 'place' && status === 200)?.answer.shard,
     ack,
@@ -72,9 +82,27 @@ function snapshot(pages) {
   };
 }
 
+/** A read-only workflow is a read that lasts from its start to its ack. */
+function censusAsSnapshot(requests) {
+  const [{ body, sent }, last] = [requests[0], requests.at(-1)];
+  if (last.answer?.state !== 'committed') return [];
+  const { keys } = body.input;
+  const { position, result } = last.answer;
+  const rows = (index) => (result.counts[index] > 0 ? [{ key: keys[index], tuple: {}, count: result.counts[index] }] : []);
+  const queries = keys.map((key) => ({ channel: 'coins', key }));
+  return [{ first: { ...last, sent, node: 'its home' }, pages: [], position, queries, isWhole: true, rows }];
+}
+
 /** What a workflow takes and puts if it commits, in the words of a transaction. */
-export function effectsOf({ id, input, transaction, outcome }) {
+export function effectsOf({ id, input, parcel, transaction, outcome }) {
   if (transaction) return { take: [], put: [], ...transaction };
+  if (parcel) {
+    const { from, to, coins: count } = parcel;
+    return {
+      take: [{ channel: 'coins', key: from, match: {}, count }],
+      put: [{ channel: 'coins', key: to, tuple: {}, count }, { channel: 'receipts', key: to, tuple: { id }, count: 1 }],
+    };
+  }
   const stock = input.lines.map(({ item, quantity }) => ({ channel: 'stock', key: item, match: {}, count: quantity }));
   if (outcome.state !== 'committed') return { take: stock, put: [] };
   return {
@@ -87,12 +115,16 @@ export function effectsOf({ id, input, transaction, outcome }) {
 }
 
 /** The moment before which a commit cannot have begun: it needs the answers that its result names. */
-export function notBefore({ began, calls, requests, outcome: { result }, input }) {
-  if (!input || !result) return began;
-  const refs = [result.credit, result.approval, ...result.quotes];
+export function notBefore(workflow, refs = refsOf(workflow)) {
+  const { began, calls, requests } = workflow;
   const given = (ref) =>
     requests.find(({ op, body }) => op === 'reply' && body.ref === ref)?.sent ??
     calls.find(({ answer }) => answer.ref === ref)?.responded ??
     began;
   return Math.max(began, ...refs.map(given));
+}
+
+function refsOf({ input, parcel, outcome: { result } }) {
+  if (result && input) return [result.credit, result.approval, ...result.quotes];
+  return result && parcel ? [result.booking, result.label] : [];
 }

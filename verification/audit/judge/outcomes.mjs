@@ -11,6 +11,18 @@ const EXPECTED_STATUSES = {
   reply: [200, 410],
   read: [200, 410],
   place: [200],
+  inspect: [200],
+  deploy: [200],
+  migrate: [200],
+  resume: [200],
+  list: [200],
+  resend: [200, 404],
+  reshard: [200],
+  define: [200],
+  changes: [200],
+  tally: [200, 410],
+  peek: [200],
+  census: [200, 202],
 };
 
 const essence = ({ state, position, result, reason }) => canonical([state, position, result, reason]);
@@ -63,6 +75,9 @@ export function* ending(history) {
   if (!complete) yield ['finishes', 'the last reads and questions were not all answered'];
   for (const shard of layout?.shards ?? []) {
     if (shard.committing || shard.holds) yield ['finishes', `left unsettled: ${canonical(shard)}`];
+  }
+  for (const { name, millis } of history.all('unready').filter(({ millis }) => millis > 60_000)) {
+    yield ['finishes', `${Math.round(millis / 1000)} s after "${name}", some node was still not ready`];
   }
   for (const { node, at } of history.all('crash')) {
     yield ['finishes', `${node} had stopped by itself at ${clock(at)}; see its log`];

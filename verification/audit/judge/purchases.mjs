@@ -48,7 +48,7 @@ function* result(history, purchase) {
 }
 
 /** An answer by callback stands only if it was posted, not refused, and no other was confirmed before. */
-function couldStand(purchase, { slot, manner, answer, responded }) {
+export function couldStand(purchase, { slot, manner, answer, responded }) {
   const replies = purchase.replies(slot);
   const own = replies.filter(({ body, status }) => body.ref === answer.ref && (status < 400 || status >= 500));
   const given = manner === 'direct' ? responded : own[0]?.sent;
@@ -56,9 +56,14 @@ function couldStand(purchase, { slot, manner, answer, responded }) {
   return Boolean(given) && !rival;
 }
 
-const isConfirmed = (purchase, slot) => purchase.replies(slot).some(({ status }) => status === 200);
+export const isConfirmed = (purchase, slot) => purchase.replies(slot).some(({ status }) => status === 200);
 
-const hasFailed = (purchase, slot) => purchase.sends(slot).some(({ manner }) => FAILING.includes(manner));
+/** No fault uses up an attempt. */
+function hasFailed({ input, sends }, slot) {
+  const attempts = input.suppliers.some(({ name, keyed }) => name === slot && !keyed) ? 1 : (input.attempts ?? 1);
+  const manners = sends(slot).map(({ manner }) => manner);
+  return manners.some((manner) => FAILING.includes(manner)) || manners.filter((manner) => manner === 'refuse').length >= attempts;
+}
 
 /** A timer is never early, and does not beat an answer that was confirmed. */
 const mayHaveExpired = (purchase, slot, timeout) =>
@@ -76,6 +81,9 @@ function hasReason(history, workflow) {
   const { input, outcome, requests, ack } = workflow;
   const said = (slot, field) => workflow.sends(slot).some(({ answer }) => answer[field] === false);
   const expired = (slot) => mayHaveExpired(workflow, slot, input.approvalTimeoutMs);
+  const wasCancelled = requests.some(({ op, sent }) => op === 'cancel' && sent < ack.ended);
+  if (workflow.parcel && outcome.reason === 'cancelled') return wasCancelled;
+  if (workflow.parcel && outcome.reason === 'declined') return said('book', 'ok');
   // Where the reason is an observation, the replay checks it at its position.
   if (!input) return outcome.reason === 'no-match' && Boolean(outcome.position);
   switch (outcome.reason) {
@@ -83,7 +91,7 @@ function hasReason(history, workflow) {
     case 'no-funds':
       return Boolean(outcome.position);
     case 'cancelled':
-      return requests.some(({ op, sent }) => op === 'cancel' && sent < ack.ended);
+      return wasCancelled;
     case 'rejected':
       return said('approver', 'approved');
     case 'approval-expired':

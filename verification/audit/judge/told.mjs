@@ -13,6 +13,8 @@ export function toldFaults(lines, record) {
       until: surveys.find(({ at, isReady }) => isReady && at > until)?.at ?? until,
     }),
     freeze: () => ({}),
+    rolling: ([node]) => ({ node }),
+    service: () => ({}),
     isolation: ([node]) => ({ node }),
     outage: (absent, span) => ({ absent, shards: withoutMajority(absent, span, surveys) }),
   };

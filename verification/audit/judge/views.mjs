@@ -46,7 +46,7 @@ function mostBetween(ledger, from, until) {
 }
 
 /** The length of the prefix that passes `test`, where no later entry does. */
-function countWhile(entries, test) {
+export function countWhile(entries, test) {
   let [low, high] = [0, entries.length];
   while (low < high) {
     const middle = (low + high) >> 1;

@@ -10,9 +10,12 @@ export class Client {
   /** `about` says what the request is for, as `op` and whatever else the judge needs. */
   async send(node, about, method, path, body) {
     const version = this.mixesVersions ? this.dice.between(1, 2) : 1;
-    const event = { kind: 'request', ...about, node: node.id, version, path, body, sent: now(), ended: null, status: 0 };
+    const isJar = Buffer.isBuffer(body);
+    const event = { kind: 'request', ...about, node: node.id, version, path, body: isJar ? undefined : body, sent: now(), ended: null, status: 0 };
     this.record.push(event);
-    const { status, headers, answer } = await exchange(node.http, method, path, body, { version });
+    // A deploy that was given up could take effect after a later one, so it is waited for.
+    const options = isJar ? { timeout: 90_000, headers: { 'content-type': 'application/java-archive' } } : {};
+    const { status, headers, answer } = await exchange(node.http, method, path, body, { version, ...options });
     const { 'content-type': type, 'retry-after': retryAfter } = headers;
     return Object.assign(event, { ended: now(), status, type, retryAfter, answer });
   }

@@ -4,7 +4,7 @@ import { range } from '../rig/basics.mjs';
 const names = (prefix, count) => range(count).map((index) => `${prefix}${index}`);
 const ITEMS = names('i', 40);
 const BUYERS = names('b', 30);
-const ACCOUNTS = names('a', 12);
+export const ACCOUNTS = names('a', 12);
 // These are topped up a little at a time, so purchases race for their last units and cents.
 const SCARCE_ITEMS = ['i1', 'i4', 'i9'];
 const POOR_BUYERS = ['b2', 'b7'];

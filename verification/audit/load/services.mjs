@@ -3,14 +3,14 @@ import { now, sleep } from '../rig/basics.mjs';
 
 /** Names a call within its purchase, whatever key and token it came with. */
 export function slotOf({ path, request }) {
-  const service = path.split('/')[1];
-  return { supplier: request.supplier, auditor: `report-${request.round}` }[service] ?? service;
+  const [, service, operation] = path.split('/');
+  return { supplier: request.supplier, auditor: `report-${request.round}`, courier: operation }[service] ?? service;
 }
 
 export class Services {
-  /** For each order, what the service behind each slot will do: `{manner, delay, says}`. */
+  /** For each order, what the service behind each slot will do: `{manner, delay, says}`, after its `refusals`. */
   scripts = new Map();
-  #seen = new Set();
+  #sends = new Map();
   #refs = 0;
 
   constructor(client, record, dice) {
@@ -21,15 +21,17 @@ export class Services {
     const slot = slotOf(call);
     const order = call.request.order;
     const script = this.scripts.get(order)?.[slot] ?? { manner: 'direct', delay: 0, says: {} };
-    const isRepeat = this.#seen.has(`${order} ${slot}`);
-    this.#seen.add(`${order} ${slot}`);
-    const manner = script.manner === 'hang-up' && isRepeat ? 'direct' : script.manner;
+    const earlier = this.#sends.get(`${order} ${slot}`) ?? 0;
+    this.#sends.set(`${order} ${slot}`, earlier + 1);
+    const refusal = script.refusals?.[earlier];
+    const usual = script.manner === 'hang-up' && earlier > 0 ? 'direct' : script.manner;
+    const manner = refusal ? (refusal.status ? 'refuse' : 'hang-up') : usual;
     const answer = { ref: `r${++this.#refs}`, ...script.says };
-    const event = { kind: 'call', ...call, order, slot, manner, answer, responded: null };
+    const event = { kind: 'call', ...call, order, slot, manner, answer, ...refusal, responded: null };
     this.record.push(event);
-    const finish = (status, body = {}) => {
+    const finish = (status, body = {}, headers) => {
       event.responded = now();
-      respond(status, body);
+      respond(status, body, headers);
     };
 
     switch (manner) {
@@ -38,6 +40,9 @@ export class Services {
         return finish(200, answer);
       case 'fail':
         return finish(this.dice.pick([500, 503, 404, 429]), answer);
+      case 'refuse':
+        finish(refusal.status, answer, refusal.retryAfter && { 'retry-after': `${refusal.retryAfter}` });
+        return refusal.retryAfter > 1 && this.#inspect(order);
       case 'hang-up':
         return hangUp();
       case 'silent':
@@ -51,6 +56,13 @@ export class Services {
         await sleep(script.delay);
         return this.#reply(event, manner === 'later' ? '' : '?status=500');
     }
+  }
+
+  /** Shows the judge whether a failed attempt was recorded. From then on, no fault excuses an early retry. */
+  async #inspect(id) {
+    await sleep(300);
+    const event = await this.client.send(this.dice.pick(this.client.nodes), { op: 'inspect', id }, 'GET', `/v1/inspections/${id}`);
+    if (event.status === 200) event.answer = { calls: event.answer.calls };
   }
 
   async #reply({ order, slot, token, answer }, query) {

@@ -2,6 +2,7 @@
 import { Dice, now, sleep, until } from '../rig/basics.mjs';
 import { serve } from '../rig/door.mjs';
 import { Client } from './client.mjs';
+import { Features } from './features.mjs';
 import { Rush } from './rush.mjs';
 import { Services } from './services.mjs';
 import { watchElections } from './watch.mjs';
@@ -14,9 +15,9 @@ const STOCKTAKING_MILLIS = 10_000;
 
 /**
  * The load stops when `disturb` returns. With `rush`, a number of purchases a second, there is a rush as well, and half
- * of the requests and of the services use HTTP/2. `door` is where the services listen.
+ * of the requests and of the services use HTTP/2. `door` is where the services listen. `withFeatures` adds the load of features.mjs.
  */
-export async function trial(cluster, { seed, deadline, disturb, rush: perSecond = 0, door }) {
+export async function trial(cluster, { seed, deadline, disturb, rush: perSecond = 0, door, withFeatures }) {
   const record = [];
   const client = new Client(cluster.nodes, record, new Dice(seed + 1), perSecond > 0);
   const services = new Services(client, record, new Dice(seed + 2));
@@ -30,14 +31,18 @@ export async function trial(cluster, { seed, deadline, disturb, rush: perSecond 
 
   await workload.start();
   if (perSecond > 0) await rush.start();
+  const features = withFeatures ? new Features(cluster, workload, seed + 6, perSecond > 0 ? mixed[1] : http) : undefined;
+  await features?.start();
   watchElections(cluster, record, dice);
   sleep(deadline - LAST_PURCHASE_MILLIS - now()).then(() => workload.stop());
   await sleep(8000);
-  await disturb({ record, dice, rush, lastStart: deadline - LAST_FAULT_MILLIS, lastEnd: deadline - STOCKTAKING_MILLIS });
+  await disturb({ record, dice, rush, workload, lastStart: deadline - LAST_FAULT_MILLIS, lastEnd: deadline - STOCKTAKING_MILLIS });
   workload.stop();
   await until(deadline - STOCKTAKING_MILLIS, () => workload.unfinished.size === 0);
 
-  const stocktaking = workload.takeStock().then(() => true);
+  const stocktaking = Promise.resolve(features?.drain(deadline - STOCKTAKING_MILLIS))
+    .then(() => workload.takeStock())
+    .then(() => true);
   const complete = await Promise.race([stocktaking, sleep(deadline - now())]);
   let layout;
   await until(Math.min(deadline, now() + 8000), async () => {

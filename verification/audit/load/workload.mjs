@@ -10,6 +10,7 @@ export class Workload {
   unfinished = new Set();
   isStopped = false;
   #ids = [];
+  #keys = [];
   #recentReceipts = [];
   #recentOrder = 'none';
 
@@ -27,14 +28,14 @@ export class Workload {
 
   async open(id, opening, keys) {
     await this.transact(id, opening);
-    for (const key of keys) await this.client.insist({ op: 'place', key }, 'GET', `/v1/placement?key=${key}`);
+    this.#keys.push(...keys);
   }
 
   stop() {
     this.isStopped = true;
   }
 
-  /** Asks for every outcome again, and has each node read everything. */
+  /** Asks for every outcome again and for every placement, and has each node read everything. */
   async takeStock() {
     const ids = [...this.#ids];
     const askers = range(32).map(async () => {
@@ -47,7 +48,8 @@ export class Workload {
     const readers = this.client.nodes.map(async (node) => {
       while (!(await this.client.read(() => node, everything, 2500, { last: true }))) await sleep(200);
     });
-    await Promise.all([...askers, ...readers]);
+    const places = this.#keys.map((key) => this.client.insist({ op: 'place', key }, 'GET', `/v1/placement?key=${key}`));
+    await Promise.all([...askers, ...readers, ...places]);
   }
 
   async every(perSecond, action) {
@@ -58,19 +60,26 @@ export class Workload {
     }
   }
 
-  /** Returns the final status. */
-  buy(id, { input, script }) {
-    this.services.scripts.set(id, script);
+  buy(id, order) {
     this.#recentOrder = id;
+    return this.launch(id, 'purchase', order);
+  }
+
+  /** Returns the final status. */
+  launch(id, type, { input, script }) {
+    this.services.scripts.set(id, script);
     const path = `/v1/workflows/${id}`;
-    const start = () => this.client.insist({ op: 'start', id }, 'PUT', path, { type: 'purchase', input });
+    const start = () => this.client.insist({ op: 'start', id }, 'PUT', path, { type, input });
     return this.#track(id, async () => {
       let seen = await this.#perhapsTwice(start);
       if (this.dice.chance(0.08)) this.#cancelSoon(id, script);
       if (this.dice.chance(0.03)) {
-        this.client.insist({ op: 'clash', id }, 'PUT', path, { type: 'purchase', input: { ...input, buyer: 'other' } });
+        const other = { ...input, [type === 'purchase' ? 'buyer' : 'to']: 'other' };
+        this.client.insist({ op: 'clash', id }, 'PUT', path, { type, input: other });
       }
       while (seen.answer.state === 'running') {
+        // The documents ask this of an operator whose migration was interrupted.
+        if (seen.answer.paused?.reason === 'migrating') await this.client.insist({ op: 'resume', id }, 'DELETE', `/v1/admin/pauses/${id}`);
         seen = await this.client.insist({ op: 'await', id }, 'GET', `${path}?wait=8s`);
       }
       return seen.answer;

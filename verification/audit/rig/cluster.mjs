@@ -1,13 +1,23 @@
 // A cluster as an operator has it: the command, cluster.json, signals, folders and a firewall.
 import { spawn } from 'node:child_process';
+import { once } from 'node:events';
 import fs from 'node:fs';
 import { fileURLToPath } from 'node:url';
 import { now, range, until } from './basics.mjs';
 import { RemoteCluster, run } from './remote.mjs';
 
-const ROOT = fileURLToPath(new URL('../../..', import.meta.url));
+const ROOT = process.env.FERMATA_HOME ?? fileURLToPath(new URL('../../..', import.meta.url));
+const MARKS = '/dev/shm/fermata-root';
 
-export const fermata = (...words) => run(`${ROOT}fermata`, words.map(String), { cwd: ROOT });
+export const fermata = (...words) => run(`${ROOT}/fermata`, words.map(String), { cwd: ROOT });
+
+/** The files in shared memory that belong to a node. One of them names its data folder. */
+function marksOf({ data }) {
+  const owners = fs.readdirSync(MARKS).filter((name) => name.endsWith('.owner')).map((name) => `${MARKS}/${name}`);
+  const own = owners.filter((file) => fs.readFileSync(file, 'utf8').trim().endsWith(data));
+  if (own.length === 0) throw new Error(`${MARKS} has no marks of ${data}`);
+  return own.flatMap((file) => [file, file.replace(/\.owner$/, '')]);
+}
 
 export const hostOf = (node) => node.peer.split(':')[0];
 
@@ -22,9 +32,11 @@ export function isAlive(node) {
 }
 
 export class Cluster extends RemoteCluster {
-  constructor(dir) {
-    super([], `${ROOT}fermata`, `${ROOT}examples/tidewell/target/tidewell.jar`);
+  /** `home` has the build that founds it. */
+  constructor(dir, home = ROOT) {
+    super([], `${home}/fermata`, `${home}/examples/tidewell/target/tidewell.jar`);
     this.dir = dir;
+    this.newCommand = `${ROOT}/fermata`;
   }
 
   async up(nodes, replicas) {
@@ -32,7 +44,7 @@ export class Cluster extends RemoteCluster {
     const shape = ['--nodes', nodes, '--replicas', replicas, '--shards', 8];
     // Thirteen JVMs that keep being restarted would otherwise spend most of the machine on compiling.
     const flag = '--jvm-flag=-XX:TieredStopAtLevel=1';
-    await fermata('up', '--dir', this.dir, ...shape, '--port', 28000, '--hosts', hosts, flag);
+    await run(this.command, ['up', '--dir', this.dir, ...shape, '--port', 28000, '--hosts', hosts, flag].map(String));
     this.replicas = replicas;
     this.reload();
   }
@@ -50,6 +62,52 @@ export class Cluster extends RemoteCluster {
   async kill(nodes) {
     this.signal(nodes, 'SIGKILL');
     await until(now() + 30_000, () => !nodes.some(isAlive));
+  }
+
+  async stop(node) {
+    this.signal([node], 'SIGTERM');
+    if (!(await until(now() + 60_000, () => !isAlive(node)))) throw new Error(`${node.id} ignored SIGTERM`);
+  }
+
+  eraseMarks = (node) => marksOf(node).forEach((file) => fs.rmSync(file));
+
+  reboot(node) {
+    this.eraseMarks(node);
+    this.start([node]);
+  }
+
+  /** Keeps a stopped node's disk and marks, and leaves it neither. */
+  async putAside(node) {
+    await run('rm', ['-rf', `${node.data}.aside`]);
+    fs.renameSync(node.data, `${node.data}.aside`);
+    node.marksAside = marksOf(node).map((file) => [file, fs.readFileSync(file)]);
+    this.eraseMarks(node);
+  }
+
+  async bringBack(node) {
+    await this.wipeDisk(node);
+    fs.renameSync(`${node.data}.aside`, node.data);
+    node.marksAside.forEach(([file, bytes]) => fs.writeFileSync(file, bytes));
+  }
+
+  /** A blank node with the same id at another address. */
+  twinOf(node) {
+    const host = '127.0.1.99';
+    const changed = { [hostOf(node)]: host, [node.data]: `${node.data}.twin`, [node.log]: `${node.data}.twin.log` };
+    const command = node.command.map((word) => changed[word] ?? word);
+    return { id: node.id, http: node.http.replace(hostOf(node), host), log: changed[node.log], command };
+  }
+
+  /** A node's command, with the classes of the build under test. */
+  upgraded({ command }) {
+    const classes = `${ROOT}/lib/*:${ROOT}/cli/target/fermata.jar:${ROOT}/cli/target/lib/*`;
+    return command.with(command.indexOf('-cp') + 1, classes);
+  }
+
+  /** It is null for a command that is still running after 30 s. */
+  async exitCodeOf([program, ...words]) {
+    const [code] = await once(spawn(program, words, { stdio: 'ignore', timeout: 30_000, killSignal: 'SIGKILL' }), 'exit');
+    return code;
   }
 
   start(nodes) {
@@ -72,9 +130,10 @@ export class Cluster extends RemoteCluster {
     await run('cp', ['-a', `${node.data}.old`, node.data]);
   }
 
-  /** Drops whatever a node of `from` sends to one of `to`. */
-  drop(from, to) {
-    const rule = `ip saddr { ${from.map(hostOf)} } ip daddr { ${to.map(hostOf)} } drop`;
+  /** Drops whatever a node of `from` sends to one of `to`, or a share of it. */
+  drop(from, to, percent) {
+    const share = percent ? `numgen random mod 100 < ${percent}` : '';
+    const rule = `ip saddr { ${from.map(hostOf)} } ip daddr { ${to.map(hostOf)} } ${share} drop`;
     return run('nft', [`table ip audit { chain cut { type filter hook input priority 0; ${rule}; }; }`]);
   }
 
