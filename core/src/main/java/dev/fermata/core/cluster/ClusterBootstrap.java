@@ -142,7 +142,7 @@ final class ClusterBootstrap {
   }
 
   private static NodeInfo initialNode(Gossip answer) {
-    return answer.getSender().toBuilder().setFoundingStart(answer.getStart()).build();
+    return answer.getSender().toBuilder().setBootstrapStart(answer.getStart()).build();
   }
 
   private void spread() {

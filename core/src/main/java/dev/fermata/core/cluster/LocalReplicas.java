@@ -83,11 +83,11 @@ public final class LocalReplicas {
       if (belongsHere(group) && !localReplicas.containsKey(group)) {
         var info = view.getGroups(group);
         boolean bootstrapsNewShard =
-            info.containsFoundingStarts(self)
-                && info.getFoundingStartsOrThrow(self) == nodeState.self().getStart();
+            info.containsBootstrapStarts(self)
+                && info.getBootstrapStartsOrThrow(self) == nodeState.self().getStart();
         open(
             group,
-            info.getFoundersList(),
+            info.getInitialMembersList(),
             bootstrapsNewShard || (bootstrap && Views.hasInitialMembers(info)));
       }
     }
@@ -100,7 +100,7 @@ public final class LocalReplicas {
   /** Deletes a replica again, in case the previous process ended before it finished doing so. */
   private void deleteLeftovers(int group, View view) {
     if (belongsHere(group)) {
-      open(group, view.getGroups(group).getFoundersList(), false);
+      open(group, view.getGroups(group).getInitialMembersList(), false);
       retire(group);
     }
   }
@@ -112,7 +112,7 @@ public final class LocalReplicas {
   private boolean isBootstrapProcess(View view) {
     var self = nodeState.self();
     return Views.node(view, self.getNode())
-        .filter(node -> node.hasFoundingStart() && node.getFoundingStart() == self.getStart())
+        .filter(node -> node.hasBootstrapStart() && node.getBootstrapStart() == self.getStart())
         .isPresent();
   }
 

@@ -29,7 +29,7 @@ public final class InitialView {
 
     var initial = draft.build().toBuilder();
     for (var group : initial.getGroupsBuilderList()) {
-      group.addAllFounders(List.copyOf(group.getWantedList())).setMoving(false);
+      group.addAllInitialMembers(List.copyOf(group.getWantedList())).setMoving(false);
     }
     return initial.build();
   }

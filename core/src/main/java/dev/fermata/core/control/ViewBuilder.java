@@ -217,10 +217,10 @@ final class ViewBuilder {
     next.setInitialShards(ShardMap.of(before).initial());
     next.setPendingShards(next.getPendingShards() + 1);
     next.addGroupsBuilder()
-        .addAllFounders(initialMembers.keySet())
+        .addAllInitialMembers(initialMembers.keySet())
         .addAllReplicas(initialMembers.keySet())
         .addAllWanted(initialMembers.keySet())
-        .putAllFoundingStarts(initialMembers)
+        .putAllBootstrapStarts(initialMembers)
         .setSince(version);
   }
 
@@ -258,7 +258,7 @@ final class ViewBuilder {
             .clearReplicas()
             .addAllReplicas(replicas)
             .setMoving(true)
-            .clearFoundingStarts()
+            .clearBootstrapStarts()
             .setSince(version));
   }
 

@@ -108,7 +108,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private @Nullable String relayFor(String node, Packet packet) {
     boolean wantsAnswer =
         switch (packet.getBodyCase()) {
-          case REPLICATION, PING, SEEK, SCOUT, INCREMENT -> !node.equals(self);
+          case REPLICATION, PING, SEEK, ROUTE_PROBE, INCREMENT -> !node.equals(self);
           default -> false;
         };
     var route = wantsAnswer ? routeTo(node) : routes.get(node);
@@ -154,7 +154,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   private void arrive(String node, @Nullable String relay, Packet packet) {
     switch (packet.getBodyCase()) {
-      case SCOUT -> {
+      case ROUTE_PROBE -> {
         var _ = routeTo(node); // Remembers the sender as a possible relay.
         var echo = Packet.newBuilder().setLane(packet.getReplyLane()).setEcho(true).build();
         transmit(node, relay, echo, false);
@@ -297,6 +297,6 @@ public final class RelayNetwork implements Network, Network.Receiver {
   }
 
   private Packet probe() {
-    return Packet.newBuilder().setLane(lane).setReplyLane(lane).setScout(true).build();
+    return Packet.newBuilder().setLane(lane).setReplyLane(lane).setRouteProbe(true).build();
   }
 }

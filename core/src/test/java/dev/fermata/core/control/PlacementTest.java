@@ -45,9 +45,9 @@ class PlacementTest implements RebalancePlanner.SavedViews {
       int nodes, int zones, int shards, int replicas, int control) {
     bootstrap(nodes, zones, shards, replicas);
 
-    assertThat(view.getGroups(0).getFoundersList()).hasSize(control);
+    assertThat(view.getGroups(0).getInitialMembersList()).hasSize(control);
     for (var shard : view.getGroupsList().subList(1, shards + 1)) {
-      assertThat(shard.getFoundersList()).hasSize(replicas).doesNotHaveDuplicates();
+      assertThat(shard.getInitialMembersList()).hasSize(replicas).doesNotHaveDuplicates();
       assertThat(zones(shard)).hasSize(zones == 0 ? 1 : replicas);
     }
     assertEven();

@@ -72,7 +72,7 @@ class DetoursTest {
     network.setConditions(
         (from, to, packet) -> {
           used.add(from + to);
-          scouts += packet.hasScout() ? 1 : 0;
+          scouts += packet.hasRouteProbe() ? 1 : 0;
           relay = packet.hasPing() && packet.getRelay().hasTo() ? to : relay;
           return broken.contains(from + to) ? new long[0] : new long[] {1_000};
         });

@@ -68,7 +68,7 @@ class SplitTest {
             .toList();
     fleet.cutOff.addAll(idle);
     reshard(2);
-    assertThat(fleet.view().getGroups(Groups.ofShard(1)).getFoundersList()).isSubsetOf(idle);
+    assertThat(fleet.view().getGroups(Groups.ofShard(1)).getInitialMembersList()).isSubsetOf(idle);
     idle.forEach(fleet::kill);
     idle.forEach(fleet::start);
     fleet.cutOff.clear();

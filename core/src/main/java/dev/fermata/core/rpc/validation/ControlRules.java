@@ -79,7 +79,9 @@ final class ControlRules {
     var nodes = offered.getNodesList().stream().map(NodeInfo::getId).collect(toSet());
     require(nodes.size() == offered.getNodesCount(), "a view lists a node twice");
     for (var group : offered.getGroupsList()) {
-      require(group.getFoundersCount() > 0 && group.getWantedCount() > 0, "a group has no members");
+      require(
+          group.getInitialMembersCount() > 0 && group.getWantedCount() > 0,
+          "a group has no members");
       require(nodes.containsAll(group.getReplicasList()), "a replica is on no node of its view");
       require(group.getReplicasList().containsAll(group.getWantedList()), "a voter has no replica");
     }
