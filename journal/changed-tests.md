@@ -44,7 +44,7 @@ version was never committed, the one that stands was judged against the design a
 | The fuzzer's `HttpTarget`; `BindingTest`, `Stage`, `Rig`, `SpaceModelTest`, `BackupIT` and `LookingIT` | They follow changed signatures. | **The same.** No input and no assertion changed. `HttpTarget` now reaches the new server, with the same gateway and bound on sockets. `BindingTest` got stricter by the way: its check of the canonical form now meets the encoder's own bytes. |
 | Audit, when it gained the rush and HTTP/2 (929da22) | Its load, faults and clients were rearranged for reuse. | **As strict, and one rule stricter.** The three old parts keep their rates, dice, plan of faults, deadlines and HTTP/1.1. No rule of the judge was edited, and the watch for elections only moved. |
 | The benchmarks' driver, after it hung in `bench overload` (cf89ebc) | `FailedWrites` reports a failed write as done, and closes the connection. | **As strict,** judged by reading. `Link` takes an outcome only from a response, never from a write, and the close ends every waiting request with the same 599 as before. No load, limit, seed or check changed. It mends the hang alone: the slow acks of that run are not explained by it, and no test pins it. |
-| The story `turns-behind-a-dead-home.txt` | A waiter that has stood aside is refused when its 10 s are over, not after 500 ms. | **Right, but it left a gap; mended.** The behaviour was changed on purpose, and the story pins the new time from both sides. But the early refusal had also shown that a waiter soon gets another chance, and no story showed what replaces it. `turns-after-standing-aside.txt` now demands its turn within the same 500 ms. |
+| The story `reservations-behind-a-dead-home.txt` | A waiter that has stood aside is refused when its 10 s are over, not after 500 ms. | **Right, but it left a gap; mended.** The behaviour was changed on purpose, and the story pins the new time from both sides. But the early refusal had also shown that a waiter soon gets another chance, and no story showed what replaces it. `turns-after-standing-aside.txt` now demands its turn within the same 500 ms. |
 | `DeployTest.aProgramCanBeHadWhileAnyTwoShardsAreDown` | The program is loaded on the control group's first replica, not on `n1`. | **As strict.** A charter now places shards first, so `n1` was one of the nodes that the test kills. As before, the loading node holds no shard and starts with an empty cache, and each pair of shards dies in turn. |
 | `bench hot-item`, whose bystanders had missed their target | The stubs write released answers 32 at a time, so that an approval that falls due meanwhile leaves at once. | **Fair, but easier, and not a gain of Fermata's.** The crowd is still timed from before its release, and a bystander from when it fell due, so no wait is left out. But a bystander used to queue behind all 5,000 posts, in the stubs and then in the gateway, and now goes between them. So figures from before and after do not compare, and an outside driver that posts all at once will see the first hump. Four other scenarios release through the same code, and have no such target. |
 | `ArchitectureTest`, for the prelude | It knows the modules `memory` and `warmup`. | **Right.** `memory` is the old `testkit.memory`. One edge is really new: `node` uses `warmup`, but may still not use `memory` itself. `testkit` has lost `replication`, `verification` has lost `testkit`, and the prelude must be deterministic like the core. |
@@ -83,3 +83,4 @@ version was never committed, the one that stands was judged against the design a
 | `FoundBugsTest.aSeedThatOnceFailedPasses` | Deleted. Its 16 seeds have long drawn other runs than those that failed. [Each of their bugs has a direct test](timings-and-invariants.md#the-regression-seeds). | Not yet checked. |
 | `SimulationTest`, `fermata simulate` | Half of the seeds now run with other protocol timings. The checks and their limits are the same. | Not yet checked. |
 | `RunawayIT.aTransactionWhoseTakesAllCompete…`, which got a 503 on a busy machine | It sends the transaction again after a 503, as the contract says. Using up 15 s of CPU time took longer than the request's 20 s. The outcome must still be `too-costly`, and no node may exit. | Not yet checked. |
+| The space's stories on reservations | The answer that was printed as `no turn` is printed as `no reservation`. The cases and their answers are the same. | Not yet checked. |

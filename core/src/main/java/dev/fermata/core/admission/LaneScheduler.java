@@ -19,8 +19,8 @@ import java.util.stream.Stream;
  * Jacobson) in the form that Maurer gives for servers in "Fail at Scale": a burst may wait for
  * long, but a queue that does not drain is kept short.
  *
- * <p>A flow's share is one of cost. Large requests are one flow, in which each counts as many tasks
- * by its size, and for longer by the {@link LargePermit time that it takes}.
+ * <p>A flow's share is measured in cost. Large requests are one flow, in which each counts as many
+ * tasks by its size, and for longer by the {@link LargePermit time that it takes}.
  *
  * <p>Invariant: each task is either started or refused, exactly once. See journal/scheduler.md.
  */
@@ -290,7 +290,7 @@ public final class LaneScheduler {
     return lease;
   }
 
-  /** It takes room only in its flow, or a few large requests would keep all small ones out. */
+  /** A large request uses room only in its own flow, so a few cannot keep small ones out. */
   private Permit largePermit(FairQueue queue, Task task) {
     var flow = task.flow;
     int cost = task.cost;

@@ -6,9 +6,9 @@ import dev.fermata.core.port.Loop;
  * The permit of a large request. It measures for how long the event loop is blocked while it is
  * held, and keeps its place for as long again after its release.
  *
- * <p>The steps of a large request cannot be interrupted, and a small one would wait for such a step
- * in each of its turns. The pause lets it take many turns in a row. A request that is large but
- * cheap, such as one long string, blocks nothing and gets no pause.
+ * <p>The steps of a large request cannot be interrupted, so a small request would wait for one of
+ * them before each of its own steps. The pause lets it take many steps in a row. A request that is
+ * large but cheap, such as one long string, blocks nothing and gets no pause.
  */
 final class LargePermit implements Permit {
   private static final long PROBE_MILLIS = 5;

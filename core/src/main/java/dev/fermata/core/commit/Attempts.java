@@ -20,8 +20,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A home's attempts, oldest first, from their intent until every shard has settled them. Most are
- * gone before the replica saves, and never reach the store.
+ * The coordinator's replicated state: a home's commit attempts, oldest first, from when each is
+ * logged until every shard has settled it. Most are gone before the replica saves, and never reach
+ * the store.
  */
 public final class Attempts {
   private static final byte TABLE = 0x60;
@@ -48,7 +49,10 @@ public final class Attempts {
     changed.add(attempt.getId());
   }
 
-  /** The first decision stands. Returns the attempt if this was it. */
+  /**
+   * Records a decision. Only an attempt's first decision counts. Returns the decided attempt, or
+   * null if it was unknown or already decided.
+   */
   public @Nullable Attempt decide(Decision decision) {
     var open = attempts.get(decision.getAttempt());
     if (open == null || open.getDecided()) {
@@ -97,7 +101,10 @@ public final class Attempts {
     return all().stream().filter(attempt -> !attempt.getDecided()).map(Attempt::getId).toList();
   }
 
-  /** For a home that has left its cluster, and so has no shards to tell. */
+  /**
+   * Forgets all attempts. A restore needs this, since the new cluster's shards have no holds for
+   * them.
+   */
   public void forgetAll() {
     List.copyOf(attempts.keySet()).forEach(this::remove);
   }

@@ -23,9 +23,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two-phase commit, driven by a home's leader for one term. Prepares go out while the attempt is
- * still being logged. That is safe because a decision counts only for an attempt that the log has,
- * and a hold whose attempt never got there is dropped when its shard inquires.
+ * The coordinator of two-phase commit, run by a home's leader for one term. Its decisions are in
+ * the home's Raft log, as in Spanner, so a failed coordinator is replaced by an election.
+ *
+ * <p>Prepares are sent while the attempt is still being logged. That is safe because a decision
+ * counts only for an attempt that is in the log, and a shard that asks about any other attempt is
+ * told that it aborted ("presumed abort").
+ *
+ * <p>Invariant: a shard is told to commit only after the home's log has applied that decision.
  */
 public final class Coordinator {
   /** One attempt, until every shard has settled it. */
@@ -41,8 +46,8 @@ public final class Coordinator {
     }
   }
 
-  /** Attempts pile up behind a shard without a majority, and must not slow the others down. */
-  private static final int MAX_VOTINGS_IN_A_TICK = 4_096;
+  /** Bounds the work of a tick, since attempts pile up behind a shard that has no majority. */
+  private static final int MAX_PREPARES_IN_A_TICK = 4_096;
 
   private final int home;
   private final long term;
@@ -50,14 +55,17 @@ public final class Coordinator {
   private final Router router;
   private final Sequencer positions;
   private final Consumer<HomeCommand> propose;
-  private final Map<AttemptId, OpenCommit> opens = new LinkedHashMap<>();
-  private final Map<Integer, DecisionSender> settling = new LinkedHashMap<>();
+  private final Map<AttemptId, OpenCommit> openCommits = new LinkedHashMap<>();
+  private final Map<Integer, DecisionSender> senders = new LinkedHashMap<>();
   private final Forget.Builder forgettable = Forget.newBuilder();
 
-  /** The votings that {@link #tick} goes round. One that is over drops out when its turn comes. */
+  /**
+   * The attempts in their prepare phase, which {@link #tick} visits round-robin. Finished ones are
+   * removed when visited.
+   */
   private final Queue<OpenCommit> ticking = new ArrayDeque<>();
 
-  /** How many attempts of each workflow are being driven. */
+  /** The number of open attempts of each workflow. */
   private final Map<String, Integer> workflows = new HashMap<>();
 
   private long counter;
@@ -79,23 +87,26 @@ public final class Coordinator {
     this.propose = propose;
   }
 
-  /** Drives on whatever earlier leaders left open. */
+  /** Resumes the attempts that earlier leaders left open. */
   public void inherit() {
     attempts.all().forEach(this::track);
-    for (var open : opens.values()) {
+    for (var open : openCommits.values()) {
       if (open.attempt.getDecided()) {
         decided(open.attempt);
       } else {
-        vote(open, true);
+        startPreparing(open, true);
       }
     }
   }
 
-  /** Names the attempt that an append asks for, and prepares it. The caller proposes it at once. */
+  /**
+   * Gives an append's attempt its id, and sends the prepares. The caller must propose the returned
+   * append at once.
+   */
   public Append begin(Append append) {
     var id = AttemptId.newBuilder().setHome(home).setTerm(term).setCounter(++counter);
     var named = append.toBuilder().setAttempt(id).build();
-    vote(track(attemptOf(named)), false);
+    startPreparing(track(attemptOf(named)), false);
     return named;
   }
 
@@ -107,14 +118,17 @@ public final class Coordinator {
         .build();
   }
 
-  /** The append that named this attempt has been applied. If it was refused, so is the attempt. */
+  /**
+   * Called when the append with this attempt has been applied. If the log refused the append, the
+   * attempt is aborted.
+   */
   public void appended(AttemptId id) {
     if (!attempts.contains(id)) {
       settle(Decision.newBuilder().setAttempt(id).build());
     }
   }
 
-  /** The home's log has decided this attempt. */
+  /** Starts to settle an attempt whose decision the home's log has applied. */
   public void decided(Attempt attempt) {
     var decision = Decision.newBuilder().setAttempt(attempt.getId());
     if (attempt.hasPosition()) {
@@ -124,13 +138,14 @@ public final class Coordinator {
   }
 
   /**
-   * An attempt of this term or an earlier one that is not being driven either never reached the log
-   * and no longer can, or has been settled on every shard. In both cases no hold of it may apply.
+   * Answers a shard's inquiry about in-doubt holds. An unknown attempt of this term or an earlier
+   * one is reported as aborted: either it never reached the log and no longer can, or every shard
+   * has already settled it.
    */
   public Decisions answer(Inquiry inquiry) {
     var decisions = Decisions.newBuilder();
     for (var id : inquiry.getAttemptsList()) {
-      var open = opens.get(id);
+      var open = openCommits.get(id);
       if (open == null && id.getTerm() <= term) {
         decisions.addDecisions(Decision.newBuilder().setAttempt(id));
       } else if (open != null && open.decision != null) {
@@ -142,16 +157,16 @@ public final class Coordinator {
 
   /** Whether all its attempts are settled on every shard. */
   public boolean isIdle() {
-    return opens.isEmpty();
+    return openCommits.isEmpty();
   }
 
-  /** The workflows whose commit is not yet settled on every shard. */
+  /** The number of workflows whose commit is not yet settled on every shard. */
   public int committing() {
     return workflows.size();
   }
 
   public void tick(long now) {
-    for (int left = Math.min(ticking.size(), MAX_VOTINGS_IN_A_TICK); left > 0; left--) {
+    for (int left = Math.min(ticking.size(), MAX_PREPARES_IN_A_TICK); left > 0; left--) {
       var open = ticking.remove();
       if (open.prepare != null) {
         ticking.add(open);
@@ -164,7 +179,7 @@ public final class Coordinator {
     tickedAtMillis = now;
   }
 
-  /** Has the log forget the attempts that every shard has settled. */
+  /** Proposes to forget the attempts that every shard has settled. */
   public void forgetSettled() {
     forgotAtMillis = tickedAtMillis;
     if (forgettable.getAttemptsCount() > 0) {
@@ -174,20 +189,20 @@ public final class Coordinator {
   }
 
   public void close() {
-    opens.values().forEach(Coordinator::stopVoting);
-    settling.values().forEach(DecisionSender::stop);
+    openCommits.values().forEach(Coordinator::stopPreparing);
+    senders.values().forEach(DecisionSender::stop);
   }
 
   private OpenCommit track(Attempt attempt) {
     var open = new OpenCommit(attempt);
-    var earlier = opens.put(attempt.getId(), open);
+    var earlier = openCommits.put(attempt.getId(), open);
     invariant(earlier == null, "attempt %s was begun twice", attempt.getId());
     workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
-    attempt.getPartsList().forEach(part -> settlingOf(part.getShard()).expect(attempt.getId()));
+    attempt.getPartsList().forEach(part -> senderOf(part.getShard()).expect(attempt.getId()));
     return open;
   }
 
-  private void vote(OpenCommit open, boolean inherited) {
+  private void startPreparing(OpenCommit open, boolean inherited) {
     open.prepare = new PreparePhase(open.attempt, inherited, router, positions, this::decide);
     ticking.add(open);
     open.prepare.prepare();
@@ -201,31 +216,31 @@ public final class Coordinator {
   }
 
   private void settle(Decision decision) {
-    var open = Objects.requireNonNull(opens.get(decision.getAttempt()));
+    var open = Objects.requireNonNull(openCommits.get(decision.getAttempt()));
     invariant(open.decision == null, "an attempt was decided twice, lastly as %s", decision);
-    stopVoting(open);
+    stopPreparing(open);
     open.decision = decision;
     open.attempt
         .getPartsList()
-        .forEach(part -> settlingOf(part.getShard()).tell(decision, part.getDeltasCount()));
+        .forEach(part -> senderOf(part.getShard()).send(decision, part.getDeltasCount()));
   }
 
   private void onSettled(AttemptId id) {
-    var open = Objects.requireNonNull(opens.get(id));
+    var open = Objects.requireNonNull(openCommits.get(id));
     invariant(open.decision != null, "attempt %s was settled before its decision", id);
     if (--open.unsettledShards == 0) {
-      opens.remove(id);
+      openCommits.remove(id);
       workflows.computeIfPresent(
           open.attempt.getContender().getWorkflow(), (_, n) -> n == 1 ? null : n - 1);
       forgettable.addAttempts(id);
     }
   }
 
-  private DecisionSender settlingOf(int shard) {
-    return settling.computeIfAbsent(shard, _ -> new DecisionSender(shard, router, this::onSettled));
+  private DecisionSender senderOf(int shard) {
+    return senders.computeIfAbsent(shard, _ -> new DecisionSender(shard, router, this::onSettled));
   }
 
-  private static void stopVoting(OpenCommit open) {
+  private static void stopPreparing(OpenCommit open) {
     if (open.prepare != null) {
       open.prepare.stop();
       open.prepare = null;

@@ -17,7 +17,10 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tells one shard of one home's decisions, a batch at a time. */
+/**
+ * The second phase of two-phase commit: sends one home's decisions to one shard, with one batch in
+ * flight at a time.
+ */
 final class DecisionSender {
   /** A shard applies a batch in one task, so a batch is closed once it changes this many tuples. */
   private static final int MAX_BATCH_CHANGES = 256;
@@ -31,8 +34,8 @@ final class DecisionSender {
   /** The attempts whose decision has not been sent yet. The first is the next low-water mark. */
   private final NavigableSet<AttemptId> unsettled = new TreeSet<>(AttemptIds.ORDER);
 
-  private final Queue<Unsent> untold = new ArrayDeque<>();
-  private @Nullable PendingRequest telling;
+  private final Queue<Unsent> unsent = new ArrayDeque<>();
+  private @Nullable PendingRequest sending;
 
   /** The last low-water mark sent. The shard drops every hold below it. */
   private AttemptId lowWater = AttemptId.getDefaultInstance();
@@ -43,7 +46,10 @@ final class DecisionSender {
     this.settled = settled;
   }
 
-  /** Must be called in the attempts' order, and before the shard is asked to prepare. */
+  /**
+   * Registers an attempt. This must be called in the attempts' order, and before the shard is asked
+   * to prepare.
+   */
   void expect(AttemptId attempt) {
     invariant(
         AttemptIds.ORDER.compare(lowWater, attempt) < 0,
@@ -56,26 +62,26 @@ final class DecisionSender {
   /**
    * @param changes how many tuples the attempt changes on this shard, as far as that is still known
    */
-  void tell(Decision decision, int changes) {
-    untold.add(new Unsent(decision, Math.max(1, changes)));
-    tellNext();
+  void send(Decision decision, int changes) {
+    unsent.add(new Unsent(decision, Math.max(1, changes)));
+    sendNext();
   }
 
   void stop() {
-    if (telling != null) {
-      telling.cancel();
+    if (sending != null) {
+      sending.cancel();
     }
   }
 
-  private void tellNext() {
-    if (telling != null || untold.isEmpty()) {
+  private void sendNext() {
+    if (sending != null || unsent.isEmpty()) {
       return;
     }
     lowWater = unsettled.getFirst();
     var batch = Settle.newBuilder().setLowWater(lowWater);
-    for (int changes = 0; !untold.isEmpty() && changes < MAX_BATCH_CHANGES; ) {
-      changes += untold.element().changes();
-      var decision = untold.remove().decision();
+    for (int changes = 0; !unsent.isEmpty() && changes < MAX_BATCH_CHANGES; ) {
+      changes += unsent.element().changes();
+      var decision = unsent.remove().decision();
       batch.addDecisions(decision);
       boolean expected = unsettled.remove(decision.getAttempt());
       invariant(expected, "a shard would be told %s twice, or without a prepare", decision);
@@ -83,13 +89,13 @@ final class DecisionSender {
     addRanges(batch);
     var settle = batch.build();
     var request = SpaceRequest.newBuilder().setSettle(settle);
-    telling = router.askSpace(shard, request, 0, _ -> onTold(settle));
+    sending = router.askSpace(shard, request, 0, _ -> onSent(settle));
   }
 
   /**
-   * Tells the shard that nothing is open between each decision and the open attempt before it. An
-   * attempt that stays open pins the low-water mark, and the shard would otherwise have to remember
-   * every later attempt separately.
+   * Tells the shard that no attempt is open between each decision and the open attempt before it.
+   * An attempt that stays open holds back the low-water mark, and the shard would otherwise have to
+   * remember every later attempt separately.
    */
   private void addRanges(Settle.Builder batch) {
     var lastAfterOpen = new TreeMap<AttemptId, AttemptId>(AttemptIds.ORDER);
@@ -103,11 +109,11 @@ final class DecisionSender {
         (open, last) -> batch.addRangesBuilder().setFirst(AttemptIds.next(open)).setLast(last));
   }
 
-  private void onTold(Settle settle) {
-    telling = null;
+  private void onSent(Settle settle) {
+    sending = null;
     for (var decision : settle.getDecisionsList()) {
       settled.accept(decision.getAttempt());
     }
-    tellNext();
+    sendNext();
   }
 }

@@ -24,48 +24,59 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one attempt from its prepares to the decision that the home should log. */
+/**
+ * The first phase of two-phase commit for one attempt: sends the prepares, collects the votes,
+ * fetches a position, and yields the decision that the home should log.
+ *
+ * <p>Invariant: the decision is to commit only if every shard has granted its hold.
+ */
 final class PreparePhase {
 
   private final Attempt attempt;
   private final Router router;
   private final Sequencer positions;
-  private final Consumer<Decide> conclude;
+  private final Consumer<Decide> onDecision;
   private final Map<Integer, PendingRequest> asked = new LinkedHashMap<>();
   private final List<Part> unasked;
 
-  /** The position that was fetched while it prepared, once that has come. */
+  /** The position that was fetched in parallel with the prepares, once it has arrived. */
   private @Nullable Position early;
 
   private boolean fetchesEarly;
 
-  /** What that must be above; null if some shard could not say. */
-  private @Nullable Position footprint = Position.getDefaultInstance();
+  /**
+   * The highest timestamp cache entry in the votes, which the position must exceed. It is null if
+   * some shard gave none.
+   */
+  private @Nullable Position latestAccess = Position.getDefaultInstance();
 
   private boolean mayHold;
   private long holdingSince;
   private boolean over;
 
-  /** An attempt that is inherited from an earlier leader may hold already. */
+  /** An {@code inherited} attempt was begun by an earlier leader, and may already have holds. */
   PreparePhase(
       Attempt attempt,
       boolean inherited,
       Router router,
       Sequencer positions,
-      Consumer<Decide> conclude) {
+      Consumer<Decide> onDecision) {
     this.attempt = attempt;
     this.mayHold = inherited;
     this.router = router;
     this.positions = positions;
-    this.conclude = conclude;
+    this.onDecision = onDecision;
     this.unasked = new ArrayList<>(attempt.getPartsList());
   }
 
-  /** Shards without a leader are asked first and alone: holds elsewhere would stall readers. */
+  /**
+   * Sends the prepares. Shards without a leader are asked first and alone, since holds on the other
+   * shards would block readers meanwhile.
+   */
   void prepare() {
-    var doubtful = unasked.stream().filter(part -> isLeaderless(part.getShard())).toList();
-    var parts = doubtful.isEmpty() ? List.copyOf(unasked) : doubtful;
-    unasked.removeIf(part -> doubtful.isEmpty() || isLeaderless(part.getShard()));
+    var leaderless = unasked.stream().filter(part -> isLeaderless(part.getShard())).toList();
+    var parts = leaderless.isEmpty() ? List.copyOf(unasked) : leaderless;
+    unasked.removeIf(part -> leaderless.isEmpty() || isLeaderless(part.getShard()));
     for (var part : parts) {
       var prepare =
           Prepare.newBuilder()
@@ -76,14 +87,17 @@ final class PreparePhase {
       int shard = part.getShard();
       asked.put(shard, router.askSpace(shard, request, 0, response -> onVote(shard, response)));
     }
-    // Requests for positions cannot be called off, so none must pile up in vain.
+    // Skip the early fetch while the control group has no leader, since requests for positions
+    // cannot be cancelled and would pile up.
     if (unasked.isEmpty() && !router.isLeaderless(Groups.CONTROL)) {
       fetchesEarly = true;
       positions.nextBatched(this::onEarly);
     }
   }
 
-  /** Lets go of its holds if it has kept them for long while another shard had no leader. */
+  /**
+   * Aborts the attempt if it may have had holds for too long and one of its shards has no leader.
+   */
   void tick(long now) {
     if (over || !mayHold) {
       return;
@@ -113,9 +127,9 @@ final class PreparePhase {
       return;
     }
     mayHold = true;
-    footprint =
-        footprint != null && vote.hasLatestAccess()
-            ? SerialOrder.later(footprint, vote.getLatestAccess())
+    latestAccess =
+        latestAccess != null && vote.hasLatestAccess()
+            ? SerialOrder.later(latestAccess, vote.getLatestAccess())
             : null;
     if (asked.isEmpty() && !unasked.isEmpty()) {
       prepare();
@@ -131,9 +145,13 @@ final class PreparePhase {
     }
   }
 
-  /** All holds are granted. Whoever has missed one of them must come before this commit. */
+  /**
+   * Chooses the position once all holds are granted. It must exceed that of every read served
+   * before those grants. So the early position is kept if it is above all shards' timestamp caches,
+   * and otherwise another is fetched.
+   */
   private void takePosition() {
-    if (early != null && footprint != null && SerialOrder.isBefore(footprint, early)) {
+    if (early != null && latestAccess != null && SerialOrder.isBefore(latestAccess, early)) {
       commit(early);
     } else {
       positions.next(this::commit);
@@ -147,7 +165,7 @@ final class PreparePhase {
           "attempt %s commits without all of its holds",
           attempt.getId());
       stop();
-      conclude.accept(Decide.newBuilder().setDecision(decision().setPosition(position)).build());
+      onDecision.accept(Decide.newBuilder().setDecision(decision().setPosition(position)).build());
     }
   }
 
@@ -155,7 +173,7 @@ final class PreparePhase {
     invariant(!over, "attempt %s aborts after its conclusion", attempt.getId());
     stop();
     var conflict = Conflict.newBuilder().setShard(shard).setVerdict(verdict);
-    conclude.accept(Decide.newBuilder().setDecision(decision()).setConflict(conflict).build());
+    onDecision.accept(Decide.newBuilder().setDecision(decision()).setConflict(conflict).build());
   }
 
   private Decision.Builder decision() {

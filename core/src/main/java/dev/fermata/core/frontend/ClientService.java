@@ -53,7 +53,7 @@ public final class ClientService {
   private static final long PARSING_TIMEOUT_MILLIS = 10_000;
   private static final int SECRET_BYTES = 16;
   private static final String NOT_JOINED =
-      "This node has not joined a cluster yet. Ask another node, or found the cluster.";
+      "This node has not joined a cluster yet. Ask another node, or initialize the cluster.";
 
   private final Router router;
   private final Loop loop;

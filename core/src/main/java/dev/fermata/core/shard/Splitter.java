@@ -248,7 +248,7 @@ final class Splitter implements Server {
   }
 
   private void postpone() {
-    LOG.info("shard {}: its split is put off, since it took too long at {}", shard.number, phase);
+    LOG.info("shard {}: its split is postponed, since it took too long at {}", shard.number, phase);
     phase = Phase.COPYING;
     retryAt = shard.loop.millis() + RETRY_MILLIS;
     if (leader == null) {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One query on one shard. A query of every key visits the shards of the map with which its read
- * began. If one of them has been split since, its parts are read in turn, each from the row that
- * the whole had reached.
+ * began. If one of them has been split since, its parts are read one after another, each from the
+ * row that the whole had reached.
  */
 final class ShardQuery {
   final int query;

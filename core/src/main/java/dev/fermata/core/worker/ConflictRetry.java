@@ -117,8 +117,7 @@ final class ConflictRetry {
   }
 
   private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
-    reservation =
-        part; // A place in the line must be given up too, or it would become an unused turn.
+    reservation = part; // Set now, so that leave() also gives up a place in the queue.
     var ask = Reservation.newBuilder().setContender(contender).setPart(part);
     var request =
         router.askSpace(

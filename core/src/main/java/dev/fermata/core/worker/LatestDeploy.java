@@ -32,7 +32,7 @@ final class LatestDeploy {
     for (var child : ending.getSequel().getWorkflowsList()) {
       var hash = newerProgram(child);
       if (hash != null && !loaded.containsKey(hash)) {
-        worker.library.accept(
+        worker.programLoader.accept(
             hash,
             program -> {
               loaded.put(hash, program);

@@ -28,9 +28,11 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * One workflow on one worker. It does one thing at a time: it runs the program until that pauses,
- * gets what the pause asks for, and runs it again. Nothing leaves before its claims are checked and
- * the journal that led to it is durable.
+ * Runs one workflow on one worker. It does one thing at a time: it runs the program until that
+ * pauses, gets what the pause asks for, and runs the program again.
+ *
+ * <p>Invariant: no call is sent before the workflow's claims are checked and the journal that led
+ * to the call is durable.
  */
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
@@ -80,7 +82,7 @@ final class Run {
 
   private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
-  private Runnable cancelSnapshotLook = () -> {};
+  private Runnable cancelSnapshotRead = () -> {};
   private String trace = "";
   private long revision;
   private Phase phase = Phase.RUNNING;
@@ -89,11 +91,11 @@ final class Run {
   /** Set during a step that the worker takes from its queue of yielded runs. */
   private boolean betweenOtherWork;
 
-  /** Loads what the last load did, but from an earlier checkpoint. */
+  /** Repeats the last load from an earlier checkpoint. */
   private Consumer<Execution.DamagedCheckpoint> skipCheckpoint = _ -> {};
 
-  /** It was told to look again, which may be because its claims no longer hold. */
-  private boolean doubtful;
+  /** Whether a watch has fired since the last check, so that a claim may be false. */
+  private boolean mustRecheck;
 
   Run(String id, Worker worker) {
     this.id = id;
@@ -108,7 +110,7 @@ final class Run {
     permit.release();
     conflictRetry.leave();
     spaceReads.stop();
-    cancelSnapshotLook.run();
+    cancelSnapshotRead.run();
     drop();
   }
 
@@ -145,7 +147,7 @@ final class Run {
     } else if (execution == null || wake.getRevision() > revision) {
       load(Load.newBuilder());
     } else if (phase == Phase.COMMITTING) {
-      worker.rest(this);
+      worker.markIdle(this);
     } else {
       feed(execution);
       proceed(execution);
@@ -161,7 +163,7 @@ final class Run {
       execution.answer(answer);
     }
     if (inbox.takeLookAgain()) {
-      doubtful = true;
+      mustRecheck = true;
       execution.lookAgain();
     }
   }
@@ -170,7 +172,7 @@ final class Run {
     invariant(phase != Phase.COMMITTING, "%s runs on while it commits", id);
     if (phase == Phase.PARKED) {
       permit.release();
-      worker.rest(this);
+      worker.markIdle(this);
       return;
     }
     if (!betweenOtherWork && supervision.isLikelyToOverrun()) {
@@ -189,7 +191,7 @@ final class Run {
     }
     switch (pause) {
       case Pause.Preempted() -> yieldLane();
-      case Pause.Looking(var find) -> look(execution, find);
+      case Pause.Looking(var find) -> read(execution, find);
       case Pause.Yielded() -> {
         markYielded();
         checkAndAppend(execution, false, Append.newBuilder());
@@ -211,11 +213,11 @@ final class Run {
     worker.schedule(this);
   }
 
-  private void look(ExecutionHandle execution, Find find) {
+  private void read(ExecutionHandle execution, Find find) {
     if (find.hasSnapshot()) {
       permit.release(); // An old snapshot may take long to read.
       Runnable tooOld = () -> giveUp(Endings.SNAPSHOT_TOO_OLD);
-      cancelSnapshotLook =
+      cancelSnapshotRead =
           worker.snapshots.find(
               find, then(found -> found.ifPresentOrElse(execution::found, tooOld)));
       return;
@@ -233,7 +235,7 @@ final class Run {
     conflictRetry.leave();
     if (!blockedOn.isEmpty()) {
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
-      boolean recheck = doubtful && blocked.getClaimsCount() > 0;
+      boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));
     } else if (parkNow || execution.mustAppend()) {
       int flow = Flows.of(execution.claims());
@@ -257,7 +259,7 @@ final class Run {
 
   private void commit(ExecutionHandle execution, Pause.Returned returned) {
     if (returned.ending().hasPosition()) {
-      end(execution, returned.ending()); // It is read-only, and ordered at its snapshot.
+      end(execution, returned.ending()); // A read-only workflow is ordered at its snapshot.
       return;
     }
     if (returned.deltas().isEmpty()) {
@@ -275,9 +277,9 @@ final class Run {
       end(execution, Endings.OVERFLOW);
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       permit.release();
-      conflictRetry.queue(contested.get(), then(stale -> takeTurn(execution, stale)));
+      conflictRetry.queue(contested.get(), then(stale -> onReserved(execution, stale)));
     } else if (conflict == null && worker.speculativeReads.distrusts(execution.claims())) {
-      // A check costs a fraction of an attempt that fails.
+      // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
       verify(execution, () -> worker.speculativeReads.trust(execution.claims()));
     } else {
       var contender = conflictRetry.attempt(parts, worker.loop.wallMillis());
@@ -288,8 +290,11 @@ final class Run {
     }
   }
 
-  /** What the shard has already found false needs no check, which would keep its line waiting. */
-  private void takeTurn(ExecutionHandle execution, List<Claim> stale) {
+  /**
+   * Continues after a reservation is granted. If the shard has reported false claims, the run
+   * rewinds without a check, which would delay the shard's queue.
+   */
+  private void onReserved(ExecutionHandle execution, List<Claim> stale) {
     if (stale.isEmpty()) {
       verify(execution, () -> {});
     } else {
@@ -299,7 +304,8 @@ final class Run {
 
   private void abort(ExecutionHandle execution, Ending ending) {
     if (ending.getPause()) {
-      // A failure that rests on a stale claim is rewound like any other outcome.
+      // Check the claims first. A failure that was caused by a stale read is rewound like any other
+      // outcome.
       verify(
           execution,
           () ->
@@ -314,7 +320,7 @@ final class Run {
     }
   }
 
-  /** Sets the workflow aside until a person acts. The append need have no progress. */
+  /** Pauses the workflow until an operator acts. The append need have no progress. */
   private void pause(Append.Builder append, String reason, String detail) {
     conflictRetry.leave();
     append(append.setPaused(Paused.newBuilder().setReason(reason).setDetail(detail)));
@@ -348,7 +354,7 @@ final class Run {
         () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
   }
 
-  /** The same, for an ending that needs the snapshot's position. */
+  /** Like {@link #verify}, for an ending that needs the snapshot's position. */
   private void check(ExecutionHandle execution, Consumer<Position> ifTrue) {
     Consumer<Runnable> resume = then(Runnable::run);
     worker.snapshots.check(
@@ -359,7 +365,7 @@ final class Run {
   }
 
   private void judge(ExecutionHandle execution, List<Claim> stale, Runnable ifTrue) {
-    doubtful = false;
+    mustRecheck = false;
     if (stale.isEmpty()) {
       spaceReads.confirmed();
       execution.checked();
@@ -369,7 +375,10 @@ final class Run {
     }
   }
 
-  /** A hunch that was wrong is no conflict: the workflow never saw what it is giving up. */
+  /**
+   * Rewinds to before the first false claim. A wrong speculative read is not counted as a rewind,
+   * since the workflow never really observed that state.
+   */
   private void rewind(ExecutionHandle from, List<Claim> stale) {
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
@@ -420,7 +429,7 @@ final class Run {
 
   private void load(Load.Builder load) {
     drop();
-    // The history has every answer that stood before this point.
+    // Discard earlier wakes, since the history will have every answer recorded so far.
     inbox.takeAnswers();
     inbox.takeWoken();
     long heardOf = inbox.newest().getRevision();
@@ -460,7 +469,7 @@ final class Run {
       return;
     }
     if (loaded.getRevision() < heardOf) {
-      // A leader that has been deposed, and will know it soon.
+      // The answer came from a deposed leader, so ask again shortly.
       Consumer<Boolean> later = then(_ -> {});
       worker.loop.after(STALE_LOAD_MILLIS, () -> later.accept(true));
       return;
@@ -487,7 +496,7 @@ final class Run {
           LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, damage);
           load((load == null ? Load.newBuilder() : load).setCheckpointBefore(at));
         };
-    worker.library.accept(
+    worker.programLoader.accept(
         history.getStart().getProgram(),
         then(
             program ->
@@ -508,7 +517,10 @@ final class Run {
     }
   }
 
-  /** Makes the run busy until the returned callback is called, and has it go on after that. */
+  /**
+   * Marks the run busy, and returns a callback that runs the action and then schedules the run
+   * again.
+   */
   private <T> Consumer<T> then(Consumer<T> action) {
     if (activity == Activity.READY) {
       activity = Activity.AWAITING;
@@ -525,7 +537,10 @@ final class Run {
     };
   }
 
-  /** A workflow that trips over a bug in the interpreter must not take every worker with it. */
+  /**
+   * Runs a step and handles its failures. An interpreter bug aborts the workflow, so that it cannot
+   * crash one worker after another.
+   */
   private void guarded(Runnable step) {
     try {
       step.run();

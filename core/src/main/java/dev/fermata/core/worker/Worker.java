@@ -32,12 +32,12 @@ public final class Worker {
    */
   private static final long SLOW_CALL_MILLIS = 4_000;
 
-  private static final int MAX_RESTING = 10_000;
+  private static final int MAX_IDLE = 10_000;
 
   final Router router;
   final Loop loop;
   final Caller caller;
-  final BiConsumer<ByteString, Consumer<Program>> library;
+  final BiConsumer<ByteString, Consumer<Program>> programLoader;
   final Supervisor supervisor;
   final Snapshots snapshots;
   final SpeculativeReads speculativeReads;
@@ -49,7 +49,7 @@ public final class Worker {
    * The runs that have used up a time slice. They continue one at a time, between the lane's other
    * work.
    */
-  private final Queue<Run> lengthy = new ArrayDeque<>();
+  private final Queue<Run> yieldedRuns = new ArrayDeque<>();
 
   /**
    * The waiting runs that have progress to append, each with the time at which it began to wait.
@@ -58,9 +58,9 @@ public final class Worker {
   private final SequencedMap<Run, Long> unparked = new LinkedHashMap<>();
 
   /** The idle runs, whose progress is all at their home. They are only a cache. */
-  private final SequencedMap<Run, Long> resting = new LinkedHashMap<>();
+  private final SequencedMap<Run, Long> idle = new LinkedHashMap<>();
 
-  private boolean lengthyIsDue;
+  private boolean yieldedRunIsDue;
   private boolean leaving;
 
   public Worker(
@@ -68,7 +68,7 @@ public final class Worker {
       Loop loop,
       LaneScheduler scheduler,
       CallTransport callTransport,
-      BiConsumer<ByteString, Consumer<Program>> library,
+      BiConsumer<ByteString, Consumer<Program>> programLoader,
       Supervisor supervisor,
       Snapshots snapshots,
       int speculateAfter) {
@@ -76,7 +76,7 @@ public final class Worker {
     this.loop = loop;
     this.scheduler = scheduler;
     this.caller = new Caller(router, loop, callTransport);
-    this.library = library;
+    this.programLoader = programLoader;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
     this.speculativeReads = new SpeculativeReads(speculateAfter);
@@ -100,7 +100,7 @@ public final class Worker {
     } else {
       var run = runs.computeIfAbsent(id, _ -> new Run(id, this));
       run.inbox.add(wake);
-      resting.remove(run);
+      idle.remove(run);
       run.permit.acquire(scheduler, wake, () -> resume(run));
     }
   }
@@ -130,7 +130,7 @@ public final class Worker {
   }
 
   void schedule(Run run) {
-    resting.remove(run);
+    idle.remove(run);
     var before = run.scheduling;
     if (before == Run.Scheduling.QUEUED) {
       return;
@@ -138,9 +138,9 @@ public final class Worker {
     run.scheduling = Run.Scheduling.QUEUED;
     if (before == Run.Scheduling.UNQUEUED) {
       loop.soon(run::advance);
-    } else if (lengthy.add(run) && !lengthyIsDue) {
-      lengthyIsDue = true;
-      loop.after(0, this::advanceLengthy);
+    } else if (yieldedRuns.add(run) && !yieldedRunIsDue) {
+      yieldedRunIsDue = true;
+      loop.after(0, this::advanceYieldedRun);
     }
   }
 
@@ -152,26 +152,26 @@ public final class Worker {
     unparked.remove(run);
   }
 
-  void rest(Run run) {
-    resting.put(run, loop.millis());
+  void markIdle(Run run) {
+    idle.put(run, loop.millis());
   }
 
   void forget(Run run) {
     runs.remove(run.id, run);
     unparked.remove(run);
-    resting.remove(run);
+    idle.remove(run);
     run.stop();
   }
 
-  private void advanceLengthy() {
-    var run = lengthy.remove();
+  private void advanceYieldedRun() {
+    var run = yieldedRuns.remove();
     long began = loop.millis();
     boolean risky = run.supervision.isLikelyToOverrun();
     run.advanceBetweenOtherWork();
-    lengthyIsDue = !lengthy.isEmpty();
-    if (lengthyIsDue) {
+    yieldedRunIsDue = !yieldedRuns.isEmpty();
+    if (yieldedRunIsDue) {
       // Runs that are likely to exceed their CPU limit get at most half of the lane's time.
-      loop.after(risky ? loop.millis() - began : 0, this::advanceLengthy);
+      loop.after(risky ? loop.millis() - began : 0, this::advanceYieldedRun);
     }
   }
 
@@ -182,13 +182,13 @@ public final class Worker {
       schedule(run);
     }
     if (supervisor.isHeapLow()) {
-      resting.keySet().stream()
+      idle.keySet().stream()
           .filter(run -> run.supervision.isLarge())
           .toList()
           .forEach(this::forget);
     }
-    while (resting.size() > MAX_RESTING || isOlder(resting, loop.timings().evictAfterMillis())) {
-      forget(resting.firstEntry().getKey());
+    while (idle.size() > MAX_IDLE || isOlder(idle, loop.timings().evictAfterMillis())) {
+      forget(idle.firstEntry().getKey());
     }
   }
 

@@ -35,7 +35,7 @@ class LaneSchedulerTest {
   }
 
   @Test
-  void aCrowdDelaysNeitherABystanderNorAStart() {
+  void aHotFlowDelaysNeitherAnotherFlowNorAStart() {
     for (int i = 0; i < 1_000; i++) {
       offer(Priority.RESUME, 1, "crowd", 10);
     }

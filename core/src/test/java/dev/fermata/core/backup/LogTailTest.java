@@ -44,13 +44,13 @@ class LogTailTest {
   }
 
   @Test
-  void aCancelThatBeatALowerPositionStillDoes() throws Exception {
+  void aCancelThatPrecededALowerPositionIsKept() throws Exception {
     apply(COMMIT_AT_6, CANCEL, COMMIT_AT_4);
     assertKept(CANCEL, COMMIT_AT_4);
   }
 
   @Test
-  void aCancelThatLostToAHigherPositionDoesNotWinWithoutIt() throws Exception {
+  void aCancelThatCameAfterAHigherPositionIsDropped() throws Exception {
     apply(COMMIT_AT_6);
     var tooLate =
         TextFormat.parse("status { ending { position { counter: 6 } } }", HomeResponse.class);

@@ -66,7 +66,7 @@ class CoordinatorStoriesTest {
 
   @ParameterizedTest(name = "{0}")
   @MethodSource("stories")
-  void tell(Path story) throws IOException {
+  void send(Path story) throws IOException {
     for (int shard = 0; shard < SHARDS; shard++) {
       harness.depose(shard);
       host(shard);
@@ -80,7 +80,7 @@ class CoordinatorStoriesTest {
     var words = List.of(line.split(" ", -1));
     switch (words.getFirst()) {
       case "begin" -> begin(words.subList(1, words.size()));
-      case "vote" -> vote(words);
+      case "vote" -> startPreparing(words);
       case "position" -> positionRequests.remove().accept(position(words.get(1)));
       case "apply" -> apply(proposals.remove());
       case "refuse" -> coordinator.appended(proposals.remove().getAppend().getAttempt());
@@ -167,14 +167,14 @@ class CoordinatorStoriesTest {
     }
   }
 
-  private void vote(List<String> words) {
-    var vote =
+  private void startPreparing(List<String> words) {
+    var startPreparing =
         SpaceResponse.newBuilder()
             .setVerdict(Verdict.valueOf(words.get(3).toUpperCase(Locale.ROOT)));
     if (words.size() > 4) {
-      vote.setLatestAccess(position(words.get(4)));
+      startPreparing.setLatestAccess(position(words.get(4)));
     }
-    reply(words.get(1) + " " + words.get(2), vote);
+    reply(words.get(1) + " " + words.get(2), startPreparing);
   }
 
   private void reply(String request, SpaceResponse.Builder response) {

@@ -184,7 +184,7 @@ class SnapshotsTest {
 
     decide.run();
     rig.loop.runFor(100);
-    // The hold took its position after the check did.
+    // The hold takes its position after the check did.
     assertThat(answers).hasSize(3).endsWith("7 holds");
   }
 

@@ -15,7 +15,7 @@ import dev.fermata.core.schema.Status;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** No after-commit call is dropped unseen. This cluster purges what has finished within 20 s. */
+/** No after-commit call is dropped silently. This cluster purges finished workflows within 20 s. */
 class AfterCommitTest {
   private static final Map<String, String> SHIPPER = Map.of("shipper", "http://shipper");
 

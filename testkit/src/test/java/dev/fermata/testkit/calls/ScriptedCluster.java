@@ -200,13 +200,13 @@ final class ScriptedCluster {
       public <C extends MessageLite, R> Log<C, R> open(
           int group,
           List<String> founders,
-          boolean founding,
+          boolean bootstrap,
           Parser<C> parser,
           BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
         return real.open(
             group,
             founders,
-            founding,
+            bootstrap,
             parser,
             (log, store) -> counted(machines.apply(log, counted(store))));
       }

@@ -99,7 +99,7 @@ public final class CallQueue {
     listener = other;
   }
 
-  /** The services that have open calls, or had some at the last save. */
+  /** The services that have open calls, or have had some since the last save. */
   public List<String> services() {
     return counts.keySet().stream().sorted().toList();
   }

@@ -93,7 +93,7 @@ final class ChannelQueue {
       case WAITING -> waiting;
       case EXCLUSIVE -> exclusive;
       case SHARED -> shared;
-      case ASIDE, HOLDING -> throw new Invariants.Broken("such a ticket stands in no line");
+      case ASIDE, HOLDING -> throw new Invariants.Broken("an entry in this state is in no queue");
     };
   }
 

@@ -14,10 +14,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LongPollsTest {
-  /** A later leader may have purged it, and started another workflow under its id. */
+  /** A later leader may have purged the workflow, and started another under its id. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1_000})
-  void aStoredEndingIsToldOnlyByAConfirmedLeader(long waitMillis) {
+  void aStoredEndingIsReturnedOnlyByAConfirmedLeader(long waitMillis) {
     var home = new MeasuredHome().home;
     home.apply(HomeCommand.newBuilder().setStart(Start.newBuilder().setWorkflow("w")).build(), 0);
     home.apply(HomeCommand.newBuilder().setCancel("w").build(), 0);

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A home on a store that counts. */
+/** A home whose store counts its reads and writes. */
 final class MeasuredHome implements Store {
   final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   Home home = new Home(this);

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * A copy of a request may arrive long after its sender has had the answer and stopped listening.
+ * Tests duplicates of reclaim requests, which may arrive long after their sender has had the answer
+ * and stopped listening.
  */
 class ReclaimTest {
   private static final String ID = "w";
@@ -28,7 +29,7 @@ class ReclaimTest {
   private static final Intent QUOTE = keyed("quote");
   private static final Intent CREDIT = keyed("credit");
 
-  private final Home home = new Home(new WritingAheadTest.Tally());
+  private final Home home = new Home(new WritingAheadTest.CountingStore());
   private long nonce;
 
   @BeforeEach
@@ -38,7 +39,7 @@ class ReclaimTest {
   }
 
   @Test
-  void aRepeatIsToldWhatTheFirstWas() {
+  void aDuplicateGetsTheSameReply() {
     var reclaim = lost(ANN, BOB);
     assertThat(sends(reclaim)).containsExactly(QUOTE);
     assertThat(sends(reclaim)).containsExactly(QUOTE);

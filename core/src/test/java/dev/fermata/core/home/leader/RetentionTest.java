@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Finished workflows go by their age or their bytes, the oldest first. */
+/** Finished workflows are purged by age or by size, oldest first. */
 class RetentionTest {
   private static final Duration HOUR = Duration.ofHours(1);
   private static final Duration DAY = Duration.ofDays(1);

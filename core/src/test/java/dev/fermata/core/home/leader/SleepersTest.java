@@ -26,11 +26,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A home's new leader takes over many sleeping workflows in small steps, and misses none. */
+/** A home's new leader takes over many suspended workflows in small steps, and misses none. */
 class SleepersTest {
   private static final int SLEEPERS = 20_000;
 
-  /** Reads and writes of the store. Loading every sleeper at once would take over 20,000. */
+  /**
+   * The limit on reads and writes of the store. Loading every suspended workflow at once would take
+   * over 20,000.
+   */
   private static final long MAX_WORK_OF_A_TASK = 2_500;
 
   private static final long HOUR = 3_600_000;
@@ -169,7 +172,7 @@ class SleepersTest {
     return store.work() + rig.store(0).work() + rig.store(1).work();
   }
 
-  /** The part of a home's leader that looks after sleepers. */
+  /** The tasks of a home's leader that handle suspended workflows. */
   private final class Leader implements HomeLog {
     final Slices slices = new Slices(rig.loop, rig.scheduler, 0);
     final TimerQueue timers =

@@ -148,7 +148,7 @@ class StoredFormTest {
     return HomeCommand.newBuilder().setInput(input);
   }
 
-  /** Does not know their generations, and so guesses. */
+  /** Claims the waiting calls. It does not know their generations, and so guesses them. */
   private HomeCommand.Builder claimAll(WorkflowState workflow) {
     var claim = Reclaim.newBuilder().setWorkflow(workflow.id()).setHeir(OWNERS.getLast());
     IntStream.range(0, 50)

@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A save stops its lane, so it should find little left to do. */
+/** A save blocks its lane, so idle workflows should be written ahead of it. */
 class WritingAheadTest {
-  static final class Tally implements Store {
+  static final class CountingStore implements Store {
     final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     int puts;
 
@@ -43,11 +43,11 @@ class WritingAheadTest {
     }
   }
 
-  private final Tally store = new Tally();
+  private final CountingStore store = new CountingStore();
   private final Home home = new Home(store);
 
   @Test
-  void aSaveWritesOnlyTheWorkflowsThatStillStir() {
+  void aSaveWritesOnlyTheWorkflowsThatAreNotIdleYet() {
     for (int second = 0; second < 100; second++) {
       start("w" + second, second * 1_000L);
     }
@@ -57,7 +57,7 @@ class WritingAheadTest {
   }
 
   @Test
-  void aWorkflowThatRestsAgainAndAgainIsWrittenAheadOnlyOnce() {
+  void aWorkflowThatIsIdleSeveralTimesIsWrittenAheadOnlyOnce() {
     start("w", 0);
     append("w", 1_000);
     int puts =

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 
-/** Workflows that all commit at once, and go about their conflicts as a worker does. */
+/** Workflows that all commit at once, and handle their conflicts as a worker does. */
 final class ContendingWorkflows {
   /** Observes the space, and hands over what to commit, or null to abort. */
   interface Program {

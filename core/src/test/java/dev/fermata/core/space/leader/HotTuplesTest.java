@@ -13,7 +13,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Crowds on a few tuples. What is asserted is work and virtual time, never the machine's speed. */
+/**
+ * Many workflows contend for a few tuples. The tests assert on work and virtual time, never on the
+ * machine's speed.
+ */
 class HotTuplesTest {
   private static final int CROWD = 5_000;
 
@@ -33,7 +36,7 @@ class HotTuplesTest {
   }
 
   @Test
-  void aFailoverForgetsTheLineAndLittleElse() {
+  void aFailoverLosesTheConflictQueueAndCostsLittle() {
     rig.loop.after(3_000, () -> rig.failOver(rig.router.shardOf(KEYS.getFirst())));
     incrementAll(1_000, List.of(counter(0)));
 
@@ -89,7 +92,7 @@ class HotTuplesTest {
   }
 
   @Test
-  void scarceItemsInAnyCombinationSettle() {
+  void buyersOfScarceItemsInAnyCombinationAllFinish() {
     IntStream.range(0, 3)
         .forEach(i -> rig.commitNow(List.of(Messages.delta(stock(i), "{}", 2_000))));
     for (int i = 0; i < CROWD; i++) {

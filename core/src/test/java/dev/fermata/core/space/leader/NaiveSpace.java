@@ -22,9 +22,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a space should do, by brute force: it tries every subset of the holds, and forgets nothing.
- */
+/** A brute-force model of the space: it tries every subset of the holds, and forgets nothing. */
 final class NaiveSpace {
   private record Commit(Position position, List<Delta> deltas) {}
 

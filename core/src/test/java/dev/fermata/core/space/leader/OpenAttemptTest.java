@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** An attempt that waits for a dead shard must not make a healthy shard's commits dearer. */
+/** An attempt that waits for a dead shard must not make a healthy shard's commits cost more. */
 class OpenAttemptTest {
   private final SpaceHarness rig = new SpaceHarness(1, 3);
   private final Attempts attempts = new Attempts(new CountingStore());

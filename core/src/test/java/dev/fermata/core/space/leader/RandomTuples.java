@@ -7,7 +7,7 @@ import dev.fermata.core.schema.Range;
 import java.util.List;
 import java.util.Random;
 
-/** Random tuples and patterns, from few enough that they keep meeting. */
+/** Random tuples and patterns, from a set so small that they often collide. */
 final class RandomTuples {
   private static final List<String> CHANNELS =
       List.of("a/x", "a/x", "a/x", "a/", "a/\uffff", "a/🎵", "b/x");

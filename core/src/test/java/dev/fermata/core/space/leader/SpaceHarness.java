@@ -193,10 +193,10 @@ public final class SpaceHarness {
     router.askSpace(shard, request, 0, answered);
   }
 
-  /** What came of a commit: its position, or else the part that was refused. */
+  /** The outcome of a commit: its position, or else the part that was refused. */
   public record Ended(@Nullable Position position, Part refused) {}
 
-  /** Two-phase commit, as a home would run it. The caller hears before the shards do. */
+  /** Runs two-phase commit as a home would. The caller gets the outcome before the shards do. */
   public void commit(Contender contender, Part whole, Consumer<Ended> then) {
     var attempt = Messages.attempt(0, ++lastAttempt);
     var parts = split(whole);

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What things cost, counted in operations on the store. */
+/** Measures the cost of the space's operations, in operations on the store. */
 class StoreWorkTest {
   private final CountingStore store = new CountingStore();
   private final Space space = new Space(store);

@@ -157,7 +157,7 @@ final class StoryRunner {
       case FOUND -> rows(response.getFound().getRowsList());
       case PAGE -> rows(response.getPage().getRowsList());
       case CHECKED -> response.getChecked().getStaleCount() == 0 ? "true" : "false";
-      case RESERVATION -> response.getReservation().getGranted() ? "go" : "no turn";
+      case RESERVATION -> response.getReservation().getGranted() ? "go" : "no reservation";
       case VERDICT, SUBSCRIPTION, CHANGES, CHANGED, KIND_NOT_SET ->
           response.getVerdict().name().toLowerCase(Locale.ROOT);
     };

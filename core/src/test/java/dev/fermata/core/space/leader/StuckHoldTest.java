@@ -18,7 +18,7 @@ class StuckHoldTest {
   private int granted;
 
   @Test
-  void thoseWhoWaitForItDoNotFloodTheShardAndGoOnWhenItEnds() {
+  void waitersOnAStuckHoldDoNotFloodTheShardAndProceedWhenItEnds() {
     rig.commitNow(List.of(Messages.delta("coins/till", "{}", WAITERS)));
     var abort = rig.hold(Messages.delta("coins/till", "{}", -WAITERS));
     for (int waiter = 0; waiter < WAITERS; waiter++) {

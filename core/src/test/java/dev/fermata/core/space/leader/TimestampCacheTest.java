@@ -24,12 +24,12 @@ class TimestampCacheTest {
   private long attempts;
 
   @BeforeEach
-  void letTheLeaderFindItsGround() {
+  void letTheLeaderFetchItsLowWaterMark() {
     rig.loop.runFor(10);
   }
 
   @Test
-  void aReadIsFeltOnItsOwnChannelAlone() {
+  void aReadIsRecordedOnlyForItsOwnChannel() {
     read("stock/a", false);
 
     assertThat(grant("stock/a").getLatestAccess()).isEqualTo(LATE);
@@ -37,7 +37,7 @@ class TimestampCacheTest {
   }
 
   @Test
-  void aReadOfEveryKeyIsFeltOnKeysThatDidNotExist() {
+  void aReadOfEveryKeyCoversKeysThatDidNotExist() {
     read("stock/a", true);
 
     assertThat(grant("stock/b").getLatestAccess()).isEqualTo(LATE);
@@ -60,9 +60,12 @@ class TimestampCacheTest {
     assertThat(grant("stock/a").getLatestAccess()).isEqualTo(LATE);
   }
 
-  /** Or a commit to B could slip in below A's, and what was seen of the two was never so. */
+  /**
+   * Otherwise a commit to B could take a position below A's, and the check would have seen a state
+   * that never existed.
+   */
   @Test
-  void aCheckWithoutAPositionCarriesOneChannelsFootprintToTheOthers() {
+  void aCheckWithoutAPositionRaisesAllItsChannelsToTheLatestOne() {
     grant("stock/a");
     var settle = Messages.settle(Messages.attempt(0, attempts), LATE).getSettle();
     ask(SpaceRequest.newBuilder().setSettle(settle));
@@ -87,7 +90,7 @@ class TimestampCacheTest {
   }
 
   @Test
-  void aGroundThatWasFetchedBeforeABackupBeganDoesNotCount() {
+  void aLowWaterMarkThatWasFetchedBeforeABackupBeganDoesNotCount() {
     var asked = new ArrayList<Consumer<Position>>();
     var timestampCache = new TimestampCache(asked::add);
     var prepare = Messages.prepare(Messages.attempt(0, 1), putOn("stock/a")).getPrepare();

@@ -10,14 +10,14 @@ class ReplyTokenTest {
       new ReplyToken("pö/17", ByteString.fromHex("000102030405060708090a0b0c0d0e0f"));
 
   @Test
-  void itHasOneSpelling() {
+  void aTokenHasOnlyOneEncoding() {
     assertThat(ReplyToken.parse(token.text())).hasValue(token);
     assertThat(ReplyToken.parse(token.text() + "==")).isEmpty();
     assertThat(ReplyToken.parse(token.text().substring(0, 22))).isEmpty();
   }
 
   @Test
-  void theIdempotencyKeyDoesNotGiveItAway() {
+  void theIdempotencyKeyDoesNotRevealTheToken() {
     assertThat(token.text()).doesNotContain(token.idempotencyKey().substring(0, 4));
   }
 }
