@@ -148,6 +148,23 @@ class FoundingTest {
   }
 
   @Test
+  void aNodeThatKnowsOnlyDeadPeersIsContactedByTheNewOnes() {
+    var fleet = Fleet.founded(1, 3, 4, 3);
+    fleet.add(MemoryNode.info("w").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
+    fleet.awaitThat("it has joined", () -> fleet.view().getNodesCount() == 4);
+    fleet.cutOff.add("w");
+    List.of("n4", "n5", "n6").forEach(fleet::add);
+    fleet.awaitThat("they have joined", () -> fleet.view().getNodesCount() == 7);
+    List.of("n1", "n2", "n3").forEach(fleet::drain);
+    fleet.awaitRest();
+    List.of("n1", "n2", "n3").forEach(fleet::kill);
+
+    fleet.cutOff.clear();
+    fleet.awaitThat(
+        "it is ready", () -> fleet.<List<String>>await(fleet.admin("w")::whyNotReady).isEmpty());
+  }
+
+  @Test
   void aNewNodeThatCannotReachItsSeedIsLetInByAnotherMember() {
     var fleet = Fleet.founded(1, 3, 4, 3);
     fleet.holes.add(Set.of("n4", "n1"));
