@@ -4,6 +4,8 @@ package dev.fermata.core.port;
 public enum ElectionCause {
   /** The new leader had followed nobody since it started. */
   START,
+  /** The leader ended its own term, as when a follower has lost entries, and won a later one. */
+  REELECTION,
   /** The old leader passed the lead on. */
   HAND_OVER,
   /** The old leader's node did not answer pings. */

@@ -5,6 +5,7 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ final class LeaderCache {
   private final Map<Integer, String> guesses = new HashMap<>();
   private final Map<Integer, Log<?, ?>> replicasHere = new HashMap<>();
   private final Map<Integer, String> lastFollowed = new HashMap<>();
+  private final Set<Integer> ledBefore = new HashSet<>();
   private View view = View.getDefaultInstance();
 
   LeaderCache(String self, Router.Shared shared) {
@@ -47,6 +49,7 @@ final class LeaderCache {
   void replicaClosed(int group) {
     replicasHere.remove(group);
     lastFollowed.remove(group);
+    ledBefore.remove(group);
   }
 
   /**
@@ -69,25 +72,33 @@ final class LeaderCache {
     if (log == null) {
       return predecessor;
     }
-    var cause =
-        predecessor == null
-            ? ElectionCause.START
-            : log.wasHandedTheLead()
-                ? ElectionCause.HAND_OVER
-                : detector.causeOfReplacing(predecessor);
+    var cause = causeOfElection(group, log, predecessor);
+    ledBefore.add(group);
     monitor.elected(cause);
     LOG.info(
         "{}: {} is leader in term {}, since {}",
         Groups.name(group),
         self,
         log.report().term(),
-        explain(cause, String.valueOf(predecessor)));
+        explain(cause, Objects.requireNonNullElse(predecessor, "the last leader")));
     return predecessor;
+  }
+
+  /** The predecessor is unknown if there was none, or if it led for less than a tick. */
+  private ElectionCause causeOfElection(int group, Log<?, ?> log, @Nullable String predecessor) {
+    if (log.wasHandedTheLead()) {
+      return ElectionCause.HAND_OVER;
+    }
+    if (predecessor != null) {
+      return detector.causeOfReplacing(predecessor);
+    }
+    return ledBefore.contains(group) ? ElectionCause.REELECTION : ElectionCause.START;
   }
 
   private String explain(ElectionCause cause, String predecessor) {
     return switch (cause) {
       case START -> "it knew of no other";
+      case REELECTION -> "its own last term ended";
       case HAND_OVER -> predecessor + " handed over";
       case SILENCE -> predecessor + " was silent for " + detector.quietMillis(predecessor) + " ms";
       case DISCONNECTION -> "the connection to " + predecessor + " broke";

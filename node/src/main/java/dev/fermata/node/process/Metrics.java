@@ -183,6 +183,10 @@ final class Metrics implements Monitor {
 
   void watch(Storage storage) {
     counter("fermata.log.syncs", "Syncs of the log", storage::logSyncs);
+    FunctionCounter.builder("fermata.log.sync", storage, Storage::logSyncSeconds)
+        .description("Time spent writing and syncing the log")
+        .baseUnit("seconds")
+        .register(registry);
     counter("fermata.log.written.bytes", "Bytes written to the log's files", storage::logBytes);
   }
 

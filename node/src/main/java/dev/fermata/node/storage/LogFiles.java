@@ -48,6 +48,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   private final LogCleaner cleaner;
   private final Set<Integer> groupsWithLosses = ConcurrentHashMap.newKeySet();
   private final LongAdder syncs = new LongAdder();
+  private final LongAdder syncNanos = new LongAdder();
   private final LongAdder writtenBytes = new LongAdder();
   private volatile @Nullable LogSegment next;
   private volatile boolean nextIsWanted;
@@ -81,7 +82,9 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
       return;
     }
     try {
+      long began = System.nanoTime();
       writtenBytes.add(writer.append(changes));
+      syncNanos.add(System.nanoTime() - began);
       syncs.increment();
       long length = writer.segment().length;
       var ready = next;
@@ -153,6 +156,10 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
 
   long syncs() {
     return syncs.sum();
+  }
+
+  long syncNanos() {
+    return syncNanos.sum();
   }
 
   long writtenBytes() {

@@ -142,6 +142,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     return log.syncs();
   }
 
+  /** The time that those syncs have taken in all, with their writes. */
+  public double logSyncSeconds() {
+    return log.syncNanos() / 1e9;
+  }
+
   public long logBytes() {
     return log.writtenBytes();
   }
