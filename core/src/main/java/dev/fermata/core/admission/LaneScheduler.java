@@ -79,6 +79,7 @@ public final class LaneScheduler {
   private final SequencedSet<Lease> inProgress = new LinkedHashSet<>();
 
   private long lastRefusedStartAt;
+  private long lastLapseAt;
   private int waiting;
   private boolean serving;
   private boolean timerIsSet;
@@ -88,6 +89,7 @@ public final class LaneScheduler {
     this.budgets = budgets;
     this.limit = new ConcurrencyLimit(budgets, loop.millis());
     this.lastRefusedStartAt = loop.millis() - 2 * Priority.START.maxWaitMillis;
+    this.lastLapseAt = loop.millis() - PERMIT_MILLIS;
     this.refusals = new Refusals(lane, loop, monitor);
   }
 
@@ -238,6 +240,7 @@ public final class LaneScheduler {
       queues.forEach(FairQueue::reconsider);
     }
     while (!inProgress.isEmpty() && inProgress.getFirst().lapsesAt <= now) {
+      lastLapseAt = now;
       inProgress.getFirst().release();
     }
   }
@@ -267,9 +270,7 @@ public final class LaneScheduler {
     boolean hasRoom = inProgress.size() < queue.priority.laneShare * limit.value();
     var task = hasRoom ? queue.start(queue.priority.flowShare * limit.value()) : null;
     if (task == null) {
-      // A lane is on time between two large requests, which does not show that it has room for
-      // both.
-      if (queue.size() > queue.waitingIn(Flows.LARGE)) {
+      if (mayRaiseLimit(queue, now)) {
         limit.heldWorkBack();
       }
       return false;
@@ -282,6 +283,20 @@ public final class LaneScheduler {
       damage.stopMachine();
     }
     return true;
+  }
+
+  /**
+   * Whether this lane's being on time shows that there is room for more of the waiting work. It
+   * does not for large requests, since a lane is on time between two of them. Nor does it for reads
+   * while those in progress are slow: their work is done by the shards' lanes, which would spend
+   * all their time on receiving reads and refusing them.
+   */
+  private boolean mayRaiseLimit(FairQueue queue, long now) {
+    boolean slow =
+        !inProgress.isEmpty() && inProgress.getFirst().lapsesAt - now < PERMIT_MILLIS / 2;
+    boolean lapsedLately = now - lastLapseAt < PERMIT_MILLIS;
+    return queue.size() > queue.waitingIn(Flows.LARGE)
+        && !(queue.priority == Priority.READ && (slow || lapsedLately));
   }
 
   private Lease lease(FairQueue queue, Task task, long now) {

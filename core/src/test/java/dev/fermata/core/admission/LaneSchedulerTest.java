@@ -1,5 +1,6 @@
 package dev.fermata.core.admission;
 
+import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Monitor;
@@ -114,6 +115,24 @@ class LaneSchedulerTest {
     loop.runFor(5_000);
     assertThat(refused).filteredOn("answer/deadline"::equals).hasSize(64);
     assertThat(started).hasSize(100).containsOnly("promised");
+  }
+
+  /** This lane is on time, and the shard answers five reads in each millisecond. */
+  @Test
+  void aLaneSendsAShardNoMoreReadsThanItCanAnswerInTime() {
+    var atShard = new ArrayDeque<Permit>();
+    int longestQueue = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      for (int n = 0; n < 20; n++) {
+        scheduler.submit(Priority.READ, ++flows, TIMEOUT_MILLIS, 0, atShard::add, _ -> {});
+      }
+      loop.runFor(1);
+      longestQueue = Math.max(longestQueue, atShard.size());
+      for (int n = 0; n < 5 && !atShard.isEmpty(); n++) {
+        atShard.remove().release();
+      }
+    }
+    assertThat(longestQueue).as("a quarter of a second's").isBetween(BUDGETS.restingLimit(), 1_250);
   }
 
   @Test
