@@ -33,17 +33,32 @@ Each row is one run of three nodes with one shard, on four cores of a machine wh
 - **Parents wait on disk** once their type has 32 MiB of child starts in memory.
 - **A body over 32 KiB is parsed in its turn**, as a read is served, and a match has at most 1,000 fields.
 
+## Floods of large requests
+
+In these, 32 clients each send requests of about 1 MiB without a pause. The scheduler counted tasks, and each of these takes some 0.1 s at each of several steps.
+
+| | Transactions of 18,000 puts | Reads of 100 queries of 1,000 fields |
+| --- | --- | --- |
+| Counting tasks | 10 s, 17% | 13 s, 22% |
+| Permits weighted by size and held until the answer, then a pause as long as the request took (load 79) | 1.9 s, 71% | 20 s, 18% |
+| **The pause as long as the lane was blocked; no rise of the limit; large queries sent a few at a time** (load 40) | **1.2 s, 89%** | **1.8 s, 95%** |
+| The same, on four quiet cores | **1.1 s**, 99.5% | **1.2 s, 98.7%** |
+
+Requests over 32 KiB are one flow, in which each counts as one task for every 32 KiB. That holds at the node that is asked, at the home and at the worker.
+Size alone is a poor measure of cost, since one long string is cheap. So a permit also measures how late its lane runs, and keeps its place for that long after its release.
+The flood of reads needed more: a shard parses and validates a query before its scheduler sees it, and each read sent 64 at once.
+
+**The gap is still just over 1 s.** The price is that a lane has about 1 MiB of large requests in progress at a time; we did not measure bulk loading again.
+About 40% of the flood's own transactions got a 503 and not a 429, probably because the router had asked their home twice.
+Large answers, and small inputs whose programs write much, still count as one task.
+
 ## What still slows others
 
 | Request | Gap, and share within 1 s | Why |
 | --- | --- | --- |
-| 32 clients that each send transactions of 18,000 puts, without a pause | 17 s and 16% before; **10 s and 17%** now | The scheduler counts tasks and not their cost, and each of these takes some 0.1 s at each of several steps. |
-| The same with reads of 100 queries of 1,000 fields | **13 s, 22%** | The same. |
-| The same with reads of one match of 80,000 fields | 22 s and 17% before; **1.4 s and 84%** now | They are refused, but only once they are parsed. |
-| The same with numbers of 990 digits | 1.0 s and 91% before; 0.9 s and 99% now | |
-| Commits of 80,000 new tuples | **1.6 s, 82%** | A settle is one task. The limit of 8 MiB is its only bound. |
-
-The floods need permits that are weighted by size and held until the answer. We did not build that.
+| 32 clients that read one match of 80,000 fields | 22 s and 17% at first; **1.4 s and 84%** before the weights, and not run since | They are refused, but only once they are parsed. |
+| The same with numbers of 990 digits | 1.0 s and 91% at first; 0.9 s and 99% before the weights | |
+| Commits of 80,000 new tuples | **1.6 s, 82%** | A settle is one task. The limit of 8 MiB is its only bound. Weights do not help against a single task. |
 
 We read, but did not reproduce, two more costs. The ranges of one open commit are tested against the changes of *another*, and nothing bounds that product.
 And a counter can be replaced between a leader's look at a prepare and its applying, which costs one scan.

@@ -1,10 +1,10 @@
 package dev.fermata.core.admission;
 
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.space.leader.VirtualLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
