@@ -1,4 +1,4 @@
-package dev.fermata.testkit.route;
+package dev.fermata.testkit.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,7 +57,7 @@ class PingsTest implements Network {
   }
 
   @Test
-  void aRequestThatShouldBeAnsweredAtOnceEndsTheRest() {
+  void aRequestThatShouldBeAnsweredAtOnceResumesThePings() {
     ask(LONG_POLL_MILLIS);
     scheduler.runFor(250);
 

@@ -1,4 +1,4 @@
-package dev.fermata.testkit.route;
+package dev.fermata.testkit.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a pings b ten times a second, and c and d stand by. A link is named by its two ends. */
-class DetoursTest {
+class RelayNetworkTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d");
 
   private final Scheduler scheduler = new Scheduler(1);
@@ -30,7 +30,7 @@ class DetoursTest {
   private final Set<String> broken = new HashSet<>();
   private final Set<String> used = new HashSet<>();
   private String relay = "";
-  private int scouts;
+  private int probes;
 
   private final class Node implements RelayNetwork.User {
     final RelayNetwork relayNetwork;
@@ -72,7 +72,7 @@ class DetoursTest {
     network.setConditions(
         (from, to, packet) -> {
           used.add(from + to);
-          scouts += packet.hasRouteProbe() ? 1 : 0;
+          probes += packet.hasRouteProbe() ? 1 : 0;
           relay = packet.hasPing() && packet.getRelay().hasTo() ? to : relay;
           return broken.contains(from + to) ? new long[0] : new long[] {1_000};
         });
@@ -84,13 +84,13 @@ class DetoursTest {
   @Test
   void aSoundLinkCostsNothing() {
     scheduler.runFor(10_000);
-    assertThat(scouts).isZero();
+    assertThat(probes).isZero();
     assertThat(used).containsExactlyInAnyOrder("ab", "ba");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"ab", "ba", "ab ba"})
-  void aHoleIsMendedInHalfASecondAndStaysSo(String links) {
+  void aBrokenLinkIsBypassedInHalfASecondAndStaysSo(String links) {
     broken.addAll(List.of(links.split(" ")));
     assertThat(pongsIn(500)).isPositive();
     assertThat(pongsIn(60_000)).isEqualTo(600);
@@ -118,7 +118,7 @@ class DetoursTest {
   }
 
   @Test
-  void aFailedCallMeansNothingWhileADetourWorks() {
+  void aLostLinkIsNotReportedWhileARelayWorks() {
     broken.add("ab");
     scheduler.runFor(1_000);
     a.relayNetwork.linkLost("b");
@@ -131,12 +131,12 @@ class DetoursTest {
   }
 
   @Test
-  void aDeadNodeIsSoughtOnlyNowAndThen() {
+  void aDeadNodeIsProbedOnlyNowAndThen() {
     broken.addAll(List.of("ab", "cb", "db"));
     scheduler.runFor(3_000);
-    scouts = 0;
+    probes = 0;
     scheduler.runFor(10_000);
-    assertThat(scouts).isBetween(10, 50);
+    assertThat(probes).isBetween(10, 50);
   }
 
   private int pongsIn(long millis) {

@@ -1,4 +1,4 @@
-package dev.fermata.testkit.route;
+package dev.fermata.testkit.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
