@@ -67,6 +67,7 @@ that was busy with other work; the pages say which.
 | --- | --- |
 | [The checker and the benchmarks](checker-and-bench.md) | Judging a cluster from outside |
 | [The simulation](simulation.md) | Every failure is a seed |
+| [Timings and invariants](timings-and-invariants.md) | One record of timeouts, varied by seed; checks in commit and hold; what a node logs |
 | [Fault tests](fault-tests.md) | Real processes and real machines |
 | [The independent check](independent-check.md) | The promises, judged without reading the code |
 | [Planted bugs](planted-bugs.md) | Showing that the checks can fail |

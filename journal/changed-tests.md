@@ -80,7 +80,7 @@ version was never committed, the one that stands was judged against the design a
 | `ReplicasTest`, where most disks are lost | It expects the message to name the command `unsafe-trust-disk`, in place of the word "vouch". | Not yet checked. |
 | Simulation, the service that takes cancellation notices (seeds 3048767 and 3086394 at `f5c4bf8`, `NOTHING_LEFT`) | It fails at most 15 times for one key. It used to fail two times in three for ever, and in those seeds did so 22 times running, while the node retried as it should. | Not yet checked. |
 | Simulation, "the same code is never refused" (seed 3046356 at `f5c4bf8`) | A migration may be refused if the code fails at a recorded failed call, as the guide says. The workflow must then really end as `failed` or `cancelled`. | Not yet checked. |
-| `FoundBugsTest.aSeedThatOnceFailedPasses` | Deleted. Its 16 seeds have long drawn other runs than those that failed. [Each of their bugs has a direct test](timings-and-invariants.md#the-regression-seeds). | Not yet checked. |
+| `FoundBugsTest.aSeedThatOnceFailedPasses` | Deleted. Its 16 seeds no longer draw the runs that failed: those that were tried passed with their bugs put back. [Each of their bugs has a direct test](timings-and-invariants.md#the-regression-seeds). | Not yet checked. |
 | `SimulationTest`, `fermata simulate` | Half of the seeds now run with other protocol timings. The checks and their limits are the same. | Not yet checked. |
 | `RunawayIT.aTransactionWhoseTakesAllCompete…`, which got a 503 on a busy machine | It sends the transaction again after a 503, as the contract says. Using up 15 s of CPU time took longer than the request's 20 s. The outcome must still be `too-costly`, and no node may exit. | Not yet checked. |
 | The space's stories on reservations | The answer that was printed as `no turn` is printed as `no reservation`. The cases and their answers are the same. | Not yet checked. |
