@@ -51,6 +51,7 @@ that was busy with other work; the pages say which.
 | --- | --- |
 | [The baseline](baseline.md) | The first version that worked |
 | [Making a purchase cheap](speed.md) | Each step, and what is left |
+| [What a purchase costs](cost-of-a-purchase.md) | Two forms of the store, half the disk traffic, and CPU that did not fall |
 | [Fewer hops](fewer-hops.md) | Guessed takes, and a position that is fetched while preparing |
 | [HTTP beneath the framework](http.md) | Fifteen exchanges a purchase, the interpreter's garbage, and a driver that keeps up |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |
