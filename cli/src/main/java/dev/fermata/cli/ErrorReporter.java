@@ -12,11 +12,13 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** Tells of a command's failure in a sentence or two, and chooses its exit code. */
+/** Reports a command's failure in a sentence or two, and chooses its exit code. */
 final class ErrorReporter {
   private ErrorReporter() {}
 
-  /** The whole usage would push the mistake off the screen. */
+  /**
+   * Reports a mistake in the arguments. It omits the usage, which would push that off the screen.
+   */
   static int ofCommandLine(ParameterException mistake, String[] arguments) {
     var command = mistake.getCommandLine();
     var name = command.getCommandSpec().qualifiedName();
@@ -26,7 +28,9 @@ final class ErrorReporter {
     return ExitCode.USAGE;
   }
 
-  /** A failure that we did not foresee is a bug, and keeps its trace. */
+  /**
+   * Reports an expected failure. An unexpected one is a bug, and is rethrown with its stack trace.
+   */
   static int ofExecution(Exception failure, CommandLine command, ParseResult parsed)
       throws Exception {
     var explanation = explanationOf(failure);

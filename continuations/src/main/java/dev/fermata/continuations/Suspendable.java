@@ -65,24 +65,24 @@ public final class Suspendable {
     return classes;
   }
 
-  /** Where the program calls its host, and with which literals. */
+  /** Returns the places where the program calls its host, with the literal arguments. */
   public List<HostCall> hostCalls() {
     return hostCalls;
   }
 
   /**
-   * The way to start continuations at {@code method}: a static method of the program, or a method
-   * of an interface that the program's lambdas implement.
+   * Returns the entry that starts continuations at {@code method}: a static method of the program,
+   * or a method of an interface that the program's lambdas implement.
    */
   public Entry entry(Method method) {
     return entries.computeIfAbsent(method, _ -> new Entry(method, waitLocations));
   }
 
   /**
-   * Saves all that {@code root} leads to, which may include any number of continuations that are
-   * not running. The same graph of objects always gives the same bytes.
+   * Saves everything reachable from {@code root}, which may include continuations that are not
+   * running. The same graph of objects always gives the same bytes.
    *
-   * @throws UnsavableException if it leads to a value outside the closed set of savable types
+   * @throws UnsavableException if it reaches a value outside the closed set of savable types
    */
   public byte[] save(@Nullable Object root, HostObjects hostObjects) {
     return codec.save(root, hostObjects);
@@ -98,9 +98,9 @@ public final class Suspendable {
   }
 
   /**
-   * A copy that shares nothing mutable with {@code value}. What cannot change is not copied.
+   * Returns a deep copy of {@code value}. Immutable objects are shared rather than copied.
    *
-   * @throws UnsavableException if it leads to a value outside the closed set of savable types
+   * @throws UnsavableException if it reaches a value outside the closed set of savable types
    */
   @SuppressWarnings({"unchecked", "NullAway"}) // A copy is null only if the value is.
   public <T extends @Nullable Object> T copy(T value, HostObjects hostObjects) {

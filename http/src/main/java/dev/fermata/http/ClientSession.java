@@ -23,14 +23,18 @@ import io.netty.util.collection.IntObjectMap;
 import java.util.List;
 
 /**
- * The end of an HTTP/2 connection that asks. It never asks anything twice. Netty reads the frames
- * and codes the headers. A stream is in the table until both its halves are over, or it breaks.
+ * The client side of an HTTP/2 connection. It never retries a request. Netty reads the frames and
+ * encodes the headers. A stream stays in the table until both directions have ended, or it fails.
  */
 public final class ClientSession extends Http2FrameAdapter {
-  /** Of one response. Cookies and security policies often pass the 8 KiB that Netty allows. */
+  /**
+   * The limit on a response's headers. Cookies and security policies often exceed Netty's 8 KiB.
+   */
   public static final int MAX_HEADER_BYTES = 64 << 10;
 
-  /** Bodies are taken as they come, and their readers bound them, so no stream ever needs more. */
+  /**
+   * Bodies are consumed as they arrive and are bounded by their readers, so this never runs out.
+   */
   private static final int STREAM_WINDOW_BYTES = 1 << 30;
 
   private static final int WINDOW_BYTES = 16 << 20;
@@ -47,10 +51,10 @@ public final class ClientSession extends Http2FrameAdapter {
   private int cutOffAfter;
 
   /**
-   * Says nothing until it is {@linkplain #start started}.
+   * Sends nothing until it is {@linkplain #start started}.
    *
-   * @param unindexed the headers that must stay out of the table: secret ones, and those seen once
-   * @param onSettings is run whenever the server has said how many streams it takes
+   * @param unindexed the headers to keep out of HPACK's table: secrets, and values used only once
+   * @param onSettings runs whenever the server's settings arrive
    */
   public ClientSession(
       WriteBuffer writeBuffer, SensitivityDetector unindexed, Runnable onSettings) {
@@ -60,7 +64,7 @@ public final class ClientSession extends Http2FrameAdapter {
     this.onSettings = onSettings;
   }
 
-  /** Greets the server, and returns the handler that reads what it says. */
+  /** Sends the connection preface, and returns the handler that reads the server's frames. */
   public ChannelHandler start() {
     writeBuffer.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
     frames.settings(
@@ -72,7 +76,7 @@ public final class ClientSession extends Http2FrameAdapter {
     return new FrameReader(this);
   }
 
-  /** It will never have room again. The ids have run out once they overflow. */
+  /** Whether no stream can be opened any more: after GOAWAY, closing, or running out of ids. */
   public boolean isSpent() {
     return dismissed || nextId < 0 || !writeBuffer.isOpen();
   }
@@ -85,12 +89,12 @@ public final class ClientSession extends Http2FrameAdapter {
     return nextId >>> 1;
   }
 
-  /** How many requests the server took before it left others untaken; 0 if it has not. */
+  /** How many requests the server accepted before a GOAWAY that refused others; 0 if none did. */
   public int cutOffAfter() {
     return cutOffAfter;
   }
 
-  /** Makes the server say something, however slow its answers are. */
+  /** Sends a ping, which a live server answers even when its responses are slow. */
   public void ping() {
     frames.ping();
   }
@@ -114,7 +118,7 @@ public final class ClientSession extends Http2FrameAdapter {
     return streams.containsKey(stream.id);
   }
 
-  /** Sends this end's half of a stream. */
+  /** Sends a request's headers and body. */
   private void say(Stream stream, Http2Headers headers, ByteString body) {
     if (sayHeaders(stream, headers, body.isEmpty())) {
       if (body.isEmpty()) {
@@ -142,7 +146,7 @@ public final class ClientSession extends Http2FrameAdapter {
     }
   }
 
-  /** Ends a stream from this end, unless it is over. The stream is not told. */
+  /** Resets a stream, unless it is over. The stream gets no callback. */
   public void reset(Stream stream, Http2Error why) {
     if (forget(stream)) {
       frames.reset(stream.id, why);
@@ -155,7 +159,7 @@ public final class ClientSession extends Http2FrameAdapter {
     }
   }
 
-  /** A server that has begun to answer is not believed. */
+  /** Handles a refusal. If the response has already begun, it counts as a failure instead. */
   private void decline(Stream stream, String why) {
     if (stream.begun) {
       breakOff(stream, why);
@@ -172,7 +176,7 @@ public final class ClientSession extends Http2FrameAdapter {
     return wasOpen;
   }
 
-  /** The other end has broken the rules on one stream. */
+  /** Resets one stream after the server broke the protocol on it. */
   void refuse(int id, Http2Exception fault) {
     frames.reset(id, fault.error());
     var stream = streams.get(id);
@@ -181,7 +185,7 @@ public final class ClientSession extends Http2FrameAdapter {
     }
   }
 
-  /** Says goodbye, and closes the connection. */
+  /** Sends GOAWAY, and closes the connection. */
   public void leave(Http2Error why) {
     frames.goAway(0, why);
     writeBuffer.hangUp();

@@ -33,7 +33,7 @@ final class Connection {
     return heldBytes;
   }
 
-  /** Whether it has half of what all of its server's connections may hold. */
+  /** Whether this connection holds over half of the memory allowed for all of its server's. */
   boolean isFull() {
     return heldBytes > server.limits.maxHeldBytes() / 2;
   }
@@ -44,7 +44,7 @@ final class Connection {
     var _ = written.addListener(_ -> hold(-bytes));
   }
 
-  /** A request has begun to arrive, and must finish in time. */
+  /** Starts the deadline for the remainder of a request that has begun to arrive. */
   Deadlines.Deadline awaitRest(Runnable ifLate) {
     hold(UNFINISHED_REQUEST_BYTES);
     return server.deadlines.start(
@@ -64,7 +64,7 @@ final class Connection {
     server.report(abuse, channel, why);
   }
 
-  /** Closes the socket at once, past any handler that would first wait for a write. */
+  /** Closes the socket at once, bypassing any handler that would first wait for a write. */
   void abort() {
     var _ = channel.pipeline().firstContext().close();
   }

@@ -6,9 +6,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Ends the requests that have begun to arrive and do not finish. Each has a time limit, which every
- * byte received extends a little, so a slow upload lives and a trickle does not. Time is counted in
- * ticks, so that a pause of this process ends no request.
+ * Times out requests that begin to arrive and do not finish. Every byte received extends a
+ * request's deadline a little, so a slow upload survives and a Slowloris attack does not. Time is
+ * counted in ticks, so a pause of this process times out no request.
  */
 final class Deadlines {
   private static final int TICKS = 10;
@@ -16,7 +16,7 @@ final class Deadlines {
   /** The slowest upload that never runs out of time. */
   private static final long MIN_BYTES_PER_SECOND = 1_000;
 
-  /** One request's. */
+  /** The deadline of one request. */
   final class Deadline {
     private final Runnable onExpiry;
     private final Runnable onEnd;
@@ -31,7 +31,7 @@ final class Deadlines {
       leftMillis = Math.min(timeoutMillis, leftMillis + bytes * 1_000L / MIN_BYTES_PER_SECOND);
     }
 
-    /** Says whether it was still running. */
+    /** Stops the deadline, and returns whether it was still running. */
     boolean cancel() {
       boolean wasRunning = running.remove(this);
       if (wasRunning) {
@@ -52,7 +52,7 @@ final class Deadlines {
   }
 
   /**
-   * @param onEnd is run once, when it expires or is cancelled
+   * @param onEnd runs once, when the deadline expires or is cancelled
    */
   Deadline start(Runnable onExpiry, Runnable onEnd) {
     var deadline = new Deadline(onExpiry, onEnd);

@@ -11,13 +11,16 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
-/** Sends bodies as fast as the other end's windows and the socket allow, a frame each in turn. */
+/**
+ * HTTP/2 flow control: sends bodies round-robin, a frame at a time, as the windows and socket
+ * allow.
+ */
 final class FlowController {
   private final WriteBuffer writeBuffer;
   private final FrameWriter frames;
   private final Consumer<Stream> saidAll;
 
-  /** Those whose own window is open, and that wait for the connection's or for the socket. */
+  /** The streams with an open window that wait for the connection's window or for the socket. */
   private final SequencedSet<Stream> waiting = new LinkedHashSet<>();
 
   private long window = DEFAULT_WINDOW_SIZE;

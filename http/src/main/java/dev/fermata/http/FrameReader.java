@@ -8,7 +8,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.util.List;
 
-/** A session's place in the pipeline, where Netty's reader turns bytes into its events. */
+/** The pipeline handler that decodes frames with Netty's reader and passes them to a session. */
 final class FrameReader extends ByteToMessageDecoder {
   private final DefaultHttp2FrameReader reader =
       new DefaultHttp2FrameReader(

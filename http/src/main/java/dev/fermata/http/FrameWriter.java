@@ -19,9 +19,11 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder.SensitivityDetector;
 import io.netty.handler.codec.http2.Http2Settings;
 
-/** Lays HTTP/2 frames end to end. Netty's writer makes two buffers and three promises for each. */
+/**
+ * Writes HTTP/2 frames into one buffer. Netty's writer makes two buffers and three promises each.
+ */
 final class FrameWriter implements AutoCloseable {
-  /** The size that every peer must take, so there is no need to ask. */
+  /** The frame size that every peer must accept, whatever its settings. */
   static final int MAX_PAYLOAD_BYTES = DEFAULT_MAX_FRAME_SIZE;
 
   private static final int NO_FLAGS = 0;

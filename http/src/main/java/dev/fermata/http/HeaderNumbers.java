@@ -1,12 +1,12 @@
 package dev.fermata.http;
 
-/** The numbers in headers, which are digits and nothing else. */
+/** Parses the numbers in headers, which may consist only of digits. */
 public final class HeaderNumbers {
   private static final int MAX_DIGITS = 18;
 
   private HeaderNumbers() {}
 
-  /** Negative if this is no such number. */
+  /** Returns the number, or -1 if the text is not one. */
   public static long parse(CharSequence text) {
     long number = 0;
     for (int i = 0; i < text.length(); i++) {

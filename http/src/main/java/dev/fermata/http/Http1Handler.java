@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** The end of an HTTP/1.1 connection that answers, one request after another. */
+/** The server side of an HTTP/1.1 connection. It handles one request at a time. */
 final class Http1Handler extends ChannelInboundHandlerAdapter {
   private static final HttpDecoderConfig LIMITS =
       new HttpDecoderConfig().setMaxInitialLineLength(16 << 10).setMaxChunkSize(64 << 10);
@@ -38,7 +38,9 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   private final Request.Handler handler;
   private final boolean mayUpgrade;
 
-  /** What was sent ahead of its turn. Nothing more is read while there is any. */
+  /**
+   * Pipelined input that cannot be handled yet. Reading from the socket pauses while there is any.
+   */
   private final Queue<HttpObject> early = new ArrayDeque<>(2);
 
   private @Nullable Http1Exchange current;
@@ -76,7 +78,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     context.fireChannelReadComplete();
   }
 
-  /** A client that waits for its turn, or for a response, is not late. */
+  /** Runs the deadline only while the server waits for the client, and not the other way round. */
   private void watchDeadline() {
     boolean awaited = !betweenRequests && early.isEmpty() && (current == null || !current.heardAll);
     if (!awaited || !writeBuffer.isOpen()) {
@@ -113,7 +115,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** A client that does not read its answers gets no more. */
+  /** Whether input is handled now. Backpressure: a client that reads no responses must wait. */
   private boolean isListening() {
     return current == null ? writeBuffer.hasRoom() : !current.heardAll;
   }
@@ -202,7 +204,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         return;
       }
       if (answered) {
-        // There is no telling whether the body will follow.
+        // The client may or may not send the body now, so the connection cannot be reused.
         hangUp();
       } else {
         writeBuffer.buffer().writeBytes(CONTINUE);
@@ -261,7 +263,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       }
       context.channel().config().setAutoRead(true);
       betweenRequests = true;
-      // Last, since the decoder hands the session whatever it has left over.
+      // Removed last, since the decoder then passes its remaining bytes to the HTTP/2 handler.
       pipeline.remove(Http1Handler.this).remove(HttpRequestDecoder.class);
     }
 

@@ -153,7 +153,7 @@ final class Http2Exchange implements Request {
     return sent;
   }
 
-  /** The reset follows the response, which it would otherwise cancel. */
+  /** Resets the stream, but only after any response is written, which a reset would cancel. */
   @Override
   public void hangUp() {
     takeBody().cut();

@@ -33,20 +33,25 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of an HTTP/2 connection that answers. Netty keeps the stream states of RFC 9113, the
- * windows, and its guards against floods of empty, control and continuation frames.
+ * The server side of an HTTP/2 connection. Netty handles the stream states of RFC 9113, the
+ * windows, and floods of empty, control and continuation frames.
  *
- * <p>This is the class beneath {@code Http2FrameCodec}. That one visits every open stream whenever
- * the connection's window fills or drains, and a connection here may have 50,000.
+ * <p>This extends the class beneath {@code Http2FrameCodec}, because that codec visits every open
+ * stream whenever the connection's window fills or drains, and a connection here may have 50,000.
  */
 final class Http2Handler extends Http2ConnectionHandler {
-  /** So that all of a client's waits can share one connection. */
+  /** High enough for all of a client's long polls to share one connection. */
   private static final int MAX_STREAMS = 200_000;
 
-  /** Bodies are taken as they come, and their readers bound them. */
+  /**
+   * The window is large, since bodies are consumed as they arrive and are bounded by their readers.
+   */
   private static final int WINDOW_BYTES = 16 << 20;
 
-  /** Giving up an older request is normal, also by the thousand. Netty's guard would count it. */
+  /**
+   * Only a reset this soon after a request counts as abuse. Netty's guard would count all resets,
+   * but cancelling thousands of long polls is normal.
+   */
   private static final long RAPID_RESET_NANOS = SECONDS.toNanos(1);
 
   private static final long RESET_WINDOW_NANOS = SECONDS.toNanos(10);
@@ -79,7 +84,7 @@ final class Http2Handler extends Http2ConnectionHandler {
             });
   }
 
-  /** It expects to read the client's preface first. */
+  /** Creates a handler that expects the client's preface first. */
   static Http2Handler of(Connection connection) {
     return new Builder(connection).build();
   }
@@ -128,7 +133,7 @@ final class Http2Handler extends Http2ConnectionHandler {
         .incrementWindowSize(connection().connectionStream(), WINDOW_BYTES - DEFAULT_WINDOW_SIZE);
   }
 
-  /** The stream for the response to a whole request that came over HTTP/1.1, with an upgrade. */
+  /** Opens the stream for the response to an HTTP/1.1 request that asked for an upgrade. */
   Request inherit(String method, Http2Settings settings) throws Http2Exception {
     onHttpServerUpgrade(settings);
     return open(connection().stream(HTTP_UPGRADE_STREAM_ID), method, EmptyHttp2Headers.INSTANCE);
@@ -144,7 +149,7 @@ final class Http2Handler extends Http2ConnectionHandler {
     return Objects.requireNonNull(context);
   }
 
-  /** All that a turn writes leaves together. */
+  /** Flushes at the end of the turn, so that all of the turn's output shares one write. */
   void flushSoon() {
     if (!flushIsDue) {
       flushIsDue = true;
@@ -163,7 +168,7 @@ final class Http2Handler extends Http2ConnectionHandler {
   public void onError(ChannelHandlerContext in, boolean outbound, Throwable cause) {
     var fault = Http2CodecUtil.getEmbeddedHttp2Exception(cause);
     if (fault == null && !outbound) {
-      in.fireExceptionCaught(cause); // Not the client's fault, so the server must hear of it.
+      in.fireExceptionCaught(cause); // Not an HTTP/2 error, so it goes on to the server's handler.
     } else if (in.channel().isActive()) {
       if (!outbound && !Http2Exception.isStreamError(fault)) {
         connection.report(Server.Abuse.PROTOCOL, String.valueOf(fault.getMessage()));

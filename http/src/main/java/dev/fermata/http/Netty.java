@@ -30,7 +30,7 @@ public final class Netty {
   private static final ChannelFactory<DatagramChannel> DATAGRAMS =
       Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
 
-  /** A new container has a new address, though Docker's answers claim to last for ten minutes. */
+  /** Caps DNS caching: Docker's answers last ten minutes, but a new container has a new address. */
   private static final int MAX_DNS_SECONDS = 5;
 
   /** The JDK's resolver would block the event loop. */

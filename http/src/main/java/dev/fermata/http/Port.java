@@ -14,7 +14,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Listens, and deals connections to servers in turn. */
+/** Listens on a port, and assigns connections to servers round-robin. */
 public final class Port extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Port.class);
   private static final int BACKLOG = 4_096;
@@ -26,7 +26,7 @@ public final class Port extends ChannelInboundHandlerAdapter {
     this.servers = servers;
   }
 
-  /** Returns, once it listens, the address that it got. It closes when the threads end. */
+  /** Starts listening, and returns the bound address. The port closes when the threads end. */
   public static InetSocketAddress open(
       EventLoop acceptor, InetSocketAddress address, List<Server> servers) throws IOException {
     // A ServerBootstrap would choose each connection's thread itself.
@@ -51,7 +51,9 @@ public final class Port extends ChannelInboundHandlerAdapter {
     next = (next + 1) % servers.size();
   }
 
-  /** Most likely the descriptors have run out, and asking again at once would only spin. */
+  /**
+   * Pauses accepting for a second. The descriptors have probably run out, so a retry would spin.
+   */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     LOG.warn("Cannot accept a connection, and will try again in a second: {}", failure.toString());

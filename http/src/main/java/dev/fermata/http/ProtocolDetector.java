@@ -7,7 +7,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.util.List;
 
-/** Reads until it knows whether a client begins as HTTP/2 does, and then gets out of the way. */
+/** Detects whether a client begins with the HTTP/2 preface, and then removes itself. */
 final class ProtocolDetector extends ByteToMessageDecoder {
   private static final ByteBuf WORDS = Http2CodecUtil.connectionPrefaceBuf();
 

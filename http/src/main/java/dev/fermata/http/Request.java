@@ -4,32 +4,36 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
-/** A request that a server has taken, in either version of HTTP, and the way to answer it. */
+/** A request that a server has received, in either version of HTTP, and the means to answer it. */
 public interface Request {
-  /** Whoever answers requests. It is called on the thread that their connection was dealt to. */
+  /** Answers requests. It is called on the thread of the request's connection. */
   interface Handler {
-    /** The headers have come. It may respond at once, or at any time later. */
+    /**
+     * Called when the headers have arrived. The handler may respond at once, or at any later time.
+     */
     Body begin(Request request);
 
-    /** What came was no request. It must respond at once, with this status. */
+    /** Called for a malformed request. The handler must respond at once, with this status. */
     void refuse(Request request, int status);
 
     /** The server has ended a request or a connection. For metrics. */
     default void gaveUp(Server.Abuse why) {}
   }
 
-  /** Takes a request's body. Exactly one of its last three methods is called, at the end. */
+  /** Receives a request's body. At the end, exactly one of its last three methods is called. */
   interface Body {
     Body IGNORED = new Body() {};
 
-    /** The chunk is good only during this call. */
+    /** Receives a chunk, which is valid only during this call. */
     default void add(ByteBuf chunk) {}
 
     default void end() {}
 
     default void cut() {}
 
-    /** The rest has not come in time. It may still respond, at once. */
+    /**
+     * Called if the body has not arrived in time. The handler may still respond during this call.
+     */
     default void timedOut() {
       cut();
     }
@@ -43,7 +47,9 @@ public interface Request {
   /** Headers are kept only until the body has ended, since a response may be a minute away. */
   @Nullable String header(AsciiString lowerCaseName);
 
-  /** The host that the client thinks it is talking to, and perhaps a port. Kept as headers are. */
+  /**
+   * Returns the host, and perhaps the port, that the client named. Valid as long as the headers.
+   */
   @Nullable String authority();
 
   /** The address of the other end of the connection, if that is known. */
@@ -51,9 +57,9 @@ public interface Request {
     return null;
   }
 
-  /** At most once. It does nothing if the client has gone. */
+  /** Sends the response. Call it at most once. It does nothing if the client has gone. */
   void respond(Response response);
 
-  /** Ends the exchange, answered or not. In HTTP/1.1 that takes the connection with it. */
+  /** Ends the exchange, answered or not. In HTTP/1.1 this also closes the connection. */
   void hangUp();
 }

@@ -11,12 +11,12 @@ import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.List;
 
-/** A whole response. Its headers are the server's own words, never a client's. */
+/** A whole response. Its headers are not escaped, so they must never come from a client. */
 public record Response(int status, CharSequence type, List<Header> headers, ByteString body) {
   /** A header, whose name is in lower case. */
   public record Header(String name, String value) {}
 
-  /** What comes before the body in HTTP/1.1. */
+  /** Encodes the status line and headers for HTTP/1.1. */
   byte[] text(String connectionHeader) {
     var text = new StringBuilder(128).append("HTTP/1.1 ").append(status).append(' ');
     text.append(HttpResponseStatus.valueOf(status).reasonPhrase()).append("\r\n");
@@ -28,7 +28,7 @@ public record Response(int status, CharSequence type, List<Header> headers, Byte
     return text.toString().getBytes(US_ASCII);
   }
 
-  /** What comes before the body in HTTP/2. */
+  /** Builds the headers for HTTP/2. */
   Http2Headers fields() {
     var fields = new AsciiString[4 + 2 * headers.size()];
     int at = 0;

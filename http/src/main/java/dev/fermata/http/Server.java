@@ -22,24 +22,24 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One thread's share of a {@link Port}: the connections that were dealt to it. */
+/** Serves the connections that a {@link Port} has assigned to one thread. */
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final int IDLE_SECONDS = 600;
 
-  /** The name of the handler that stays last, whatever the connection comes to speak. */
+  /** The name of the handler that stays last in the pipeline, whatever the protocol. */
   private static final String LAST = "last";
 
   private static final long NANOS_BETWEEN_REPORTS = SECONDS.toNanos(10);
 
   /**
-   * What clients may make a server do.
+   * The limits on what clients can make a server hold or do.
    *
-   * @param maxSockets connections beyond this are closed, so that the disk keeps its descriptors
-   * @param maxHeldBytes of responses that clients have not read, and requests that they have not
-   *     finished. Beyond that, connections are closed, those that hold most first
+   * @param maxSockets connections beyond this are closed, which leaves descriptors for the disk
+   * @param maxHeldBytes the memory for unread responses and unfinished requests. Beyond it, the
+   *     connections that hold most are closed
    * @param requestTimeoutMillis how long a request may stall between its first byte and its last
-   * @param maxRapidResets how many young HTTP/2 streams one connection may reset in ten seconds
+   * @param maxRapidResets how many new HTTP/2 streams one connection may reset in ten seconds
    */
   public record Limits(
       int maxSockets, long maxHeldBytes, long requestTimeoutMillis, int maxRapidResets) {
@@ -74,7 +74,7 @@ public final class Server {
   private boolean sheddingIsDue;
   private long nextReportAtNanos = System.nanoTime();
 
-  /** Serves nothing until a port deals to it. */
+  /** Creates a server, which is idle until a port assigns connections to it. */
   public Server(
       ConnectionLoop loop,
       Request.Handler handler,
@@ -109,7 +109,7 @@ public final class Server {
     serve(channel, next -> pipeline.addBefore(LAST, null, next));
   }
 
-  /** Speaks whichever version of HTTP the client begins with. */
+  /** Serves a connection in whichever version of HTTP the client begins with. */
   void serve(Channel channel, Consumer<ChannelHandler> add) {
     var connection = new Connection(this, channel);
     connections.add(connection);
@@ -133,12 +133,16 @@ public final class Server {
     }
   }
 
-  /** One connection is left out, since one honest response may be larger than the limit. */
+  /**
+   * Returns the bytes held without the largest connection, since one response may exceed the limit.
+   */
   private long heldByTheRest() {
     return heldBytes - (largest == null ? 0 : largest.heldBytes());
   }
 
-  /** Frees a quarter of the limit, so that the connections are seldom sorted. */
+  /**
+   * Closes connections until a quarter of the limit is free, so that this sort is seldom needed.
+   */
   private void shed() {
     sheddingIsDue = false;
     long excess = heldByTheRest() - limits.maxHeldBytes() / 4 * 3;
@@ -171,7 +175,7 @@ public final class Server {
     }
   }
 
-  /** Hangs up on a connection that is idle or in trouble. */
+  /** Closes a connection that is idle or has failed. */
   private final class Last extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {

@@ -4,13 +4,11 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Headers;
 
-/**
- * One request and its response in a {@link ClientSession}. A subclass hears the other end's half.
- */
+/** One request and its response in a {@link ClientSession}. A subclass receives the response. */
 public abstract class Stream {
   int id;
 
-  /** What the other end has granted less what was sent, on top of its initial window. */
+  /** The window updates received less the bytes sent. The initial window comes on top of this. */
   long credit;
 
   ByteString unsent = ByteString.EMPTY;
@@ -22,7 +20,9 @@ public abstract class Stream {
   boolean begun;
   boolean heardAll;
 
-  /** The message begins. False if it is malformed, which breaks the stream. */
+  /**
+   * Receives the response's headers. Returns false if they are malformed, which fails the stream.
+   */
   protected abstract boolean begin(Http2Headers headers);
 
   /** For a response whose declared length is that of a body which is not sent, as after a HEAD. */
@@ -30,16 +30,18 @@ public abstract class Stream {
     owedBytes = 0;
   }
 
-  /** More of its body, which is good only during this call. */
+  /** Receives a chunk of the body, which is valid only during this call. */
   protected abstract void add(ByteBuf chunk);
 
-  /** It has arrived whole. */
+  /** Called when the whole response has arrived. */
   protected abstract void end();
 
-  /** Nothing more will be heard or sent, before or after {@link #end}. */
+  /** Called when the stream fails, which can happen before or after {@link #end}. */
   protected abstract void broke(String why);
 
-  /** It broke, and the server gives its word that it has not acted on the request. */
+  /**
+   * Called when the server refuses the stream, which means that it has not processed the request.
+   */
   protected void declined(String why) {
     broke(why);
   }

@@ -12,9 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A client's offer to go on in HTTP/2. Without TLS it is the only way that the JDK's client has.
- */
+/** The h2c upgrade from HTTP/1.1. Without TLS, the JDK's client has no other way to use HTTP/2. */
 final class Upgrade {
   private static final byte[] ACCEPTANCE =
       "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: h2c\r\n\r\n"
@@ -22,7 +20,7 @@ final class Upgrade {
 
   private Upgrade() {}
 
-  /** The client's settings, or null if it has made no sound offer. */
+  /** Returns the client's settings, or null if it has not made a valid upgrade request. */
   static @Nullable Http2Settings offeredIn(HttpHeaders headers) {
     if (!headers.containsValue(HttpHeaderNames.UPGRADE, HTTP_UPGRADE_PROTOCOL_NAME, true)) {
       return null;

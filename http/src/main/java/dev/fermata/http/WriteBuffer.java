@@ -10,12 +10,14 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** All that one turn says on a connection, which leaves in one write when the turn ends. */
+/** Collects a connection's output during a turn, and sends it in one write when the turn ends. */
 public final class WriteBuffer {
   private static final int USUAL_BYTES = 8 << 10;
   private static final WriteBufferWaterMark FULL = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
-  /** Bodies wait for room, but nothing else does: a peer that never reads could fill the memory. */
+  /**
+   * Closes the connection beyond this. Only bodies wait for room, so other output needs a bound.
+   */
   private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
   private final Channel channel;
@@ -30,7 +32,7 @@ public final class WriteBuffer {
   }
 
   /**
-   * @param onWrite is told of every write and its size
+   * @param onWrite is called with every write and its size
    */
   WriteBuffer(
       Channel channel, ConnectionLoop loop, @Nullable ObjLongConsumer<ChannelFuture> onWrite) {
@@ -40,7 +42,7 @@ public final class WriteBuffer {
     channel.config().setWriteBufferWaterMark(FULL);
   }
 
-  /** Where to say something. It is good until the current task ends. */
+  /** Returns the buffer to write to. It is valid until the current task ends. */
   public ByteBuf buffer() {
     if (gathered == null) {
       gathered = channel.alloc().ioBuffer(USUAL_BYTES);
@@ -55,7 +57,7 @@ public final class WriteBuffer {
     }
   }
 
-  /** Whether more may be said now. If not, the channel tells when it has become writable again. */
+  /** Whether more may be written now. If not, the channel signals when it is writable again. */
   boolean hasRoom() {
     if (gathered != null && gathered.readableBytes() > FULL.high()) {
       var full = gathered;
@@ -69,14 +71,14 @@ public final class WriteBuffer {
     return !parting && channel.isActive();
   }
 
-  /** Closes the connection at once. What the socket will take of the last words still goes. */
+  /** Closes the connection at once, after writing as much as the socket accepts. */
   public void hangUp() {
     parting = true;
     flush();
     var _ = channel.close();
   }
 
-  /** Closes the connection once all that was said has left. */
+  /** Closes the connection once all output has been written. */
   void part() {
     if (!parting) {
       parting = true;
@@ -91,7 +93,7 @@ public final class WriteBuffer {
 
   private void write(ByteBuf bytes) {
     if (onWrite == null) {
-      // A failure goes to the pipeline, whose last handler hangs up.
+      // A failure goes to the pipeline, whose last handler closes the connection.
       var _ = channel.write(bytes, channel.voidPromise());
     } else {
       int size = bytes.readableBytes();
@@ -100,7 +102,7 @@ public final class WriteBuffer {
     }
   }
 
-  /** Writes what has gathered, without waiting for the end of the turn. */
+  /** Writes the buffer now, without waiting for the end of the turn. */
   void flush() {
     var bytes = gathered;
     gathered = null;

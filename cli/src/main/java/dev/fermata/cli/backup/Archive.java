@@ -83,7 +83,7 @@ public final class Archive {
   }
 
   /**
-   * Writes beside the file, which appears only once it is whole and on disk, for its owner alone.
+   * Writes a private temporary file, and renames it to the target once it is complete and synced.
    */
   static final class Writer implements AutoCloseable {
     private static final int MAX_PENDING = 16;
@@ -105,7 +105,7 @@ public final class Archive {
       add(out -> out.write(FORMAT));
     }
 
-    /** Returns before it is written, unless many others are waiting for that. */
+    /** Queues a message for writing. Blocks only while too many are queued. */
     void add(MessageLite manifestOrPiece) {
       add(manifestOrPiece::writeDelimitedTo);
     }
@@ -163,7 +163,9 @@ public final class Archive {
     }
   }
 
-  /** The shards keep old files until they have been read, so speed matters more than size. */
+  /**
+   * Uses the fastest level, since the shards must keep old files until the backup has read them.
+   */
   private static final class QuickGzip extends GZIPOutputStream {
     QuickGzip(OutputStream out) throws IOException {
       super(out, BUFFER_BYTES);

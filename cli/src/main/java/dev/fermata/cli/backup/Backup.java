@@ -22,10 +22,11 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
- * One try at a backup: an image of every shard, then a position, then the seals, then the pieces.
+ * One attempt at a backup. It opens an image of every shard, gets a position, seals each image at
+ * that position, and then fetches the images in pieces.
  */
 public final class Backup {
-  /** Shards take turns, so that each is read before it thinks itself abandoned. */
+  /** Shards are read in rotation, so that no shard's image times out while others are read. */
   private static final int PIECES_AT_ONCE = 4;
 
   private final Steps steps;
@@ -41,7 +42,7 @@ public final class Backup {
     this.shards = describe().getShards();
   }
 
-  /** Tells {@code progress} the bytes of each piece, from any thread. */
+  /** Takes a backup. {@code progress} gets the size of each piece, from any thread. */
   public static Manifest take(Client client, Path file, LongConsumer progress) throws IOException {
     try (var archive = new Archive.Writer(file)) {
       return new Backup(client, progress).writeTo(archive);
@@ -70,7 +71,7 @@ public final class Backup {
     }
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition()).build();
     onEveryShard(shard -> steps.take(on(shard).setSeal(seal.toBuilder().setImage(imageOf(shard)))));
-    // One shard's tail could start a workflow whose program came too late for another's.
+    // After a deploy, one shard's tail could start a workflow whose program the backup lacks.
     if (describe().getDeployedIn() != manifest.getDeployedIn()) {
       throw new IllegalStateException("A program was deployed just then. Take the backup again.");
     }
@@ -103,7 +104,7 @@ public final class Backup {
     return piece;
   }
 
-  /** A shard that does not hear this lets go by itself, so no failure here matters. */
+  /** Releases the images. Failures are ignored, since a shard releases an idle image by itself. */
   private void release() {
     images.keySet().stream()
         .map(shard -> Steps.begin(() -> steps.take(atImage(shard).setClose(imageOf(shard)))))

@@ -4,7 +4,7 @@ import dev.fermata.cli.options.Output;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 
-/** Adds up bytes, and says now and then how many there have been. */
+/** Counts bytes, and prints the progress every two seconds. */
 final class Meter implements LongConsumer {
   private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(2);
 

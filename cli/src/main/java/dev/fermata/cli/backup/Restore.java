@@ -14,14 +14,16 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
-/** Founds a cluster, loads it, and lets it serve. Each step can be repeated after a failure. */
+/** Bootstraps a cluster, loads a backup, and starts serving. Each step can be retried. */
 public record Restore(Path file, Manifest manifest) {
-  /** Checks the whole file first. */
+  /** Verifies the whole file, and prepares a restore of it. */
   public static Restore of(Path file) throws IOException {
     return new Restore(file, Archive.verify(file));
   }
 
-  /** With a name misspelt, a drill would call the real service. */
+  /**
+   * Refuses unknown service names. With a misspelt override, a drill would call the real service.
+   */
   void requireKnown(Set<String> services) {
     for (var name : services) {
       if (!manifest.containsServices(name)) {
@@ -32,13 +34,13 @@ public record Restore(Path file, Manifest manifest) {
     }
   }
 
-  /** Returns the new cluster's id, or refuses if the nodes are in one that has another origin. */
+  /** Bootstraps the cluster and returns its id. Fails if the nodes are in one of another origin. */
   public String found(Client client, List<String> peers, int replicas) {
     var origin = Backups.text(manifest.getOrigin());
     return client.admin().foundFrom(origin, peers, manifest.getShards(), replicas);
   }
 
-  /** Each shard has one piece on its way at a time. */
+  /** Loads the pieces, with at most one in flight for each shard. */
   public void load(Client client, LongConsumer progress) throws IOException {
     int format = client.cluster().path("format").asInt();
     if (format < manifest.getFormat()) {
@@ -71,7 +73,7 @@ public record Restore(Path file, Manifest manifest) {
     }
   }
 
-  /** From here on its workflows run, and call their services: those of the backup, or these. */
+  /** Starts serving. Workflows then call the backup's services, or the given replacements. */
   public void finish(Client client, Map<String, String> services) {
     var deployed = manifest.toBuilder().putAllServices(services);
     new Steps(client).take(BackupRequest.newBuilder().setFinish(deployed));

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
-/** Takes steps through a client, and many at once. */
+/** Sends the requests of a backup or a restore through a client, and runs them concurrently. */
 record Steps(Client client) {
   static BackupRequest.Builder on(int shard) {
     return BackupRequest.newBuilder().setShard(shard);

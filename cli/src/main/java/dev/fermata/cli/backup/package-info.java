@@ -1,5 +1,5 @@
 /**
- * The two commands, the file that holds a backup, and the order of the steps that fill it from a
- * cluster or a cluster from it. What the steps do is in {@code core.backup}.
+ * The commands {@code backup} and {@code restore}, and the backup's file format. Start at {@link
+ * dev.fermata.cli.backup.Backup}. The cluster's side of each step is in {@code core.backup}.
  */
 package dev.fermata.cli.backup;

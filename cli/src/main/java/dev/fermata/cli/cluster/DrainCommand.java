@@ -43,7 +43,7 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try (var client = cluster.connect()) {
       int left = client.admin().drain(node, !undo);
-      // Only looking, so that an --undo from elsewhere is not overruled.
+      // Poll without repeating the request, so that an --undo from elsewhere is not overruled.
       for (int told = 0; left > 0 && !undo && !noWait; left = replicasLeft(client.cluster())) {
         if (left != told) {
           Output.tell("%s still has %d replicas...", node, left);

@@ -41,7 +41,7 @@ public final class ReshardCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Tells of its progress on standard error. */
+  /** Reshards and waits, and prints the progress on standard error. */
   public static void reshard(Client client, int shards) throws InterruptedException {
     int told = 0;
     for (int serving = client.admin().reshard(shards);

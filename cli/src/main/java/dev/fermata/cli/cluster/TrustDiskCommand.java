@@ -54,7 +54,7 @@ public final class TrustDiskCommand implements Callable<Integer> {
               + node
               + " was never restored, copied or replaced.");
     }
-    // A node takes this word for its own disk, so no other may be asked in its place.
+    // A node trusts only its own disk, so the request must not fail over to another node.
     try (var client = cluster.connectTo(List.of(url))) {
       output.print(
           client.admin().vouch(),

@@ -1,2 +1,2 @@
-/** The commands of an operator: starting, founding, securing and mending a cluster. */
+/** The commands for operators: starting, bootstrapping, securing and repairing a cluster. */
 package dev.fermata.cli.cluster;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-/** Results go to standard output, for people or as JSON. Progress and warnings go to the other. */
+/** Prints results to standard output, as text or JSON, and progress to standard error. */
 public final class Output {
   private static final ObjectMapper JSON =
       new ObjectMapper()

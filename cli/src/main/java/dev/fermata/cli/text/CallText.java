@@ -2,18 +2,18 @@ package dev.fermata.cli.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
 
-/** Outside calls, with their attempts. */
+/** Formats outside calls as tables. */
 public final class CallText {
   private CallText() {}
 
-  /** Those of several workflows. */
+  /** Formats the calls of several workflows. */
   public static String list(JsonNode calls) {
     var table = new Table("WORKFLOW", "CALL", "KEY", "STATE", "FAILED", "NEXT TRY", "LAST ERROR");
     calls.forEach(call -> add(table, call.path("workflow"), name(call), call));
     return table.toString();
   }
 
-  /** Those of one workflow, and an empty line; nothing if it has none. */
+  /** Formats the calls of one workflow, followed by an empty line. Returns "" if there are none. */
   static String section(JsonNode calls) {
     var table = new Table("CALL", "KIND", "KEY", "STATE", "FAILED", "NEXT TRY", "LAST ERROR");
     calls.forEach(call -> add(table, name(call), call.path("kind"), call));

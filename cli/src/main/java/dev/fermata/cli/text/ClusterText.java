@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The answers of {@code /v1/cluster} and {@code /v1/activity}. */
+/** Formats the responses of {@code /v1/cluster} and {@code /v1/activity}. */
 public final class ClusterText {
   private ClusterText() {}
 
@@ -32,7 +32,7 @@ public final class ClusterText {
         .collect(joining("\n"));
   }
 
-  /** Why the replicas of some nodes wait. They mostly have one reason, so each is told once. */
+  /** Formats why the replicas on some nodes wait, grouped by node and reason. */
   public static String obstacles(JsonNode cluster, Predicate<String> nodes) {
     return byReason(cluster, "waiting", nodes);
   }
@@ -56,7 +56,7 @@ public final class ClusterText {
     return text.toString();
   }
 
-  /** Each shard, and the sequencer, by its name for people. */
+  /** Returns each shard and the sequencer, by display name. */
   public static Map<String, JsonNode> groupsOf(JsonNode cluster) {
     var groups = new LinkedHashMap<String, JsonNode>();
     cluster.path("shards").forEach(shard -> groups.put("shard " + shard.path("id"), shard));
@@ -106,7 +106,9 @@ public final class ClusterText {
         .collect(joining());
   }
 
-  /** Without a majority, the control group cannot say that a node is down. Its silence does. */
+  /**
+   * Returns a node's state. Without a quorum no node can be marked down, so silence is shown too.
+   */
   private static String state(JsonNode node, Collection<JsonNode> groups) {
     if (!node.path("up").asBoolean()) {
       return "DOWN";

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Columns of text. Cells hold what strangers have put, so no control character gets through. */
+/** Formats columns of text. Cells hold untrusted data, so control characters are replaced. */
 public final class Table {
   private final List<List<String>> rows = new ArrayList<>();
 
@@ -21,7 +21,7 @@ public final class Table {
     return this;
   }
 
-  /** JSON as it is, but a string without its quotes, and a dash for nothing. */
+  /** Formats a cell: JSON as it is, a string without its quotes, and a dash for null. */
   public static String text(Object value) {
     var text =
         switch (value) {

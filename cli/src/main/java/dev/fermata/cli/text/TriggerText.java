@@ -2,7 +2,7 @@ package dev.fermata.cli.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
 
-/** Schedules, standing consumers and expiries, with their progress. */
+/** Formats schedules, standing consumers and expiries, with their progress. */
 public final class TriggerText {
   private TriggerText() {}
 

@@ -8,14 +8,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Statuses, inspections and portraits. */
+/** Formats workflows' statuses, inspections and summaries. */
 public final class WorkflowText {
   private static final int MAX_JSON_CHARS = 600;
   private static final int BAR_COLUMNS = 24;
 
   private WorkflowText() {}
 
-  /** Its id, how it stands, and its result or else why it has none. */
+  /** Formats a workflow's id, its state, and its result or else why it has none. */
   public static String outcome(JsonNode status) {
     var more = status.path(status.hasNonNull("result") ? "result" : "detail");
     return Table.text(status.path("id"))

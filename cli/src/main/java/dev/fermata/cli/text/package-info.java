@@ -1,2 +1,2 @@
-/** What the cluster answers, laid out for a terminal. */
+/** Formats the cluster's responses for a terminal. */
 package dev.fermata.cli.text;

@@ -63,7 +63,9 @@ public final class CallsCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Goes on while the reader says so, and fails at the end if a shard was left out. */
+  /**
+   * Passes pages to the reader until it returns false. Throws at the end if a shard was missing.
+   */
   private static void forEachPage(
       Client client,
       @Nullable String state,
@@ -134,7 +136,9 @@ public final class CallsCommand implements Callable<Integer> {
       return 0;
     }
 
-    /** Lists them first, since a call that fails again would otherwise be met again and again. */
+    /**
+     * Lists all calls first, since a resent call that fails again would otherwise be listed again.
+     */
     private void resolveAll(Client client) {
       var calls = new ArrayList<Listed>();
       forEachPage(

@@ -43,7 +43,7 @@ public final class CancelCommand implements Callable<Integer> {
   public Integer call() {
     try (var client = cluster.connect()) {
       if (!selection.isBulk()) {
-        // A misspelt id is better found before anything is done.
+        // Check that every id exists before anything is cancelled.
         selection.ids(client, false).forEach(client::status);
       }
       selection

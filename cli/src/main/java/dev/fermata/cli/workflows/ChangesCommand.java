@@ -47,7 +47,7 @@ public final class ChangesCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
-      // A busy channel has no last page, so it ends with the changes from before it began.
+      // A busy channel has no last page, so stop at the position at which the command began.
       var end = follow ? null : client.read().position();
       while (!System.out.checkError()) {
         var page = client.changes(channel, after, follow ? LONG_POLL : Duration.ZERO);

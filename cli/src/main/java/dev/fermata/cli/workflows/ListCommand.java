@@ -26,7 +26,7 @@ import picocli.CommandLine.TypeConversionException;
       "  fermata list --reason sold-out --since 2h"
     })
 public final class ListCommand implements Callable<Integer> {
-  /** An instant, or a while ago. */
+  /** Parses an instant, or a duration before now. */
   static final class Time implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {

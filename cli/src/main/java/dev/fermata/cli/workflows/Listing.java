@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A walk through all pages of a list of workflows. */
+/** Iterates over the pages of a list of workflows. */
 final class Listing {
   private static final int PAGES_BETWEEN_REPORTS = 100;
   private static final int PATIENT_TRIES = 5;
@@ -43,7 +43,9 @@ final class Listing {
     return page.path("workflows").valueStream().toList();
   }
 
-  /** Has it ask again for a page that lacks a shard, which may only be electing a leader. */
+  /**
+   * Enables retries of a page that lacks a shard, since the shard may only be electing a leader.
+   */
   Listing patiently() {
     maxTries = PATIENT_TRIES;
     return this;

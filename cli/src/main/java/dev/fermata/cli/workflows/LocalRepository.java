@@ -15,7 +15,7 @@ import java.util.zip.ZipFile;
 
 /**
  * Maven's local repository. Fermata's artifacts are installed there from this program's own JARs,
- * with the result that {@code mvn install} has, so that it also works where there are no sources.
+ * as {@code mvn install} would, so that no sources are needed.
  */
 record LocalRepository(Path root) {
   /** What a project depends on, and what the test kit needs. */
@@ -32,7 +32,7 @@ record LocalRepository(Path root) {
   private static final Pattern SETTING =
       Pattern.compile("<localRepository>\\s*(.+?)\\s*</localRepository>");
 
-  /** The one that the user's {@code settings.xml} names, or else Maven's default. */
+  /** Returns the repository that the user's {@code settings.xml} names, or else Maven's default. */
   static LocalRepository ofUser() throws IOException {
     var home = System.getProperty("user.home");
     var file = Path.of(home, ".m2", "settings.xml");
@@ -44,7 +44,7 @@ record LocalRepository(Path root) {
             : Path.of(home, ".m2", "repository"));
   }
 
-  /** Installs them all with their parent POM, and returns their version. */
+  /** Installs the artifacts and their parent POM, and returns their version. */
   String installFermata() throws IOException {
     var version = "";
     for (var artifact : ARTIFACTS) {

@@ -38,8 +38,8 @@ public final class MigrateCommand implements Callable<Integer> {
   private static final long PROGRESS_NANOS = 2_000_000_000L;
 
   /**
-   * @param outcomes how many workflows had each
-   * @param problems the first of those that were not moved although they should have been
+   * @param outcomes how many workflows had each outcome
+   * @param problems the first of the workflows that could not be migrated
    */
   record Report(boolean dryRun, Map<String, Long> outcomes, List<Migration> problems) {}
 
@@ -98,7 +98,7 @@ public final class MigrateCommand implements Callable<Integer> {
   private void count(List<Migration> results) {
     for (var result : results) {
       outcomes.merge(result.outcome(), 1L, Long::sum);
-      // One that was found running may end by itself before its turn comes.
+      // In a bulk migration, a listed workflow may end before it is migrated.
       boolean fine =
           switch (result.outcome()) {
             case "migrated", "current" -> true;

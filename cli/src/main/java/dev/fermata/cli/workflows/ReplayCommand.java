@@ -112,7 +112,7 @@ public final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  /** A debugger's agent can be loaded only as a JVM starts. */
+  /** Replays in a child JVM, since the debugger's agent can be loaded only when a JVM starts. */
   private int debug(byte[] journal, int port) throws IOException, InterruptedException {
     var copy = privateCopy(journal, Path.of(System.getProperty("java.io.tmpdir")));
     copy.toFile().deleteOnExit();
@@ -143,7 +143,7 @@ public final class ReplayCommand implements Callable<Integer> {
         + "\n";
   }
 
-  /** A temporary file can be read by its owner alone. */
+  /** Writes the journal to a temporary file, which only its owner can read. */
   private static Path privateCopy(byte[] journal, Path folder) throws IOException {
     return Files.write(Files.createTempFile(folder, "fermata", ".journal"), journal);
   }

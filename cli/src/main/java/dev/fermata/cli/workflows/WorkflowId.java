@@ -15,7 +15,10 @@ final class WorkflowId {
       description = "Makes it safe to repeat this command. Random if left out.")
   private String id = UUID.randomUUID().toString();
 
-  /** If the outcome is unknown it names the id, since a repeat with a new one could act twice. */
+  /**
+   * Sends the request. An unknown outcome reports the id, since a retry with a new id could act
+   * twice.
+   */
   Status begin(Function<String, Status> request) {
     try {
       return request.apply(id);

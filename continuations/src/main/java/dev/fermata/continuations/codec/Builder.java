@@ -16,7 +16,9 @@ final class Builder implements Steps {
   private final List<@Nullable Object> stack = new ArrayList<>();
   private final List<Object> byNumber = new ArrayList<>();
 
-  /** The fills of collections that look at their elements, to repeat if there is a cycle. */
+  /**
+   * The fills of collections that hash or compare their elements, to repeat if there is a cycle.
+   */
   private final List<Runnable> keyedFills = new ArrayList<>();
 
   /** Whether any object was referred to twice. Without that there can be no cycle. */
@@ -26,7 +28,10 @@ final class Builder implements Steps {
     this.constants = constants;
   }
 
-  /** The graph's root. In a cycle a key may have been hashed before its fields were set. */
+  /**
+   * Repeats the keyed fills, since a key in a cycle may have been hashed too early. Returns the
+   * root.
+   */
   @Nullable Object finish() {
     if (stack.size() != 1) {
       throw new IllegalStateException("the steps left " + stack.size() + " roots");
@@ -77,9 +82,9 @@ final class Builder implements Steps {
     }
     keyedFills.add(() -> shape.fill().accept(object, body));
     try {
-      shape.fill().accept(object, body); // Now too, for whatever is built from it in the meantime.
+      shape.fill().accept(object, body); // Fill now too, for objects that are built from this one.
     } catch (RuntimeException _) {
-      // A key is still blank. The second fill will succeed, or tell.
+      // A key's fields are not set yet. The second fill will succeed, or throw.
     }
   }
 

@@ -43,10 +43,10 @@ public final class Codec {
   }
 
   /**
-   * Makes known an object that every JVM has after loading the program. Each must add the same ones
-   * in the same order.
+   * Registers an object that every JVM has after loading the program. Every JVM must add the same
+   * constants in the same order.
    *
-   * @return the type of something in it that could change, which makes it no constant
+   * @return the type of a mutable object that the constant holds, if any; it is then refused
    */
   public Optional<Class<?>> addConstant(Object constant, ConstantRules rules) {
     return constants.add(constant, rules);
@@ -55,7 +55,7 @@ public final class Codec {
   public byte[] save(@Nullable Object root, HostObjects host) {
     var writer = new StepWriter(header());
     try {
-      // On a budget, because looking up a key runs the program's hashCode or compareTo.
+      // Metered, because looking up a key runs the program's hashCode or compareTo.
       Frames.metered(() -> new Walk(constants, value -> shapeOf(value, host), writer).from(root));
     } catch (Halt e) {
       throw new UnsavableException("Cannot save: " + e.getMessage());

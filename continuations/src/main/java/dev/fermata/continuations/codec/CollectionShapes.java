@@ -134,7 +134,7 @@ final class CollectionShapes {
   }
 
   /**
-   * @param candidates the types to try on an empty map, which has no other way to tell its own
+   * @param candidates the key types to try on an empty map, which does not reveal its own
    */
   static Shape enumMap(List<Class<?>> candidates) {
     return filled(
@@ -181,7 +181,7 @@ final class CollectionShapes {
         : List.of(Arrays.copyOf(parts.values(), size));
   }
 
-  /** Asks without provoking an exception: {@code copyOf} returns only a null-free kind as it is. */
+  /** Whether the list allows null. {@code List.copyOf} returns a null-hostile list unchanged. */
   private static boolean toleratesNull(List<?> list) {
     for (int i = 0; i < list.size(); i++) {
       if (list.get(i) == null) {
@@ -236,7 +236,7 @@ final class CollectionShapes {
     return new Parts(parts);
   }
 
-  /** A key that its collection has lost track of would be found again after a restore. */
+  /** Refuses a collection that cannot find one of its keys, since a restored copy would find it. */
   private static void requireFound(boolean found) {
     if (!found) {
       throw new Shape.Unfit("A key has changed since it was added: remove it before changing it");

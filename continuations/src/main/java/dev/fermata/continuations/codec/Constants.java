@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects that every JVM has once it has loaded the program: literals, and all that its static
- * fields lead to. They are saved by number, so that {@code ==} still holds after a restore.
+ * The objects that every JVM has once it has loaded the program: literals, and everything reachable
+ * from static fields. They are saved by number, so that {@code ==} still holds after a restore.
  */
 final class Constants {
   private final List<Object> byNumber = new ArrayList<>();
@@ -58,10 +58,12 @@ final class Constants {
         .forEach(this::number);
   }
 
-  /** An object, and what the way to it from a static field permits. */
+  /** An object, and the rules that apply on the path to it from a static field. */
   private record Visit(Object value, int readOnlyLevels, boolean inLibrary) {}
 
-  /** Adds a constant and all that it holds; returns the type of the first that could change. */
+  /**
+   * Adds a constant and all that it holds. Returns the type of the first mutable object, if any.
+   */
   Optional<Class<?>> add(Object constant, ConstantRules rules) {
     var seen = new IdentityHashMap<Object, Visit>();
     var pending = new ArrayDeque<Visit>();
@@ -89,7 +91,7 @@ final class Constants {
     return !visit.inLibrary && (earlier.inLibrary || visit.readOnlyLevels < earlier.readOnlyLevels);
   }
 
-  /** Queues the object's parts, unless it may not be a constant. */
+  /** Queues the object's parts. Returns false if the object is not allowed in a constant. */
   private boolean descend(Visit visit, ConstantRules rules, Queue<Visit> pending) {
     Object value = visit.value;
     Class<?> type = value.getClass();
@@ -123,11 +125,11 @@ final class Constants {
       return true;
     } catch (Shape.Unfit _) {
       if (value instanceof ConcurrentMap<?, ?> map) {
-        // A library's table has no shape, but the loader has made sure of its order.
+        // A library's concurrent map has no shape, but the loader has made its order deterministic.
         Stream.concat(map.keySet().stream(), map.values().stream())
             .forEach(part -> pending.add(new Visit(part, 0, library)));
       }
-      return library; // What any other holds is saved by value.
+      return library; // The contents of any other such object are saved by value.
     }
   }
 

@@ -5,7 +5,7 @@ import dev.fermata.continuations.codec.Shape.Parts;
 import java.util.ConcurrentModificationException;
 import org.jspecify.annotations.Nullable;
 
-/** One deep copy. Whatever can be shown never to change is shared, which is usually all of it. */
+/** One deep copy. Objects that are provably immutable are shared, which is usually all of them. */
 final class Copy {
   /** Bounds on the search for immutability. Past them, an object is simply copied. */
   private static final int MAX_DEPTH = 24;
@@ -65,7 +65,7 @@ final class Copy {
       return allFrozen(shape.head().apply(value), depth + 1)
           && allFrozen(shape.body().apply(value), depth + 1);
     } catch (Shape.Unfit | ConcurrentModificationException e) {
-      return false; // The walk will meet the same trouble, and can say where.
+      return false; // The walk will fail in the same way, and can say where.
     }
   }
 

@@ -2,7 +2,7 @@ package dev.fermata.continuations.codec;
 
 import org.jspecify.annotations.Nullable;
 
-/** Bytes are not a whole checkpoint of this program. Use an older one, or replay from the start. */
+/** The bytes are not an intact checkpoint of this program. Use an older one, or replay. */
 public final class DamagedCheckpointException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

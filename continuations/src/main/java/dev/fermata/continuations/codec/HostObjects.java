@@ -12,9 +12,9 @@ public interface HostObjects {
   HostObjects NONE = new HostObjects() {};
 
   /**
-   * The values that stand for {@code object} in a checkpoint, such as a tag and an id, or null if
-   * it cannot be saved. Parts may be anything savable, but must not lead back to the object. Asked
-   * once for each object, however many references it has.
+   * Returns the values that represent {@code object} in a checkpoint, such as a tag and an id, or
+   * null if it cannot be saved. Parts may be anything savable, but must not refer back to the
+   * object. Called once for each object, however many references it has.
    */
   default @Nullable List<?> takeApart(Object object) {
     return null;
@@ -26,8 +26,8 @@ public interface HostObjects {
   }
 
   /**
-   * What a copy holds in place of {@code object}: by default the object itself. May be asked more
-   * than once, and may throw to refuse the copy.
+   * Returns what a copy holds in place of {@code object}: by default the object itself. May be
+   * called more than once, and may throw to refuse the copy.
    */
   default Object copy(Object object) {
     return object;

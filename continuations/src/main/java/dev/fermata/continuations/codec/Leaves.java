@@ -2,7 +2,7 @@ package dev.fermata.continuations.codec;
 
 import org.jspecify.annotations.Nullable;
 
-/** The values that a checkpoint spells out directly, and that so need no shape. */
+/** The values that a checkpoint encodes directly, without a {@link Shape}. */
 final class Leaves {
   private Leaves() {}
 
@@ -10,7 +10,7 @@ final class Leaves {
     return isScalar(value) || value instanceof byte[] || value instanceof long[];
   }
 
-  /** A string or a box. */
+  /** Whether the value is a string or a boxed primitive. */
   static boolean isScalar(Object value) {
     return value instanceof String
         || value instanceof Integer

@@ -53,8 +53,8 @@ final class ObjectShapes {
   }
 
   /**
-   * A class that is restored field by field. No constructor runs, since one that computes would
-   * compute twice; the loader makes the fields of a program's records writable for this.
+   * Returns the shape of a class that is restored field by field. No constructor runs, since its
+   * computation would be repeated. The loader makes a program's record fields writable for this.
    */
   static <T> Shape ofFields(Class<T> type, boolean withTransient) {
     Field[] fields = fieldsOf(type, withTransient);
@@ -107,7 +107,9 @@ final class ObjectShapes {
         parts -> reflect(() -> canonical.newInstance(parts.values())));
   }
 
-  /** An exception keeps its message, causes and fields, and of its stack the program's top line. */
+  /**
+   * Returns an exception's shape: its message, causes and fields, and the program's top stack line.
+   */
   static Shape ofException(Class<? extends Throwable> type) {
     Class<?> jdkBase = type;
     while (!Shapes.isJdk(jdkBase)) {
@@ -125,7 +127,7 @@ final class ObjectShapes {
               Location origin = Location.of(thrown);
               return Parts.of(
                   asTheJdkSees(thrown, "getMessage", String.class),
-                  origin.file().intern(), // One identity, before and after a restore.
+                  origin.file().intern(), // Interned, to keep its identity across a restore.
                   origin.line());
             },
             head -> {
@@ -216,8 +218,8 @@ final class ObjectShapes {
   }
 
   /**
-   * A constructor of {@code type} that runs only the given one of {@code base}. The JDK exports
-   * this for serializers; it is looked up by name only because javac's warning cannot be
+   * Returns a constructor of {@code type} that runs only the given constructor of {@code base}. The
+   * JDK exports this for serializers. It is looked up by name since javac's warning cannot be
    * suppressed.
    */
   private static Constructor<?> bypassing(Class<?> type, Class<?> base, Class<?>... parameters) {

@@ -5,10 +5,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How values of one type come apart and go together again. The <em>head</em> is what it takes to
- * create a value. The <em>body</em> is filled in afterwards, and so may lead back to the value.
+ * How values of one type are taken apart and rebuilt. The <em>head</em> is the parts needed to
+ * create a value. The <em>body</em> is the parts filled in afterwards, which may refer back to the
+ * value.
  *
- * @param name what a checkpoint calls the type
+ * @param name the type's name in a checkpoint
  */
 record Shape(
     String name,

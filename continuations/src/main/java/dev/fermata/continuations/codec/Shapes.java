@@ -27,7 +27,7 @@ final class Shapes {
   /** The name of an object that the host took apart. */
   static final String HOSTED = "Hosted";
 
-  /** Starts the name of a class without a package, which our own short names could clash with. */
+  /** Prefixes the name of a class without a package, so that it cannot clash with a short name. */
   private static final String NO_PACKAGE = ".";
 
   private static final List<Class<?>> STAND_INS =
@@ -78,7 +78,7 @@ final class Shapes {
     return !type.isArray() && type.getClassLoader() == program;
   }
 
-  /** Whether the host has a say in how objects of this class are saved and copied. */
+  /** Whether this is a class of the host, which {@link HostObjects} may save and copy. */
   boolean isHosts(Class<?> type) {
     return type.getClassLoader() != program
         && !isJdk(type)
@@ -113,7 +113,7 @@ final class Shapes {
       return ObjectShapes.ofException(type.asSubclass(Throwable.class));
     }
     if (type.getClassLoader() == program) {
-      return ObjectShapes.ofFields(type, true); // Its enums too: constants are never restored.
+      return ObjectShapes.ofFields(type, true); // This includes its enums, which are constants.
     }
     if (Enum.class.isAssignableFrom(type)) {
       return ObjectShapes.ofEnum(type.isEnum() ? type : type.getSuperclass());

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
-/** Reads what a {@link StepWriter} wrote, and takes the same steps. */
+/** Decodes what a {@link StepWriter} wrote, and passes the steps on. */
 final class StepReader {
   private static final Tag[] TAGS = Tag.values();
 

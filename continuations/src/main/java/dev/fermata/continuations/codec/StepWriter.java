@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Spells steps as bytes. Numbers are zigzag varints, and a shape's name is written only once. */
+/** Encodes steps as bytes. Numbers are zigzag varints, and a shape's name is written only once. */
 final class StepWriter implements Steps {
   private static final int MAX_BYTES = 16 << 20;
 

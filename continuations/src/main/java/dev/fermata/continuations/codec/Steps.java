@@ -14,7 +14,7 @@ interface Steps {
   /** Pushes an object that has appeared before. */
   void again(int number);
 
-  /** Replaces the parts on top of the stack with the object that they are the head of. */
+  /** Pops the parts of a head, and pushes the object that is created from them. */
   void create(Shape shape, int parts);
 
   /** Pops parts, which are the body of the object beneath them. */

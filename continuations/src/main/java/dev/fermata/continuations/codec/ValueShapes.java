@@ -154,7 +154,9 @@ final class ValueShapes {
         (box, parts) -> box.set(parts.get(0)));
   }
 
-  /** A pattern tells the flags that are in force at its end, and not those that it began with. */
+  /**
+   * Refuses a flag in mid-pattern: {@code flags()} returns the final flags, not the initial ones.
+   */
   private static Parts regexParts(Pattern regex) {
     if (LATE_FLAG.matcher(regex.pattern()).find()) {
       throw new Shape.Unfit("It sets a flag halfway: keep it in a static final field");

@@ -10,9 +10,9 @@ import java.util.IdentityHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Goes through a graph depth first, on a stack of its own, and tells the steps that rebuild it. */
+/** Traverses a graph depth first, without recursion, and emits the steps that rebuild it. */
 final class Walk {
-  /** Only a head that leads back to its own object, which the host's might, nests this far. */
+  /** Only a head that refers back to its own object, as a host's might, nests this deeply. */
   private static final int MAX_DEPTH = 4_000_000;
 
   private final Constants constants;
@@ -21,7 +21,7 @@ final class Walk {
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Deque<Visit> path = new ArrayDeque<>();
 
-  /** An object whose head or body is being gone through. */
+  /** An object whose head or body is being traversed. */
   private static final class Visit {
     final Object object;
     final Shape shape;

@@ -7,8 +7,8 @@ import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An iterator that is a position in its collection. The JDK's iterator is only a cache, which a
- * checkpoint leaves behind; for the same reason a change is noticed by the size alone.
+ * A savable iterator, whose state is a position in its collection. The JDK's iterator is only a
+ * cache, which a checkpoint omits. So concurrent modification is detected by the size alone.
  */
 public final class Cursor<E> implements Iterator<E>, View {
   private final Collection<E> source;

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Stands behind the result of a {@link Recipe}, and remembers the call that made it. */
+/**
+ * The proxy handler for the result of a {@link Recipe}. It remembers the call that made the result.
+ */
 public final class Derived implements InvocationHandler {
   private static final ClassValue<Class<?>[]> INTERFACES =
       new ClassValue<>() {
@@ -36,7 +38,8 @@ public final class Derived implements InvocationHandler {
   }
 
   static Object wrap(Object made, Recipe recipe, @Nullable Object[] operands) {
-    // Such as the source itself, from reversing twice: it can be saved as it is.
+    // An operand or a program's object needs no proxy. Reversing twice gives the source, for
+    // example.
     if (Ordered.isProgramMade(made) || Arrays.stream(operands).anyMatch(given -> given == made)) {
       return made;
     }
@@ -59,7 +62,7 @@ public final class Derived implements InvocationHandler {
         && derived.recipe.method().getName().startsWith("unmodifiable");
   }
 
-  /** What a derived value was made from. Null for any other value. */
+  /** Returns the first operand that a derived value was made from, or null for any other value. */
   static @Nullable Object sourceOf(Object value) {
     return isDerived(value.getClass())
             && Proxy.getInvocationHandler(value) instanceof Derived derived

@@ -50,7 +50,10 @@ public final class Entries<K, V> extends AbstractSet<Map.Entry<K, V>> implements
     };
   }
 
-  /** A key's mapping for as long as the map has the key, and the last value seen after that. */
+  /**
+   * An entry that reads and writes through to its map. If the key is removed, it keeps the last
+   * value.
+   */
   public static final class Live<K, V> implements Map.Entry<K, V>, View {
     private final Map<K, V> map;
     private final K key;

@@ -25,7 +25,7 @@ public final class Formats {
 
   private Formats() {}
 
-  /** Runs code whose earlier runs formatted as the JDK does, and whose replay must agree. */
+  /** Runs code with the JDK's own formatting, for old workflows whose replay must not change. */
   public static <T> T asTheJdkDoes(Supplier<T> code) {
     return ScopedValue.where(AS_THE_JDK_DOES, true).call(code::get);
   }
@@ -59,7 +59,7 @@ public final class Formats {
                   : Integer.parseInt(explicit, 0, explicit.length() - 1, 10) - 1;
         }
         if (index < 0 || index >= arguments.length) {
-          return String.format(locale, format, arguments); // Throws, and says why.
+          return String.format(locale, format, arguments); // Throws the JDK's own exception.
         }
         own.add(argument(conversion, arguments[index]));
         replacement = "%" + specifier.group(2).replace("<", "") + specifier.group(3) + conversion;

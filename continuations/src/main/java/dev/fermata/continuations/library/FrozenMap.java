@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What {@code Map.of} makes in a program. The JDK's own is shuffled anew in each JVM. */
+/** A program's {@code Map.of}, in insertion order. The JDK's order differs in each JVM. */
 public final class FrozenMap<K, V> extends AbstractMap<K, V> {
   private final Map<K, V> mappings = new LinkedHashMap<>();
 

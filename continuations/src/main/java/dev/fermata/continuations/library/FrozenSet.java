@@ -9,7 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 
-/** What {@code Set.of} makes in a program. The JDK's own is shuffled anew in each JVM. */
+/** A program's {@code Set.of}, in insertion order. The JDK's order differs in each JVM. */
 public final class FrozenSet<E> extends AbstractSet<E> {
   private final Set<E> elements = new LinkedHashSet<>();
 

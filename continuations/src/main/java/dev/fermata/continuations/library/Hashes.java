@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hash codes that are the same in every JVM. Where the JDK would use an object's identity, a
- * program sees the hash of its class's name (or an enum constant's), which the contract allows. The
- * JDK's maps still use the identity, but keep insertion order, so nothing shows it.
+ * program gets the hash of its class's name (or its enum constant's), which the contract of {@code
+ * hashCode} allows. The JDK's maps still use identity hashes, but their insertion order hides that.
  */
 public final class Hashes {
   private static final ClassValue<Boolean> BY_IDENTITY =

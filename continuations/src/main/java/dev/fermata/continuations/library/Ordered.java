@@ -155,7 +155,7 @@ public final class Ordered {
     return collectingAndThen(Collectors.partitioningBy(test, group), LinkedHashMap::new);
   }
 
-  /** Whether it is a program's object, and does not inherit this method from the JDK. */
+  /** Whether the object is of a program's class that does not inherit this method from the JDK. */
   static boolean overrides(Object object, ClassValue<Boolean> method) {
     return isProgramMade(object) && method.get(object.getClass());
   }
@@ -173,7 +173,7 @@ public final class Ordered {
     };
   }
 
-  /** A program's own object needs no stand-in, since its fields can be saved. */
+  /** Whether the object is of a program's class. Such an object can be saved without a stand-in. */
   static boolean isProgramMade(Object object) {
     ClassLoader loader = object.getClass().getClassLoader();
     return loader != null && Location.LOADER_NAME.equals(loader.getName());

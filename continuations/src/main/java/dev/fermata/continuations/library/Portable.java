@@ -15,7 +15,9 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Fixed answers for what the JDK would ask of the machine: its locale, properties and threads. */
+/**
+ * Fixed replacements for what the JDK takes from the machine: its locale, properties and threads.
+ */
 public final class Portable {
   private static final Pattern DATE_IN_MESSAGE = Pattern.compile("(?i)\\{\\d+,\\s*(date|time)\\b");
 
@@ -45,7 +47,9 @@ public final class Portable {
     return pattern;
   }
 
-  /** For a library that keeps a scratch buffer for each thread: it gets a new one each time. */
+  /**
+   * Gives a library a new thread-local scratch buffer on each call. Any other value halts the run.
+   */
   @StandsIn(ThreadLocal.class)
   public static Object get(ThreadLocal<?> local) {
     Object value = local.get();
@@ -86,7 +90,7 @@ public final class Portable {
     return "\n";
   }
 
-  /** For a library that initializes: no property is set. */
+  /** Reports every system property as unset, for a library's static initializer. */
   @StandsIn(System.class)
   public static @Nullable String getProperty(String name) {
     return null;
@@ -97,13 +101,13 @@ public final class Portable {
     return otherwise;
   }
 
-  /** For a library that initializes, and wants a seed. */
+  /** Returns a fixed time, for a library's static initializer that wants a seed. */
   @StandsIn(System.class)
   public static long currentTimeMillis() {
     return 0;
   }
 
-  /** A stack differs between a first run and a resumed one. */
+  /** Returns an empty trace, since the stack differs between a first run and a resumed one. */
   @StandsIn(Throwable.class)
   public static StackTraceElement[] getStackTrace(Throwable thrown) {
     return new StackTraceElement[0];

@@ -6,8 +6,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * What a library gets for a {@code ConcurrentHashMap}, which it may fill while it loads. Its order
- * follows the keys' hashes, so it takes only keys whose hash is the same in every JVM.
+ * The {@code ConcurrentHashMap} that a library gets, and may fill while it loads. Its order follows
+ * the keys' hashes, so it accepts only keys whose hash is the same in every JVM.
  */
 public final class PortableConcurrentMap<K, V> extends ConcurrentHashMap<K, V> {
   private static final long serialVersionUID = 1;

@@ -34,7 +34,9 @@ public final class ProgramLogger extends LegacyAbstractLogger implements System.
     return new ProgramLogger(owner.getName());
   }
 
-  /** It needs a class of its own, since it differs from SLF4J's only in its result. */
+  /**
+   * A separate class, since this {@code getLogger} differs from SLF4J's only in its return type.
+   */
   public static final class OfSystem {
     private OfSystem() {}
 

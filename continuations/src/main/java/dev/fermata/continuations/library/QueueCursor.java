@@ -7,8 +7,8 @@ import java.util.NoSuchElementException;
 import java.util.Queue;
 
 /**
- * A queue's iterator, which goes through a snapshot. The JDK's own may overlook a change or reorder
- * the queue, and what it then yields depends on insides that a checkpoint does not keep.
+ * A queue's iterator over a snapshot. The JDK's own may miss a change or reorder the queue, and its
+ * results then depend on internal state that a checkpoint does not keep.
  */
 public final class QueueCursor<E> implements Iterator<E>, View {
   private final Queue<E> queue;
@@ -51,7 +51,7 @@ public final class QueueCursor<E> implements Iterator<E>, View {
       throw new IllegalStateException();
     }
     removable = false;
-    // In a deque it matters which occurrence goes. A heap has moved its elements about.
+    // In a deque, the right occurrence must be removed. In a heap, the positions have changed.
     int earliest = queue instanceof Deque ? position - 1 - removed : 0;
     Iterator<E> live = queue.iterator();
     for (int index = 0; live.hasNext(); index++) {

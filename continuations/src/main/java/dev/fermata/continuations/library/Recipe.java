@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A JDK method whose result is defined by its operands alone: a view such as {@code keySet()}, or a
- * combination such as {@code Comparator.comparing(key)}. The result's insides are closed to us, so
+ * combination such as {@code Comparator.comparing(key)}. The result's fields are inaccessible, so
  * it is saved as the call that made it.
  */
 public record Recipe(String name, Method method) {

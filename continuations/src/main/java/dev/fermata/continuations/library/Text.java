@@ -19,7 +19,7 @@ public final class Text {
 
   private Text() {}
 
-  /** Drops identity hashes from the result of a {@code toString}, however deep they were. */
+  /** Removes identity hashes from the result of a {@code toString}, including nested ones. */
   public static String scrub(String text) {
     return text == null || text.indexOf('@') < 0 ? text : IDENTITY.matcher(text).replaceAll("$1");
   }

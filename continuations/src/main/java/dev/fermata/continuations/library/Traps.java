@@ -13,7 +13,7 @@ public final class Traps {
     /** Whether its static initializers have all run. */
     boolean isLoaded();
 
-    /** Whether a static field leads to this object, which all workflows therefore share. */
+    /** Whether this object is reachable from a static field, and so is shared by all workflows. */
     boolean isConstant(Object object);
   }
 
@@ -51,7 +51,7 @@ public final class Traps {
     }
   }
 
-  /** The same, but also for an iterator, a key set or another view of a constant. */
+  /** Like {@link #haltIfConstant}, but also for an iterator, a key set or another view of one. */
   public static void haltIfViewOfConstant(@Nullable Object changed, Class<?> caller) {
     for (Object at = changed; at != null; at = viewedBy(at)) {
       haltIfConstant(at, caller);
@@ -62,7 +62,7 @@ public final class Traps {
     return object instanceof View view ? view.viewed() : Derived.sourceOf(object);
   }
 
-  /** What to store in a field that caches a value: nothing, if its holder is a constant. */
+  /** Returns the value to store in a caching field, or null if the field's holder is a constant. */
   public static @Nullable Object toCache(
       Object holder, @Nullable Object old, @Nullable Object value, Class<?> caller) {
     if (old != null) {

@@ -74,7 +74,7 @@ final class AllocationChecks {
     check(allocation, Collections.nCopies(dimensions, Type.INT_TYPE), bytesEach);
   }
 
-  /** Sets the operands aside in locals, checks the product of the ints, and puts them back. */
+  /** Stores the operands in locals, checks the product of the ints, and reloads the operands. */
   private void check(AbstractInsnNode instruction, List<Type> operands, int bytesEach) {
     List<Slot> slots = new ArrayList<>();
     int next = firstTemporary;

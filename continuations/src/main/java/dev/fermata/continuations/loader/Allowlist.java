@@ -65,7 +65,7 @@ final class Allowlist {
           """,
           Pattern.COMMENTS);
 
-  /** Reading the JAR's own resources, finding a provider, and filling tables. */
+  /** Calls for reading the JAR's own resources, finding a provider, and filling tables. */
   private static final Pattern WHILE_LOADING =
       Pattern.compile(
           """
@@ -153,7 +153,7 @@ final class Allowlist {
     return RESERVED.matcher(name).matches();
   }
 
-  /** What to do instead of using this JDK class, if it is not allowed. */
+  /** Returns advice on what to use instead of this JDK class, or empty if it is allowed. */
   static Optional<String> against(Class<?> type) {
     String name = type.getName().replace('.', '/');
     return ALLOWED.matcher(name).matches() || Throwable.class.isAssignableFrom(type)
@@ -161,7 +161,7 @@ final class Allowlist {
         : Optional.of(adviceOn(name));
   }
 
-  /** What to do instead of using this member of a JDK class, if it is not allowed. */
+  /** Returns advice on what to use instead of this JDK member, or empty if it is allowed. */
   static Optional<String> against(Class<?> owner, String member, String descriptor) {
     String name = owner.getName().replace('.', '/');
     String advice = REFUSED.getOrDefault(member, REFUSED.get(owner.getSimpleName() + "." + member));

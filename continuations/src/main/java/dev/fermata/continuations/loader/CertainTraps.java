@@ -25,8 +25,8 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 
 /**
- * Refuses an author's call of a library method that cannot return without meeting a trap, and shows
- * the chain of calls. A trap that only some paths meet is left for the run.
+ * Refuses an author's call of a library method if every path through it reaches a trap (see {@link
+ * LibraryChecks}), and shows the chain of calls. Other traps are detected at run time.
  */
 final class CertainTraps {
   private static final int MAX_DEPTH = 100;
@@ -96,7 +96,9 @@ final class CertainTraps {
     return chains.get(method);
   }
 
-  /** Looks for a way from the entry to a return. Failing that, gives the first trap that it met. */
+  /**
+   * Returns null if some path reaches a return without a trap, and otherwise the first trap found.
+   */
   private @Nullable Chain search(MethodNode method) {
     Chain first = null;
     var seen = new HashSet<AbstractInsnNode>();

@@ -76,7 +76,9 @@ public final class ClassFiles {
     return result;
   }
 
-  /** Collects from the class path the given classes and all they use, bar the JDK and the host. */
+  /**
+   * Collects the given classes and all they use from the class path, except the JDK and the host.
+   */
   public static ClassFiles reachableFrom(Collection<? extends Class<?>> roots, Host host) {
     var result = new ClassFiles();
     roots.forEach(root -> result.collect(root, host));
@@ -162,10 +164,10 @@ public final class ClassFiles {
         continue;
       }
       try (var in = root.getClassLoader().getResourceAsStream(name + SUFFIX)) {
-        if (in != null) { // Otherwise the loader reports the line that uses it, if there is one.
+        if (in != null) { // The loader reports a missing class where it is used.
           byte[] bytes = in.readAllBytes();
           var reader = new ClassReader(bytes);
-          if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0) { // A program runs without them.
+          if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0) { // Annotations are not needed.
             files.put(name, bytes);
             reader.accept(new UsedClasses(noteNames), 0);
           }

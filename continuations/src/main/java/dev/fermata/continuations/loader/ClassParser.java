@@ -48,7 +48,7 @@ final class ClassParser {
         withoutFrames.add(name);
       }
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
-      // A made-up length in a class file has ASM ask for an array of that length.
+      // A corrupt length in a class file makes ASM allocate an array of that length.
       problems.accept(new Problem(file, "is not a class file that can be read", REBUILD));
       return null;
     }
@@ -80,7 +80,7 @@ final class ClassParser {
       }
       new ClassReader(bytes).accept(type, ClassReader.SKIP_CODE);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
-      return true; // So that parsing it says what is wrong.
+      return true; // The full parse will then report the error.
     }
     return type.methods.stream().anyMatch(method -> isAnnotated(method, descriptor));
   }

@@ -26,7 +26,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Small words for writing and reading bytecode. */
+/** Helpers for generating and reading bytecode. */
 final class Code {
   static final Type OBJECT = Type.getType(Object.class);
 
@@ -109,7 +109,7 @@ final class Code {
     return new Location(fileOf(owner), 0);
   }
 
-  /** A class file gives no line for a declaration, so this is the first that it does give. */
+  /** Returns a class's first known line, since a class file has no line for the declaration. */
   static Location locationOf(ClassNode owner) {
     return owner.methods.stream()
         .filter(method -> method.instructions.size() > 0)

@@ -32,9 +32,9 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
- * Keeps one method from changing the objects that a library's static fields lead to, which all
- * workflows share. It puts a check before each write to a field or an array, and before each call
- * with which the JDK would write. It adds no jumps, so the method's stack maps stay true.
+ * Keeps one method from changing the objects that are reachable from a library's static fields,
+ * which all workflows share. It inserts a check before each write to a field or an array, and
+ * before each JDK call that would write. It adds no jumps, so the method's stack maps stay valid.
  */
 final class ConstantGuards {
   private static final Pattern CHANGES_RECEIVER =
@@ -137,7 +137,7 @@ final class ConstantGuards {
     }
   }
 
-  /** Negative if it changes none. */
+  /** Returns the index of the argument that the call changes, or -1. */
   private static int changedArgument(String name, List<Type> arguments) {
     if (name.equals("java/lang/System.arraycopy")) {
       return 2;
@@ -151,8 +151,8 @@ final class ConstantGuards {
   }
 
   /**
-   * Immutable objects cache their hash, their text and their views. The first two may be stored in
-   * a constant, since they are the same whoever computes them. A view is made anew each time.
+   * Guards a write to a field. Immutable objects often cache their hash, text or views. A hash or a
+   * text may be cached in a constant, since it is deterministic. A view is created anew each time.
    */
   private void guardWrite(FieldInsnNode field) {
     var type = Type.getType(field.desc);
@@ -200,7 +200,7 @@ final class ConstantGuards {
                     && read.name.equals(write.name));
   }
 
-  /** Gives the object that lies beneath these operands to a method of {@link Traps}. */
+  /** Inserts a call that passes the object beneath these operands to a method of {@link Traps}. */
   private void check(AbstractInsnNode change, List<Type> operands, String trap) {
     var slots = new ArrayList<Slot>();
     int next = firstTemporary;

@@ -185,7 +185,7 @@ final class FrameRewriter {
             new JumpInsnNode(GOTO, done),
             resume);
     waitLocations.add(Code.locationOf(owner, site));
-    // Beside the call, so that an exception thrown on landing meets the same handlers.
+    // This goes beside the call, so that an exception thrown on resuming reaches the same handlers.
     kept.forEach(slot -> after.add(slot.load()));
     after.add(list(frames.load(), call(Frames.class, "land")));
     Type result = Type.getReturnType(site.desc);
@@ -223,8 +223,9 @@ final class FrameRewriter {
   }
 
   /**
-   * In {@code new Order(flow.take())} the order exists, unconstructed, during the wait, and could
-   * not be saved. So null holds its place, and it is allocated just before its constructor runs.
+   * Moves allocations past waits. In {@code new Order(flow.take())} an unconstructed object would
+   * exist during the wait, and could not be saved. So null takes its place until the constructor
+   * runs.
    */
   private void delayAllocations(List<MethodInsnNode> sites) {
     Set<AbstractInsnNode> delayed = new HashSet<>();

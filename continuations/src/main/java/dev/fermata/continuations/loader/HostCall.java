@@ -16,8 +16,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
  *
  * @param owner the name of the host's class
  * @param method {@code <init>} for a constructor
- * @param literals the last arguments, as far back as the source spells them out: strings and
- *     classes
+ * @param literals the trailing arguments that are string or class literals
  */
 public record HostCall(Location location, String owner, String method, List<Object> literals) {
   static HostCall of(ClassNode caller, MethodInsnNode call) {
@@ -34,7 +33,7 @@ public record HostCall(Location location, String owner, String method, List<Obje
         Code.locationOf(caller, call), Code.readable(call.owner), call.name, literals);
   }
 
-  /** The same, with classes in place of their names. */
+  /** Returns this call with its class literals loaded. */
   HostCall loadedBy(ClassLoader loader) {
     var loaded =
         literals.stream().map(value -> value instanceof Type type ? load(type, loader) : value);

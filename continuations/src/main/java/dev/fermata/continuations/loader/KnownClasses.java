@@ -37,7 +37,7 @@ final class KnownClasses {
     this.host = host;
   }
 
-  /** The author's code is whatever shares the first two parts of a package with an entry point. */
+  /** Marks as the author's code all classes that share this one's first two package segments. */
   void addAuthor(String entryClass) {
     authors.add(organizationOf(entryClass));
   }
@@ -117,7 +117,7 @@ final class KnownClasses {
     return lineage(call.owner).stream().flatMap(type -> jdk(type).stream()).toList();
   }
 
-  /** Its bytes, with new stack maps. */
+  /** Returns the class's bytes, with new stack maps. */
   byte[] write(ClassNode type) {
     var writer =
         new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
@@ -130,7 +130,9 @@ final class KnownClasses {
     return writer.toByteArray();
   }
 
-  /** For the verifier, to which an interface is as good as {@code Object}. */
+  /**
+   * Finds a common superclass for stack maps. The verifier treats an interface as {@code Object}.
+   */
   private String commonSuperclass(String first, String second) {
     List<String> ofSecond = superclasses(second);
     return superclasses(first).stream().filter(ofSecond::contains).findFirst().orElse(OBJECT);

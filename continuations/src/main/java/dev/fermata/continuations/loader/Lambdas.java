@@ -70,7 +70,7 @@ final class Lambdas {
             && site.bsm.getOwner().equals(Type.getInternalName(LambdaMetafactory.class))) {
           ClassNode lambda = new Lambdas(owner, site, count++).build();
           known.own.put(lambda.name, lambda);
-          // If the host of the nest is missing, the vetter will say so.
+          // If the nest's host is missing, the rule checker reports that later.
           known.own.getOrDefault(lambda.nestHostClass, owner).visitNestMember(lambda.name);
           method.instructions.set(
               site, new MethodInsnNode(INVOKESTATIC, lambda.name, FACTORY, site.desc));

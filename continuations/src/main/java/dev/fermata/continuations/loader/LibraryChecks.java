@@ -23,9 +23,9 @@ import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
- * Holds a library to the rules when it runs, where an author's code is held to them at load. Pure
- * library methods are full of paths that no workflow takes, such as logging a failure, so a
- * forbidden instruction becomes a {@linkplain Traps trap} instead of a refusal.
+ * Enforces the rules on a library at run time, whereas the author's code is checked at load time.
+ * Libraries have many paths that no workflow takes, such as logging a failure. So a forbidden
+ * instruction becomes a {@linkplain Traps trap}, which halts the run only if it is reached.
  */
 final class LibraryChecks {
   /**
@@ -65,7 +65,9 @@ final class LibraryChecks {
     }
   }
 
-  /** Its lines go too, so that errors and waits are located in the author's code. */
+  /**
+   * Inserts the traps, and removes locks and line numbers. Errors then point to the author's code.
+   */
   void rewriteLibrary(ClassNode owner) {
     for (var method : owner.methods) {
       method.access &= ~ACC_SYNCHRONIZED; // Nothing that a lock could protect is shared.

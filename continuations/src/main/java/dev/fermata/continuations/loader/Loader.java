@@ -29,7 +29,9 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 
-/** Takes one program through every pass. A stage that finds problems reports all of its own. */
+/**
+ * Runs every pass over one program. A stage that finds problems reports them all, and is the last.
+ */
 public final class Loader {
   private static final int MAX_PROBLEMS = 100;
 
@@ -157,9 +159,9 @@ public final class Loader {
   }
 
   /**
-   * Tells the codec of the program's literals and static fields.
+   * Registers the program's literals and static fields with the codec.
    *
-   * @throws ProgramRefusedException if a static field leads to something that can change
+   * @throws ProgramRefusedException if something mutable is reachable from a static field
    */
   public void declareConstants(Codec codec) {
     literals.forEach(literal -> codec.addConstant(literal.intern(), ConstantRules.STRICT));
@@ -204,7 +206,8 @@ public final class Loader {
   }
 
   /**
-   * Kotlin's {@code listOf} and {@code mapOf} give the JDK's mutable collections, behind getters.
+   * Whether a class's constants are guarded at run time rather than refused. Kotlin's are too,
+   * since its {@code listOf} and {@code mapOf} return the JDK's mutable collections.
    */
   private boolean hasGuardedConstants(ClassNode type) {
     return known.isLibrary(type.name)
@@ -253,7 +256,7 @@ public final class Loader {
     return known.write(type);
   }
 
-  /** Now rather than on first use, so that no initializer ever runs in the middle of a rewind. */
+  /** Initializes a class eagerly, so that no static initializer ever runs during a workflow. */
   private void initialize(ClassNode type) {
     classes.add(
         Frames.metered(
@@ -268,7 +271,9 @@ public final class Loader {
             }));
   }
 
-  /** A class that fails is left out. That matters only if a workflow uses it, which then halts. */
+  /**
+   * Initializes a library's class, and leaves it out if that fails. A workflow that uses it halts.
+   */
   private void initializeLibrary(ClassNode type) {
     try {
       initialize(type);
@@ -302,7 +307,9 @@ public final class Loader {
     List.copyOf(known.own.values()).forEach(type -> apply(pass, type));
   }
 
-  /** The input may be any bytes at all, so whatever a pass throws is the class's fault. */
+  /**
+   * Applies a pass. The input is untrusted, so any exception is reported as the class's problem.
+   */
   private void apply(Pass pass, ClassNode type) {
     try {
       pass.apply(type);
@@ -326,7 +333,7 @@ public final class Loader {
     report(new Problem(Code.locationOf(type), what, instead));
   }
 
-  /** One mistake often shows several times on its line, and is told once. */
+  /** Records a problem, once for each line and advice, since one mistake often causes several. */
   private void report(Problem problem) {
     if (problems.size() < MAX_PROBLEMS) {
       problems.putIfAbsent(List.of(problem.location(), problem.instead()), problem);

@@ -45,7 +45,7 @@ final class LookupTables extends SourceInterpreter {
   /** Static fields, as {@code owner.name}, whose value may be changed. */
   private final Set<String> escaping = new HashSet<>();
 
-  /** Those whose entries are handed out. They escape if any code sets an entry's value. */
+  /** Fields whose entries are exposed. They escape if any code sets an entry's value. */
   private final Set<String> withEntries = new HashSet<>();
 
   private boolean setsEntries;

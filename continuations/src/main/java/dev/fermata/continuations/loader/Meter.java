@@ -32,8 +32,9 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 
 /**
- * Puts one method on the budget. It pays for all its code on entry and for a loop's code at each
- * turn, counts its depth, and shows every exception to {@link Frames#caught} before handling it.
+ * Instruments one method to use fuel. The method pays for all its code on entry and for a loop's
+ * code at each iteration, counts its depth, and passes every exception to {@link Frames#caught}
+ * before handling it.
  */
 final class Meter {
   // Prices, in units of about one instruction.
@@ -41,7 +42,7 @@ final class Meter {
   private static final int ENTRY = 10;
   private static final int ALLOCATION = 40;
 
-  /** Whatever the JDK then does. The host bounds that by time, as no count could. */
+  /** The flat price of a call into the JDK. The host bounds its real cost by CPU time. */
   private static final int OUTSIDE_CALL = 25;
 
   /** The local that holds the thread's {@link Frames}. */
@@ -68,16 +69,14 @@ final class Meter {
       }
       targetsOf(instruction)
           .map(costBefore::get)
-          .filter(Objects::nonNull) // Only a jump backwards finds its label.
+          .filter(Objects::nonNull) // Only a backward jump's label is known yet.
           .map(before -> totalCost - before + TURN)
           .forEach(cost -> loopCosts.merge(instruction, cost, Math::max));
       callsOut |= mayRunLong(instruction);
     }
   }
 
-  /**
-   * Whether the method ends at once whatever happens, as an accessor does, and can go unmetered.
-   */
+  /** Whether the method always ends quickly, as an accessor does, and so needs no metering. */
   boolean isTrivial() {
     return !callsOut && loopCosts.isEmpty() && method.tryCatchBlocks.isEmpty();
   }
@@ -109,7 +108,7 @@ final class Meter {
             depth.store()));
   }
 
-  /** A gate lies outside every try block, so what it throws again leaves the method. */
+  /** Adds code that runs before a handler. It is outside every try block, so a rethrow escapes. */
   private LabelNode gate(LabelNode handler) {
     var gate = new LabelNode();
     method.instructions.add(

@@ -25,7 +25,7 @@ final class ProgramClassLoader extends ClassLoader implements Traps.Program {
   private final Map<String, byte[]> rewritten;
   private final Map<String, byte[]> resources;
 
-  /** By identity. Null while the program loads. */
+  /** The guarded objects, compared by identity. Null while the program loads. */
   private volatile @Nullable Set<Object> constants;
 
   ProgramClassLoader(
@@ -51,7 +51,7 @@ final class ProgramClassLoader extends ClassLoader implements Traps.Program {
         : defineClass(name, bytes, 0, bytes.length);
   }
 
-  /** It also gives class files, whose annotations reflection may not be able to show the host. */
+  /** Also serves class files, so that the host can read annotations that reflection would hide. */
   @Override
   public @Nullable URL getResource(String name) {
     byte[] bytes =

@@ -82,18 +82,18 @@ final class Reachability {
     }
   }
 
-  /** Removes all that was not reached. A class that is only named keeps its fields alone. */
+  /** Removes everything unreachable. A class that is only named keeps only its fields. */
   void prune() {
     known.own.keySet().retainAll(named);
     known.own.values().forEach(type -> type.methods.removeIf(method -> !reached.contains(method)));
   }
 
-  /** The classes that the program instantiates, of those that are or extend this one. */
+  /** Returns the instantiated classes that are this type or its subtypes. */
   List<String> instancesOf(String type) {
     return instantiated.stream().filter(name -> known.lineage(name).contains(type)).toList();
   }
 
-  /** The class must be loadable, and so must all that reflection on it would load. */
+  /** Marks a class as named, along with every class that reflection on it would load. */
   private @Nullable ClassNode name(String name) {
     boolean first = named.add(name);
     if (first) {

@@ -60,8 +60,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Points a class's calls at the {@code library}'s stand-ins. It adds no jumps, so javac's stack
- * maps stay true for the passes that follow.
+ * Redirects a class's calls to the stand-ins in {@code library}. It adds no jumps, so javac's stack
+ * maps stay valid for the passes that follow.
  */
 final class Substitutions {
   private static final List<Method> STAND_INS =
@@ -124,7 +124,7 @@ final class Substitutions {
           .forEach(field -> field.access &= ~ACC_FINAL);
     }
     if (owner.superName.matches("java/util/Abstract(Sequential)?List")) {
-      // It hides the JDK's, which no checkpoint could hold.
+      // This field shadows the JDK's modCount, which a checkpoint cannot hold.
       if (owner.fields.stream().noneMatch(field -> field.name.equals("modCount"))) {
         owner.visitField(ACC_PUBLIC | ACC_TRANSIENT, "modCount", "I", null, null);
       }
@@ -293,7 +293,9 @@ final class Substitutions {
     return code;
   }
 
-  /** The one that {@code Object} has would print the identity hash. */
+  /**
+   * Adds a {@code toString} if the class has none, since {@code Object}'s prints the identity hash.
+   */
   private static void addToString(ClassNode owner) {
     String descriptor = "()Ljava/lang/String;";
     if ((owner.access & ACC_INTERFACE) == 0

@@ -34,7 +34,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
-/** Finds what in one class could make two runs differ, or could not be saved. */
+/** Checks one class for code that is nondeterministic, or whose state could not be saved. */
 final class Vetter {
   private static final Set<String> BOOTSTRAPS =
       Set.of(
@@ -42,7 +42,7 @@ final class Vetter {
           "java/lang/runtime/ObjectMethods",
           "java/lang/runtime/SwitchBootstraps");
 
-  /** They have no state that a checkpoint would miss. */
+  /** The JDK classes that may be extended. They have no state that a checkpoint would miss. */
   private static final Set<Class<?>> BASES =
       Set.of(
           Object.class,
@@ -90,7 +90,7 @@ final class Vetter {
     owner.methods.forEach(this::check);
   }
 
-  /** A library may name any class, and hold locks. What counts is what it calls. */
+  /** Checks a library's instruction. Only calls and field accesses count, not types or locks. */
   void checkInLibrary(AbstractInsnNode instruction) {
     switch (instruction) {
       case MethodInsnNode call when Allowlist.allowsInLibrary(call) -> {}
@@ -188,7 +188,7 @@ final class Vetter {
     }
   }
 
-  /** A member is allowed if its class is, and every type that it takes or gives. */
+  /** Checks a member. It is allowed if its class and all the types in its descriptor are. */
   private void checkMember(String named, List<Class<?>> jdkOwners, String name, String descriptor) {
     if (jdkOwners.isEmpty()) {
       checkType(Type.getObjectType(named));

@@ -21,8 +21,9 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Which calls lead to a wait. Those that <em>may</em> are rewritten. Only those that <em>do</em>,
- * whatever the receiver, are grounds for a refusal; the rest is caught when it happens.
+ * Finds the calls that lead to a wait. Calls that <em>may</em> wait are rewritten. Only calls that
+ * wait <em>whatever the receiver</em> can be refused at load time; the others are checked at run
+ * time.
  */
 final class WaysToWait {
   private final KnownClasses known;
@@ -138,7 +139,7 @@ final class WaysToWait {
         && lambda.methods.stream().anyMatch(doWait::contains);
   }
 
-  /** Whether a JDK method takes this function last, as a function and not as a mere element. */
+  /** Whether a JDK method takes this function type as its last parameter, and so may call it. */
   private boolean callsBack(MethodInsnNode call, Type function) {
     Type[] parameters = Type.getArgumentTypes(call.desc);
     return known.jdk(call.owner).isPresent()

@@ -83,12 +83,12 @@ public final class Continuation {
     return entry;
   }
 
-  /** All else that a checkpoint must hold. */
+  /** Returns the state that a checkpoint must hold besides the entry. */
   public @Nullable Object[] state() {
     return new @Nullable Object[] {receiver, primitives, references};
   }
 
-  /** Takes on the {@link #state} of a continuation with the same entry. */
+  /** Restores the {@link #state} of a continuation with the same entry. */
   public void restoreState(@Nullable Object[] state) {
     receiver = state[0];
     primitives = (long[]) state[1];
@@ -127,7 +127,7 @@ public final class Continuation {
       case Halt halt -> new Step.Halted(halt);
       case StackOverflowError _ ->
           new Step.Halted(new Halt(Location.of(thrown) + ": " + Frames.TOO_DEEP));
-      // The machine's trouble is not the program's outcome: elsewhere the same run may succeed.
+      // A JVM error is not the program's outcome, since the same run may succeed on another node.
       case VirtualMachineError error -> throw error;
       case NoClassDefFoundError _
           when thrown.getCause() instanceof ExceptionInInitializerError why ->

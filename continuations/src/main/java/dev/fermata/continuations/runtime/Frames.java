@@ -79,7 +79,7 @@ public final class Frames {
     CURRENT.remove();
   }
 
-  /** Where this thread's programs log from now on: a level and a text. Null is nowhere. */
+  /** Sets the sink for this thread's program logs, which gets a level and a text. Null discards. */
   public static void logTo(@Nullable BiConsumer<String, String> sink) {
     current().outermost().log = sink;
   }
@@ -122,7 +122,9 @@ public final class Frames {
 
   // The budget.
 
-  /** A method begins. It keeps the depth returned, to hand back when it leaves or catches. */
+  /**
+   * Called when a method begins. Returns its depth, to pass to {@link #leave} or {@link #caught}.
+   */
   public int enter(int cost) {
     burn(cost);
     if (++depth > MAX_DEPTH && outer != null) {
@@ -141,7 +143,7 @@ public final class Frames {
     }
   }
 
-  /** Grows by all the fuel that a run has burnt, when that run ends. */
+  /** Returns the total fuel used by the nested runs that have ended. */
   public long spent() {
     return spent;
   }
@@ -160,7 +162,7 @@ public final class Frames {
     refuel();
   }
 
-  /** Runs before each of the program's handlers, and keeps from them what they must not see. */
+  /** Runs before each of the program's exception handlers, and rethrows what it must not catch. */
   public void caught(Throwable thrown, int ownDepth) throws Throwable {
     if (thrown instanceof Halt
         || thrown instanceof VirtualMachineError
@@ -171,15 +173,15 @@ public final class Frames {
     burn(2_000); // Filling in a stack trace is slow.
   }
 
-  // Who may wait: only a method whose callers, all the way up, can save their frames.
+  // A method may wait only if all of its callers can save their frames.
 
-  /** A rewritten method names the method that it is about to call. Signatures are interned. */
+  /** Records which method a rewritten method is about to call. Signatures are interned. */
   public void announce(boolean resumable, @Nullable Object receiver, String signature) {
     announcedReceiver = receiver;
     announcedSignature = resumable ? signature : null;
   }
 
-  /** Whether this call is the announced one, so that no foreign frame lies in between. */
+  /** Whether this call is the announced one, which proves that no JDK frame lies in between. */
   public boolean wasAnnounced(@Nullable Object receiver, String signature) {
     boolean announced = announcedSignature == signature && announcedReceiver == receiver;
     announcedSignature = null;
@@ -200,7 +202,7 @@ public final class Frames {
     refuel();
   }
 
-  /** Follows such a call, and tells whether it suspended. */
+  /** Follows a call of a host method that waits, and returns whether it suspended. */
   public boolean afterWait(int site) {
     atWait = false;
     refuel();

@@ -4,7 +4,7 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Sequel;
 import java.util.function.Supplier;
 
-/** What waits for the commit is staged with a branch, and shares its fate. */
+/** Stages the calls and starts that follow the commit. They are dropped if their branch is. */
 final class AfterCommitActions {
   private AfterCommitActions() {}
 

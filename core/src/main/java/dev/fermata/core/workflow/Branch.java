@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One line of execution. It stays in its {@link Tree} until it is joined or cancelled. */
+/** One branch of a workflow. It stays in its {@link Tree} until it is joined or cancelled. */
 final class Branch implements OwnChannels.Observer {
   static final int NO_PARENT = -1;
 
@@ -32,10 +32,10 @@ final class Branch implements OwnChannels.Observer {
   final int parentNumber;
   final long path;
 
-  /** Null for the root, and once it has left the tree. */
+  /** Null for the root, and once this branch has left the tree. */
   @Nullable Branch parent;
 
-  /** Null once it has ended. */
+  /** The code that this branch runs. Null once it has ended. */
   @Nullable Routine routine;
 
   /** Null before its first step, while it runs, and once it has ended. */
@@ -44,13 +44,15 @@ final class Branch implements OwnChannels.Observer {
   /** Null until it has ended. */
   @Nullable Reply outcome;
 
-  /** Its place among the workflow's branches in the order of their ends. */
+  /** This branch's sequence number in the order in which the workflow's branches ended. */
   long endedAs;
 
-  /** Its place in the order of parking; 0 unless it is parked. */
+  /** This branch's sequence number in the order of parking; 0 unless it is parked. */
   long parkedAs;
 
-  /** Set while the last look at the space is known to be in vain. Neither journaled nor saved. */
+  /**
+   * The claims under which its last match on the space would fail again. Not journaled or saved.
+   */
   @Nullable List<Claim> blockedOn;
 
   Sequel sequel = Sequel.getDefaultInstance();
@@ -58,7 +60,7 @@ final class Branch implements OwnChannels.Observer {
   private int forks;
   private @Nullable Set<Branch> children;
 
-  // Most branches ask for just one thing, and a map would be a good part of their size.
+  // Counts the first request without a map, since most branches make only one kind of request.
   private long firstAsked;
   private int timesFirstAsked;
   private @Nullable Map<Long, Integer> timesAsked;
@@ -88,7 +90,7 @@ final class Branch implements OwnChannels.Observer {
     return Keys.childPath(path, forks++);
   }
 
-  /** Those that are not yet joined, oldest first. */
+  /** Returns the children that are not yet joined, oldest first. */
   Set<Branch> children() {
     return children == null ? Set.of() : children;
   }
@@ -108,7 +110,7 @@ final class Branch implements OwnChannels.Observer {
     }
   }
 
-  /** How often it has asked this before. */
+  /** Counts a request, by its hash, and returns how often this branch has made it before. */
   int occurrenceOf(long asked) {
     return count(asked, 1) - 1;
   }
@@ -161,7 +163,7 @@ final class Branch implements OwnChannels.Observer {
     return branch;
   }
 
-  // Through a handle, a program can see these, so they must be the same in every JVM.
+  // A program can call equals, hashCode and toString through a handle, so they are deterministic.
 
   @Override
   public boolean equals(@Nullable Object other) {

@@ -11,17 +11,18 @@ import java.time.Instant;
 import java.util.Objects;
 
 /**
- * Decides whose wait ends next, and journals it. A move adds one event at most.
+ * Decides which branch's wait ends next, and journals that. A move adds at most one event.
  *
  * <p><em>Inner</em> moves (private matches, joins) follow from the program alone, and always come
- * first. Only when there is none does the world get an <em>outer</em> move: a look at the space, or
- * an answer. So a replay needs to be told only which outer move came next, and a look that found
- * nothing and left its branch blocked needs no event at all.
+ * first. Only when there is none does an <em>outer</em> move happen: a read of the space, or the
+ * delivery of an answer. So a replay needs to know only which outer move came next, and a read that
+ * found nothing and left its branch blocked needs no event.
  */
 final class BranchScheduler {
   /**
-   * Looks go before answers, so that after a rewind every branch gets back to its call before the
-   * first is fed. But a branch that polls the space must not keep an answer from its sibling.
+   * Reads of the space go before answers, so that after a rewind every branch reaches its call
+   * again before any answer is delivered. This limit keeps a polling branch from starving its
+   * siblings.
    */
   private static final int MAX_LOOKS_IN_A_ROW = 64;
 
@@ -39,7 +40,7 @@ final class BranchScheduler {
     channels = interpreter.channels();
   }
 
-  /** Makes a move, or says that there is none. */
+  /** Makes one move. Returns false if none is possible. */
   boolean next(long wallMillis) throws PageWanted {
     return wakeOne(wallMillis) || attendNext(wallMillis) || replay() || outer();
   }
@@ -133,7 +134,9 @@ final class BranchScheduler {
     return looker != null || answered != null;
   }
 
-  /** A transaction asks in no program's terms, so any tuple will do for it. */
+  /**
+   * Returns the test for malformed tuples. A transaction has no record types, so any tuple fits.
+   */
   private Fit fitFor(Wait.Matching matching) {
     return matching.asked().isEmpty()
         ? Fit.ANY
@@ -180,7 +183,7 @@ final class BranchScheduler {
     journal.record(branch, event);
     queues.remove(branch);
     if (finding.hasSnapshot() && !channels.hasSnapshot()) {
-      queues.lookAgain(); // Branches that are blocked may have looked before this snapshot.
+      queues.lookAgain(); // Blocked branches may have read before this snapshot.
     }
     channels.apply(finding, matching.wants(), branch, number);
     Budget.TUPLE_BYTES.check(channels.weightBytes(), branch::location);
@@ -224,7 +227,9 @@ final class BranchScheduler {
     return finding.getAlternative() == 0 && matching.blocking();
   }
 
-  /** What a private match chose can be computed again, so the journal keeps only a trace of it. */
+  /**
+   * Hashes a private match's result. A replay recomputes it, so the journal keeps only the hash.
+   */
   private static int digest(Finding finding) {
     int digest = finding.getAlternative() + Long.hashCode(finding.getCount());
     for (var pick : finding.getPicksList()) {

@@ -4,7 +4,7 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.tuple.Limits;
 import java.util.function.Supplier;
 
-/** What one workflow may use up, so that a runaway stops alone. It is counted, never timed. */
+/** The limits on one workflow, so that a runaway harms no other. They are counts, never times. */
 enum Budget {
   EVENTS(2_000_000, "waits", "Look for an endless loop, or go on in another workflow."),
   TOIL(1_000_000, "units of computing (some seconds)", "Move heavy work to a service."),
@@ -31,7 +31,7 @@ enum Budget {
     this.advice = advice;
   }
 
-  /** For use while the program runs, when the stack tells where it is. */
+  /** Checks a limit while the program runs, and takes the location from the stack. */
   void check(long used) {
     check(used, Location::here);
   }

@@ -14,9 +14,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The records as which a workflow has taken and put tuples, by the name of the shared channel. At
- * the commit they show whether its puts would erase a field that only a newer program knows. That
- * is judged on the net effects, so it depends neither on their order nor on cancelled branches.
+ * The record types that a workflow has taken and put, by the name of the shared channel. At the
+ * commit they show whether its puts would erase a field that only a newer program knows. The check
+ * uses the net effects, so it depends neither on their order nor on cancelled branches.
  */
 record ChannelTypes(Map<String, Set<Class<?>>> taken, Map<String, Set<Class<?>>> put) {
   private static final ByteString NO_FIELDS = ByteString.copyFromUtf8("{}");
@@ -37,7 +37,9 @@ record ChannelTypes(Map<String, Set<Class<?>>> taken, Map<String, Set<Class<?>>>
     note(put, channel);
   }
 
-  /** These deltas with the unknown fields restored, or else a {@link Stop}. */
+  /**
+   * Returns the deltas with their unknown fields restored. Throws {@link Stop} if that is unsafe.
+   */
   List<Delta> keepUnknownFields(List<Delta> deltas, Encoding encoding) {
     if (put.isEmpty()) {
       return deltas;

@@ -18,9 +18,12 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Teaches the continuations' codec the interpreter's own objects. Records need no teaching. */
+/**
+ * Saves and restores an interpreter, and tells the continuations' codec how to handle the
+ * interpreter's own objects. The codec handles records by itself.
+ */
 final class Checkpoints implements HostObjects {
-  /** A message's place here is its tag in checkpoints, so add only at the end. */
+  /** A message's index in this list is its tag in checkpoints, so add only at the end. */
   private static final List<MessageLite> MESSAGES =
       List.of(
           SavedChannels.getDefaultInstance(),
@@ -49,7 +52,7 @@ final class Checkpoints implements HostObjects {
     blank.restore(whole);
   }
 
-  /** A copy of a program's value that shares nothing mutable with it but the handles. */
+  /** Returns a deep copy of a program's value. Only the handles of branches stay shared. */
   static <T extends @Nullable Object> T copy(Interpreter interpreter, T value) {
     try {
       return interpreter.program().code().copy(value, new Checkpoints(interpreter));
@@ -101,7 +104,7 @@ final class Checkpoints implements HostObjects {
         kind, (int) parts.get(1), (String) parts.get(2), headers, (String) parts.get(4));
   }
 
-  /** Names and values in turn. A map might not be filled yet when its owner is rebuilt. */
+  /** Lists names and values alternately. A map might still be empty when its owner is rebuilt. */
   private static List<String> flatten(Map<String, String> headers) {
     return List.copyOf(
         headers.entrySet().stream().flatMap(it -> Stream.of(it.getKey(), it.getValue())).toList());

@@ -19,7 +19,7 @@ import java.util.Collection;
 import java.util.Locale;
 import java.util.function.Function;
 
-/** Puts waits, events and claims into a few words. */
+/** Describes waits, events and claims in a few words, for people. */
 final class Descriptions {
   private static final int MAX_BYTES = 400;
   private static final int MAX_PARTS = 8;

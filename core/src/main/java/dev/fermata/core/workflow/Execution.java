@@ -30,15 +30,17 @@ import org.jspecify.annotations.Nullable;
  * the pause asks for, and {@linkplain #drain drains} its progress to the workflow's home.
  */
 public final class Execution {
-  /** A slice ends, and a checkpoint is due, after so many events at most. No load replays more. */
+  /**
+   * A slice ends, and a checkpoint is due, after at most this many events. That bounds a replay.
+   */
   private static final int CHECKPOINT_EVENTS = 1_000;
 
-  /** Bounds a slice in which few moves are events. */
+  /** Bounds a slice in which most moves add no event. */
   private static final int SLICE_MOVES = 10 * CHECKPOINT_EVENTS;
 
   private static final int MAX_CHECKPOINT_BYTES = 10 << 20;
 
-  /** Load a history that starts from an earlier checkpoint, or from the beginning. */
+  /** The checkpoint cannot be restored. Load a history from an earlier one, or from the start. */
   public static final class DamagedCheckpoint extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -55,7 +57,7 @@ public final class Execution {
   private Interpreter interpreter;
   private Checkpoint checkpoint;
 
-  /** In terms of {@link #effort}. */
+  /** The value of {@link #effort} at which the next checkpoint is due. */
   private long checkpointDue;
 
   private long sliceEnd;
@@ -106,17 +108,19 @@ public final class Execution {
     return replayed;
   }
 
-  /** Enters an answer in the call table, whether or not a branch waits for it. The first stands. */
+  /** Enters an answer in the call table, even if no branch waits. Only the first answer counts. */
   public void answer(Answer answer) {
     calls.answer(answer);
   }
 
-  /** Runs until it needs something, has used up a slice, or ends. A slice includes any replay. */
+  /**
+   * Runs until the workflow needs something, uses up a slice, or ends. A slice includes any replay.
+   */
   public Pause run(long wallMillis) {
     return run(wallMillis, () -> false);
   }
 
-  /** The same, but it also pauses after any move once {@code shouldYield} says so. */
+  /** Like {@link #run(long)}, but also pauses after any move once {@code shouldYield} is true. */
   public Pause run(long wallMillis, BooleanSupplier shouldYield) {
     if (end != null) {
       return end;
@@ -127,7 +131,7 @@ public final class Execution {
     } catch (Halt halt) {
       end = stop(Stop.of(halt));
     } catch (IllegalArgumentException | ArithmeticException e) {
-      // The program's values met a limit between two of its steps, where it has no way to catch it.
+      // A value broke a limit between two steps of the program, where the program cannot catch it.
       end = stop(new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed."));
     } finally {
       Frames.logTo(null);
@@ -135,18 +139,18 @@ public final class Execution {
     return end;
   }
 
-  /** The response to {@link Pause.Looking}. */
+  /** Supplies the page that {@link Pause.Looking} asked for. */
   public void found(Found found) {
     pageCache().found(found);
   }
 
-  /** Has the branches that are blocked on the space look again. */
+  /** Makes the branches that are blocked on the space read it again. */
   public void lookAgain() {
     pageCache().forget();
     interpreter.queues().lookAgain();
   }
 
-  /** All that it has observed of the space, as claims on committed tuples. */
+  /** Returns all that the workflow has observed of the space, as claims on committed tuples. */
   public List<Claim> claims() {
     return interpreter.channels().claims().all();
   }
@@ -166,8 +170,8 @@ public final class Execution {
   }
 
   /**
-   * What it has done since the last drain. May be called after any pause but a look or a
-   * preemption.
+   * Returns the progress since the last drain. May be called after any pause except {@link
+   * Pause.Looking} and {@link Pause.Preempted}.
    */
   public Progress drain() {
     var progress = Progress.newBuilder();
@@ -187,7 +191,7 @@ public final class Execution {
     return progress.build();
   }
 
-  /** The line at which its oldest waiting branch waits. */
+  /** Returns the line at which the oldest waiting branch waits. */
   public Location location() {
     return interpreter.tree().branches().stream()
         .map(Branch::location)
@@ -202,22 +206,22 @@ public final class Execution {
   }
 
   /**
-   * Replaces the program's objects by those of the checkpoint that the last drain took, so that
-   * they hold no more memory than that does.
+   * Replaces the program's objects by those restored from the last checkpoint, which bounds their
+   * memory by what the checkpoint holds.
    */
   public void reloadCheckpoint() {
     calls = calls.detachedCopy();
     interpreter = restore(interpreter.start());
   }
 
-  /** The earliest event that any of these, from {@link #claims}, rests on. */
+  /** Returns the earliest event that any of these claims, from {@link #claims}, depends on. */
   public long firstEventBehind(List<Claim> stale) {
     return interpreter.channels().claims().firstEventBehind(stale);
   }
 
   /**
-   * A fresh execution whose journal ends before that event, with the same call table. Null if that
-   * is before its checkpoint: load the history up to the event instead.
+   * Returns a new execution whose journal ends before that event, with the same call table. Returns
+   * null if the event is before the checkpoint; load the history up to the event instead.
    */
   public @Nullable Execution rewind(long event) {
     if (event < checkpoint.getAt()) {
@@ -242,12 +246,12 @@ public final class Execution {
     return journal;
   }
 
-  /** Whether it has ended in a way that its program did not ask for. */
+  /** Whether the workflow ended in an error, rather than by returning or calling {@code abort}. */
   boolean hasFailed() {
     return failed;
   }
 
-  /** What its branches wait for, apart from each other and from these calls. */
+  /** Describes what the branches wait for, leaving out joins and the given calls. */
   List<WorkflowSummary.Need> waits(Set<ByteString> except) {
     var needs = new ArrayList<WorkflowSummary.Need>();
     for (var branch : interpreter.tree().branches()) {
@@ -267,7 +271,7 @@ public final class Execution {
     return new Pause.Aborted(atSnapshot(aborted.ending().toBuilder()));
   }
 
-  /** A read-only workflow that has looked at the space ends at the position of its snapshot. */
+  /** Sets the position of a read-only workflow's ending to that of its snapshot, if it has one. */
   private Ending atSnapshot(Ending.Builder ending) {
     var snapshot = pageCache().snapshot();
     return (snapshot == null ? ending : ending.setPosition(snapshot)).build();
@@ -308,7 +312,7 @@ public final class Execution {
           return waiting();
         }
       } catch (PageCache.PageWanted _) {
-        // The lookout now says which.
+        // The page cache now holds the request, which the next iteration returns.
       }
     }
   }
@@ -358,11 +362,13 @@ public final class Execution {
     return new Pause.Returned(atSnapshot(ending), interpreter.deltas());
   }
 
-  /** The journal stays the truth, so a refused save costs only a longer replay. */
+  /**
+   * Takes a checkpoint if it can. Failing only makes a replay longer, since the journal is kept.
+   */
   private void takeCheckpoint(Progress.Builder progress) {
     checkpointDue = effort() + interval();
     if (journal.sinceCheckpoint() == 0) {
-      return; // A checkpoint is known by its place in the journal, and this place has one.
+      return; // A checkpoint is identified by its journal position, and this position has one.
     }
     try {
       var state = Frames.metered(() -> Checkpoints.save(interpreter));
@@ -397,7 +403,7 @@ public final class Execution {
     return restored;
   }
 
-  /** Events and computing on one scale, since both take time to run and to replay. */
+  /** Returns events plus computation on one scale, since both take time to run and to replay. */
   private long effort() {
     return journal.effort() + interpreter.toil();
   }

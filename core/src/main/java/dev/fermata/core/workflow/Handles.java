@@ -5,7 +5,10 @@ import dev.fermata.api.Forks;
 import dev.fermata.core.workflow.Wait.Joining.Quorum;
 import java.util.List;
 
-/** What a program holds of its branches. A joined branch's result lives as long as its handle. */
+/**
+ * The handles that a program gets from a fork. A joined branch's result lives as long as its
+ * handle.
+ */
 final class Handles {
   private Handles() {}
 

@@ -35,7 +35,7 @@ final class Interpreter {
       long observedBytes,
       long toil) {}
 
-  /** About ten microseconds. A lighter step counts only as the event that it is. */
+  /** One unit is about ten microseconds. A lighter step counts only as its event. */
   private static final int FUEL_IN_A_UNIT_OF_TOIL = 20_000;
 
   private final Program program;
@@ -50,10 +50,10 @@ final class Interpreter {
   private @Nullable Branch running;
   private @Nullable Branch returnedRoot;
 
-  /** How many looks at the space have been journaled since an answer last was. */
+  /** How many reads of the space have been journaled since the last answer. */
   int looksInARow;
 
-  /** How much of the journal is what looks have found. */
+  /** How many bytes of the journal are findings from the space. */
   long observedBytes;
 
   Consumer<ByteString> keyListener = _ -> {};
@@ -98,7 +98,7 @@ final class Interpreter {
     return Frames.metered(() -> Requests.message(Encoder.encode(result, type, encoding())));
   }
 
-  /** What a commit would change. */
+  /** Returns the changes that a commit would make. */
   List<Delta> deltas() {
     return channelTypes.keepUnknownFields(channels.deltas(), encoding());
   }
@@ -111,7 +111,7 @@ final class Interpreter {
     return tree;
   }
 
-  /** How much its heavy steps have computed. */
+  /** Returns how many units of computation the workflow has used. */
   long toil() {
     return toil;
   }
@@ -121,7 +121,7 @@ final class Interpreter {
     return returnedRoot;
   }
 
-  /** Runs a branch until it waits again or ends: from its start if there is no reply. */
+  /** Runs a branch until it waits again or ends. With no reply, it runs from its start. */
   void run(Branch branch, @Nullable Reply reply) {
     var routine = Objects.requireNonNull(branch.routine);
     branch.waitingFor = null;
@@ -166,7 +166,7 @@ final class Interpreter {
     }
   }
 
-  // What the running branch asks for.
+  // Returns the branch that is running.
 
   Branch running() {
     if (running == null) {
@@ -175,8 +175,8 @@ final class Interpreter {
     return running;
   }
 
-  /** Has the running branch wait, as soon as the method of the API that it called returns. */
-  @SuppressWarnings("TypeParameterUnusedInFormals") // The program never sees it.
+  /** Suspends the running branch as soon as the API method that it called returns. */
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The program never sees this return value.
   <T> T suspend(Wait wait) {
     await(wait);
     return Continuation.suspend();
@@ -241,7 +241,7 @@ final class Interpreter {
     toil = saved.toil();
   }
 
-  // Through its flow, a program can see these, so they must be the same in every JVM.
+  // A program can call equals, hashCode and toString through its flow, so they are deterministic.
 
   @Override
   public boolean equals(@Nullable Object other) {

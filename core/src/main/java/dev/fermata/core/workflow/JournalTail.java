@@ -21,8 +21,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workflow's events since its last checkpoint. While some are still to be replayed, each new one
- * must equal the next of those; after that, new ones are appended.
+ * A workflow's events since its last checkpoint. During a replay, each event that the program
+ * produces must equal the next recorded one. After the replay, new events are appended.
  */
 final class JournalTail {
   private static final int BYTES_FOR_ONE_EVENT = 1_024;
@@ -31,10 +31,12 @@ final class JournalTail {
 
   private long checkpointAt;
 
-  /** From the checkpoint up to what has been drained, as bytes, since it is seldom needed again. */
+  /**
+   * The drained events since the checkpoint. They are kept as bytes, since they are seldom read.
+   */
   private ByteString stored = ByteString.EMPTY;
 
-  /** What has not been drained. Bytes too, since they may wait as long as their workflow does. */
+  /** The events not yet drained. They are bytes too, since they may stay for as long as a wait. */
   private byte[] fresh = NO_BYTES;
 
   private int freshBytes;
@@ -46,11 +48,11 @@ final class JournalTail {
   private long effort;
   private long wallMillis;
 
-  /** The last time that was written into an event. */
+  /** The last time that was written into an event. An unchanged time is not written again. */
   private long stampedMillis;
 
   /**
-   * @param events all from the checkpoint on, which are to be replayed
+   * @param events all events from the checkpoint on, which are to be replayed
    * @param drained how many of them the home already has
    */
   private JournalTail(long checkpointAt, List<Event> events, int drained) {
@@ -86,7 +88,7 @@ final class JournalTail {
     return new JournalTail(from, events, events.size());
   }
 
-  /** This journal, cut before an event that is not before the checkpoint. */
+  /** Returns this journal, cut before the given event, which must not precede the checkpoint. */
   JournalTail before(long event) {
     var events = new ArrayList<>(parse(stored));
     int drained = events.size();
@@ -99,7 +101,7 @@ final class JournalTail {
     return length;
   }
 
-  /** The events since it was loaded, those replayed included. A large one counts as several. */
+  /** Counts the events since loading, including replayed ones. A large event counts as several. */
   long effort() {
     return effort;
   }
@@ -128,7 +130,7 @@ final class JournalTail {
     this.wallMillis = wallMillis;
   }
 
-  /** Shows each event to an onlooker before it is recorded, while its branch still waits. */
+  /** Sets an observer that sees each event before it is recorded, while its branch still waits. */
   void beforeEach(BiConsumer<Branch, Event> onlooker) {
     this.onlooker = onlooker;
   }
@@ -166,7 +168,7 @@ final class JournalTail {
             .formatted(position(), describe(recorded), asked, where));
   }
 
-  /** Writes it as the next element of an {@link Events}. */
+  /** Encodes the event as the next element of an {@link Events} message. */
   private void addFresh(Event event) {
     int size = CodedOutputStream.computeMessageSize(Events.EVENTS_FIELD_NUMBER, event);
     if (size > fresh.length - freshBytes) {
@@ -200,10 +202,10 @@ final class JournalTail {
     freshFinding = false;
   }
 
-  /** All that has been drained is now behind a checkpoint. */
+  /** Forgets the drained events, which a checkpoint now covers. */
   void checkpointed() {
     checkpointAt = length;
-    stampedMillis = 0; // Whoever starts reading here must find a time.
+    stampedMillis = 0; // A reader that starts here must find a time in the next event.
     stored = ByteString.EMPTY;
   }
 

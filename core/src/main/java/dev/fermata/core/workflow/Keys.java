@@ -16,11 +16,11 @@ final class Keys {
 
   private Keys() {}
 
-  /** The key for the next time that this branch asks this. */
+  /** Returns the key for this branch's next occurrence of this request. */
   static ByteString next(ByteString secret, Branch branch, String purpose, ByteString request) {
     var first = derive(secret, branch.path, purpose, request);
     int occurrence = branch.occurrenceOf(number(first));
-    // A service is given the first key in its reply token, so that alone must not yield the next.
+    // Later keys need the secret too, since a service sees the first key in its reply token.
     return occurrence == 0 ? first : derive(secret, occurrence, "again", first);
   }
 
@@ -41,7 +41,9 @@ final class Keys {
     return number;
   }
 
-  /** Stands for the whole path from the root, in constant space however deep forks nest. */
+  /**
+   * Hashes a branch's path from the root, so that it takes constant space however deep forks nest.
+   */
   static long childPath(long parentPath, int ordinal) {
     long mixed = (parentPath + ordinal + 1) * 0x9e3779b97f4a7c15L;
     mixed = (mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L;

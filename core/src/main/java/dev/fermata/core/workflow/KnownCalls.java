@@ -14,15 +14,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's copy of what has been asked of the outside, and what came back. It lies outside the
- * journal and outlives a rewind: a call that is made again attaches to its entry, in whatever state
- * that is, and answers are fed in their first order.
+ * A worker's copy of a workflow's call table: its outside calls and their answers. The table is
+ * separate from the journal and survives a rewind. A call that is made again attaches to its
+ * existing entry, and answers are delivered in their original order.
  */
 final class KnownCalls {
   private static final class Entry {
     final ByteString key;
 
-    /** The home has it, or is about to get it. */
+    /** Whether the home has this call, or gets it with the current drain. */
     boolean recorded;
 
     @Nullable Answer answer;
@@ -36,7 +36,7 @@ final class KnownCalls {
       this.key = key;
     }
 
-    /** A timer that was cancelled has done nothing that starting it again could repeat. */
+    /** Whether this is a cancelled timer. Unlike a call, a timer can safely be started again. */
     boolean isCancelledTimer() {
       return answer != null && answer.getKind() == Answer.Kind.CANCELLED && isTimer();
     }
@@ -83,7 +83,7 @@ final class KnownCalls {
       return;
     }
     var entry = entry(answer.getCall());
-    // The news that a timer was cancelled may be repeated after it has been started again.
+    // A restarted timer may get its old cancellation again. Its expiry then replaces that.
     boolean outdated =
         entry.answer != null
             && entry.answer.getKind() == Answer.Kind.CANCELLED
@@ -102,7 +102,9 @@ final class KnownCalls {
     return entry == null ? null : entry.answer;
   }
 
-  /** The value that is remembered under this key, which is {@code fresh} the first time. */
+  /**
+   * Returns the value recorded under this key. The first time, records and returns {@code fresh}.
+   */
   ByteString memo(ByteString key, ByteString fresh) {
     var known = answerTo(key);
     if (known != null) {
@@ -135,7 +137,7 @@ final class KnownCalls {
     }
   }
 
-  /** The branch that waits for the earliest answer. */
+  /** Returns the branch that waits for the earliest answer, or null. */
   @Nullable Branch nextAnswered() {
     while (!feedable.isEmpty() && feedable.peek().waiter == null) {
       feedable.poll();
@@ -160,7 +162,9 @@ final class KnownCalls {
     return any(unrecorded, Entry::needsIntent) || any(abandoned, entry -> entry.answer == null);
   }
 
-  /** These are asked after every answer, and the lists are then empty. */
+  /**
+   * Avoids a stream for an empty list, which is the usual case and is checked after every answer.
+   */
   private static boolean any(List<Entry> entries, Predicate<Entry> test) {
     return !entries.isEmpty() && entries.stream().anyMatch(test);
   }

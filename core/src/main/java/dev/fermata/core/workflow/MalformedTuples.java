@@ -11,8 +11,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Finds the tuples that do not fit the record of their channel, so that matches pass over them, and
- * reports each once for as long as the workflow stays in memory. None of this is journaled.
+ * Finds the tuples that do not fit their channel's record type, so that matches skip them. Each is
+ * reported once while the workflow stays in memory. None of this is journaled.
  */
 final class MalformedTuples {
   private static final int MAX_REMEMBERED_BYTES = 1 << 20;
@@ -41,7 +41,8 @@ final class MalformedTuples {
       note(channel, tuple, mismatch);
       return false;
     } catch (IllegalArgumentException _) {
-      return true; // The record is at fault, and the program is told so if it opens the tuple.
+      return true; // The record type is at fault. The program gets that error if it reads the
+      // tuple.
     }
   }
 

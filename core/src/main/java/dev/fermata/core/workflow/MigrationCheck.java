@@ -12,13 +12,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Decides whether a workflow may go on with another program. It sends and stores nothing.
+ * Decides whether a workflow may continue with another program. It sends and stores nothing.
  *
- * <p>The program must replay the whole journal, and must not fail straight after it. It must also
- * ask for every call that the workflow has made under that call's key, or the service would be
- * asked twice (promise 4). The journal proves that only for calls whose answers it has used. So the
- * keys that the program derives are collected, along the journal and along each journal that a
- * rewind has cut. What the program stages is free to differ: that is what a fix is for.
+ * <p>The new program must replay the whole journal, and must not fail straight after it. It must
+ * also derive the same key for every call that the workflow has made, or a service would be called
+ * twice. The journal proves that only for calls whose answers were used. So the check collects the
+ * keys that the program derives, along the journal and along each journal that a rewind has cut.
+ * The staged effects may differ, since that is the purpose of a fix.
  */
 public final class MigrationCheck {
   private final Program program;
@@ -30,7 +30,7 @@ public final class MigrationCheck {
     this.question = question;
   }
 
-  /** Runs the program's code, for as long as the whole workflow has computed so far. */
+  /** Runs the check. It replays the whole workflow, so it takes as much CPU as that has used. */
   public static MigrationVerdict of(Program program, MigrationQuestion question) {
     return new MigrationCheck(program, question).check(question.getHistory());
   }
@@ -41,14 +41,14 @@ public final class MigrationCheck {
     var journal = execution.journal();
     var pause = execution.run(question.getWallMillis(), () -> journal.expected() == null);
     var progress = execution.drain();
-    // A checkpoint would forget the cancels that nobody has recorded.
+    // The checkpoint is unusable if there are cancels, since the home has not recorded them.
     if (progress.hasCheckpoint()
         && progress.getCheckpoint().getAt() == history.getUntil()
         && progress.getCancelsCount() == 0) {
       verdict.setCheckpoint(progress.getCheckpoint());
     }
     if (pause instanceof Pause.Preempted || pause instanceof Pause.Yielded) {
-      // One slice more, as far as the recorded answers reach.
+      // Run one more slice, as far as the recorded answers reach.
       pause = execution.run(question.getWallMillis());
     }
     boolean quiet = isEmpty(progress) && isEmpty(execution.drain());

@@ -8,26 +8,26 @@ import java.util.List;
 
 /** Why an execution stopped running. */
 public sealed interface Pause {
-  /** It needs this page of the space, and does nothing else until it has it. */
+  /** The workflow needs this page of the space, and does nothing else until it has it. */
   record Looking(Find find) implements Pause {}
 
-  /** Its slice is used up. It can go on once its progress is drained. */
+  /** The slice is used up. The workflow can continue once its progress is drained. */
   record Yielded() implements Pause {}
 
-  /** It was asked to let go of the thread in the middle of a slice. Just run it again. */
+  /** The workflow was asked to yield in the middle of a slice. It only needs to be run again. */
   record Preempted() implements Pause {}
 
   /**
    * Every branch waits.
    *
-   * @param blockedOn one of these turns false when a branch that is blocked on the space could go
-   *     on
+   * @param blockedOn claims of which one becomes false when a branch blocked on the space can
+   *     continue
    */
   record Waiting(List<Claim> blockedOn) implements Pause {}
 
   /** The program returned: these deltas are to be committed, if its claims hold. */
   record Returned(Ending ending, List<Delta> deltas) implements Pause {}
 
-  /** The program gave up or was stopped. That stands, if its claims hold. */
+  /** The program aborted or was stopped. The abort is final if its claims hold. */
   record Aborted(Ending ending) implements Pause {}
 }

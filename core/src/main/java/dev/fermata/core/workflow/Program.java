@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Program {
   public static final String TRANSACTION = "transaction";
 
-  /** Built in. Its one type takes the body of a transaction as its input. */
+  /** The built-in program. Its one type takes the body of a transaction as its input. */
   public static final Program TRANSACTIONS =
       new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false);
 
@@ -61,7 +61,7 @@ public final class Program {
       this.errors = List.copyOf(errors);
     }
 
-    /** Each says where, what is wrong, and what to do instead. */
+    /** Returns the errors. Each says where it is, what is wrong, and what to do instead. */
     public List<String> errors() {
       return errors;
     }
@@ -103,7 +103,7 @@ public final class Program {
     return load(jar, HOST);
   }
 
-  /** For a {@link TracedReplay} from the start. No checkpoint fits the frames of such a program. */
+  /** Loads a program for a {@link TracedReplay} from the start. It cannot restore checkpoints. */
   public static Program loadForDebugging(ByteString jar) throws Refused {
     return load(jar, HOST.forDebugging());
   }
@@ -128,8 +128,8 @@ public final class Program {
   }
 
   /**
-   * The same program, but after every event its executions take a checkpoint, forget all else, and
-   * go on from that. For tests: it finds what cannot be saved long before a real run would.
+   * Returns the same program, but its executions take a checkpoint after every event and continue
+   * from that alone. Tests use this to find state that cannot be saved.
    */
   public Program resumingAtEveryWait() {
     return new Program(hash, jar, code, workflows, code != null);
@@ -176,7 +176,7 @@ public final class Program {
     return code().hostCalls();
   }
 
-  /** Why a workflow of this type could not start with this input. */
+  /** Returns why a workflow of this type cannot start with this input, or empty if it can. */
   public Optional<String> problemWith(String type, ByteString input) {
     return problemWith(type, input, Encoding.LATEST);
   }

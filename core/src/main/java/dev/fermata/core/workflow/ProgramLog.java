@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The lines that a program has logged since the last drain. They leave with its progress, so a line
- * counts only if the step that wrote it does. A replay writes none.
+ * The lines that a program has logged since the last drain. They are sent with its progress, so a
+ * line is stored only if the step that wrote it is. A replay logs nothing.
  */
 final class ProgramLog {
   private static final int MAX_LINES = 100;
@@ -23,7 +23,7 @@ final class ProgramLog {
     this.replayedUntil = replayedUntil;
   }
 
-  /** For an execution that goes back to before this event. */
+  /** Returns the log for an execution that rewinds to before this event. */
   ProgramLog before(long event) {
     var earlier = new ProgramLog(event);
     lines.stream().filter(line -> line.getEvent() <= event).forEach(earlier.lines::add);

@@ -16,11 +16,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who is next. A branch is ready, or else parked: on a call, on the space, or on signals that its
- * siblings stir. Every order here is first come, first served, and survives a checkpoint.
+ * The run queue and wait queues of a workflow's branches. A branch is either ready or parked: on a
+ * call, on the space, or on signals that its siblings raise. Every queue is first in, first out,
+ * and its order survives a checkpoint.
  */
 final class Queues {
-  /** Something within the workflow that a parked branch cares about. */
+  /** An event within the workflow that may wake a parked branch. */
   sealed interface Signal {
     record PrivatePut(ChannelId channel) implements Signal {}
 
@@ -46,7 +47,7 @@ final class Queues {
     ready.add(branch);
   }
 
-  /** A cancelled branch is not searched for in the queue, but skipped when its turn comes. */
+  /** Returns the next ready branch. Cancelled branches are skipped here, not removed earlier. */
   @Nullable Branch nextReady() {
     Branch next;
     do {
@@ -100,7 +101,10 @@ final class Queues {
     stir(new Signal.ChildEnded(ended.parentNumber));
   }
 
-  /** A signal stays stirred until none of its listeners can go on, so no wake-up is ever lost. */
+  /**
+   * Returns the oldest raised signal. It stays raised until none of its listeners can continue, so
+   * no wake-up is lost.
+   */
   @Nullable Signal firstStirred() {
     return stirred.isEmpty() ? null : stirred.getFirst();
   }
@@ -113,7 +117,7 @@ final class Queues {
     return listeners.getOrDefault(signal, Set.of());
   }
 
-  /** The first branch for which a look at the space is not known to be in vain. */
+  /** Returns the first branch that waits on the space and is not known to be blocked, or null. */
   @Nullable Branch nextToLook() {
     if (onSpace.isEmpty()) {
       return null;

@@ -10,7 +10,7 @@ sealed interface Reply {
   record Value(@Nullable Object value) implements Reply {}
 
   /**
-   * @param where the line that it came from, noted at once since a checkpoint keeps no stack trace
+   * @param where the line that threw, noted at once since a checkpoint keeps no stack trace
    */
   record Failure(Throwable exception, String where) implements Reply {}
 

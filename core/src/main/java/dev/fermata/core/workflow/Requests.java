@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * {@link IllegalArgumentException}, which the program gets at the line that asked.
  */
 final class Requests {
-  /** A longer time is as good as for ever, and could overflow a deadline. */
+  /** Longer durations are cut to this, since they could overflow a deadline. */
   private static final Duration LONGEST = Duration.ofDays(365L * 1_000);
 
   private static final int MAX_NAME_CHARS = 200;
@@ -54,7 +54,7 @@ final class Requests {
     return json;
   }
 
-  /** None is a number too: a program need not guard against an empty bill. */
+  /** Checks a number of copies. Zero is allowed, so a program need not special-case it. */
   static long copies(long count) {
     return count == 0 ? 0 : Limits.copies(count);
   }
@@ -66,7 +66,7 @@ final class Requests {
     if (encoding != Encoding.V0) {
       return want.translated(typed(asked.pattern(), literal, encoding));
     }
-    // A replay computes private matches again, and throws again, so for these nothing may change.
+    // A replay recomputes private matches and their exceptions, so V0 must keep its old behaviour.
     try {
       boolean translate = shared || hasTypedBound(asked.pattern());
       return translate ? want.translated(typed(asked.pattern(), literal, encoding)) : want;
@@ -75,7 +75,7 @@ final class Requests {
     }
   }
 
-  /** All of an intent but its key. */
+  /** Builds a call's intent, without its key. */
   static Intent.Builder call(Operation<?, ?> operation, Record request, Encoding encoding) {
     var _ = name(HttpRequests.withoutPlaceholders(operation.name()));
     var sent = HttpRequests.encode(operation, request, encoding);
@@ -98,7 +98,7 @@ final class Requests {
         : intent.setRetry(policy(options.retry()));
   }
 
-  /** What tells a call from others beside its body. Keys hash this, so it must never change. */
+  /** Returns what identifies a call besides its body. Keys hash this, so it must never change. */
   static String signature(IntentOrBuilder call) {
     var text = new StringBuilder(call.getService()).append(' ').append(call.getOperation());
     var http = call.getHttp();
@@ -130,7 +130,7 @@ final class Requests {
     return (duration.compareTo(LONGEST) > 0 ? LONGEST : duration.plusNanos(999_999)).toMillis();
   }
 
-  /** It becomes part of a URL. */
+  /** Checks the name of a service or an operation, which becomes part of a URL. */
   private static String name(String name) {
     boolean fits = !name.isEmpty() && name.length() <= MAX_NAME_CHARS && !name.contains("..");
     for (int i = 0; fits && i < name.length(); i++) {
@@ -162,7 +162,9 @@ final class Requests {
     return pattern.build();
   }
 
-  /** The pattern word for word, of which journals hold a digest. This must never change. */
+  /**
+   * Returns the pattern exactly as written. Journals hold its digest, so this must never change.
+   */
   private static Pattern literal(dev.fermata.api.Pattern<?> asked, Encoding encoding) {
     var channel = channel(asked.channel());
     if (asked instanceof dev.fermata.api.Pattern.Exactly<?> exactly) {

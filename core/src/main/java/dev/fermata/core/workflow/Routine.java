@@ -10,7 +10,7 @@ import java.util.List;
 interface Routine {
   Step start();
 
-  /** Goes on from its wait. */
+  /** Continues after a wait. */
   Step resume(Reply reply);
 
   Location location();

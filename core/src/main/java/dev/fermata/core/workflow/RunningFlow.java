@@ -27,14 +27,14 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The API as programs get it. It always acts for the branch that is running, so it does no harm if
- * a lambda uses its parent's flow. A method that waits only says what for: the {@link Interpreter}
- * gives the program its result.
+ * The implementation of {@link Flow}. It always acts for the running branch, so a lambda may safely
+ * use its parent's flow. A method that waits only records what it waits for, and the {@link
+ * Interpreter} later gives the program its result.
  */
 @SuppressWarnings(
     "TypeParameterUnusedInFormals") // The program never sees what a wait returns here.
 record RunningFlow(Interpreter interpreter) implements Flow {
-  /** What a call that does not wait costs of the budget between waits, besides its bytes. */
+  /** The fuel that a non-waiting API call uses, in addition to that for its bytes. */
   private static final int FUEL_FOR_A_CALL = 500;
 
   private static final @Nullable Duration FOR_EVER = null;
@@ -169,7 +169,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     boolean sharable = false;
     for (I item : items) {
       burn(0);
-      // What has once been found never to change need not be searched again for each branch.
+      // A task that needed no copy is immutable, so it is not checked again for each branch.
       var own = sharable ? task : interpreter.copy(task);
       sharable = own == task;
       members.add(interpreter.fork(Fork.Each.class, own, this, interpreter.copy(item)));

@@ -12,7 +12,7 @@ final class Stop extends Halt {
   /** An exception was not handled. */
   static final String FAILED = "failed";
 
-  /** The program ran out of its budget, or broke a rule that only shows when it runs. */
+  /** The program ran out of its budget, or broke a rule that can only be checked at run time. */
   static final String HALTED = "halted";
 
   static final String DEADLOCK = "deadlock";

@@ -24,9 +24,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A history, run again for somebody to watch. It makes the same {@link BranchScheduler} as an
- * {@link Execution}, but none that would add an event, and so it never needs the space or a
- * service.
+ * Replays a history for inspection. It makes the same moves as an {@link Execution}, but stops
+ * before any that would add an event, so it never needs the space or a service.
  */
 public final class TracedReplay {
   private static final int MAX_BRANCHES = 300;
@@ -69,7 +68,7 @@ public final class TracedReplay {
     interpreter = new Interpreter(program, history.getStart(), calls);
   }
 
-  /** Runs to the end of the history, and keeps a note of so many of the last events. */
+  /** Replays to the end of the history, and describes the last {@code maxEntries} events. */
   public static TracedReplay of(Program program, History history, int maxEntries) {
     var tracedReplay = new TracedReplay(program, history, maxEntries);
     tracedReplay.run();
@@ -81,12 +80,12 @@ public final class TracedReplay {
     return ending;
   }
 
-  /** Whether the program asked for something else than the journal has. */
+  /** Whether the program asked for something other than what the journal recorded. */
   public boolean hasDiverged() {
     return ending != null && ending.getReason().equals(Stop.DIVERGED);
   }
 
-  /** The number of the event before which it stopped. */
+  /** Returns the number of the event before which the replay stopped. */
   public long position() {
     return journal.position();
   }
@@ -95,7 +94,7 @@ public final class TracedReplay {
     return interpreter.channels().deltas();
   }
 
-  /** Why the branch that waits for this call could not read this answer, if it could not. */
+  /** Returns why the branch that waits for this call could not read this answer, or empty. */
   public Optional<String> problemWithAnswer(ByteString call, ByteString body) {
     for (var branch : interpreter.tree().branches()) {
       if (branch.waitingFor instanceof Wait.Calling calling
@@ -147,7 +146,7 @@ public final class TracedReplay {
         ending = Ending.newBuilder().setCommitted(true).setResult(interpreter.result(root)).build();
       }
     } catch (JournalEnds | PageCache.PageWanted _) {
-      // What happens next is not history yet.
+      // The replay has reached the end of the recorded history.
     } catch (DamagedCheckpointException e) {
       ending = new Stop(Stop.HALTED, String.valueOf(e.getMessage())).pause().ending();
     } catch (Halt halt) {
@@ -183,7 +182,7 @@ public final class TracedReplay {
     }
   }
 
-  /** Branches that have ended make room for new ones, the earliest first. */
+  /** Updates the branches' lifetimes. At the limit, the earliest ended branches are forgotten. */
   private void followBranches() {
     for (var lives = living.iterator(); lives.hasNext(); ) {
       var lifetime = lives.next();

@@ -45,7 +45,7 @@ final class Tree {
     return branches.get(number);
   }
 
-  /** Makes the root, if there is no parent. */
+  /** Creates a branch, which is the root if {@code parent} is null. */
   Branch fork(@Nullable Branch parent, Routine routine) {
     Budget.BRANCHES.check(branches.size());
     var branch =
@@ -62,7 +62,9 @@ final class Tree {
     queues.stirJoinersOf(branch);
   }
 
-  /** It stays in the tree, so that its failure is passed on even if nobody joins it. */
+  /**
+   * Fails a branch. It stays in the tree, so its failure is passed on even if it is never joined.
+   */
   void fail(Branch branch, Reply.Failure failure) {
     drop(List.of(branch), "failed at " + failure.where());
     branch.end(failure, ++ended);
@@ -82,9 +84,9 @@ final class Tree {
   }
 
   /**
-   * Ends a join if it can.
+   * Returns the result of a join, or null if the join must still wait.
    *
-   * @param copier keeps a result's mutable parts from being shared between joiners
+   * @param copier copies a result, so that joiners share nothing mutable
    */
   @Nullable Reply join(Wait.Joining joining, UnaryOperator<@Nullable Object> copier) {
     var members = joining.members();
@@ -115,12 +117,12 @@ final class Tree {
     if (joining.quorum() == Wait.Joining.Quorum.ONE) {
       return new Reply.Value(copier.apply(results.getFirst()));
     }
-    // In an immutable list, results that never change cost the copier no copy.
+    // The list is immutable, so the copier need not copy it if the results are immutable too.
     var copies = (List<?>) Objects.requireNonNull(copier.apply(results.stream().toList()));
     return new Reply.Value(new ArrayList<>(copies));
   }
 
-  /** How a branch that has returned ends, once its children allow it to. */
+  /** Returns the outcome of a branch that has returned, or null while a child still runs. */
   @Nullable Reply close(Branch branch, Reply.Value result) {
     boolean running = false;
     for (var child : branch.children()) {

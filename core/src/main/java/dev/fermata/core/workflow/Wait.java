@@ -8,7 +8,7 @@ import dev.fermata.core.workflow.matching.Want;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a branch has stopped for. */
+/** What a suspended branch waits for. */
 sealed interface Wait {
   /** What a match returns to the program. */
   enum Form {
@@ -22,9 +22,9 @@ sealed interface Wait {
   }
 
   /**
-   * @param asked the wants in the program's own terms
-   * @param blocking whether it waits for tuples that are not there
-   * @param timer ends the blocking
+   * @param asked the wants as the program expressed them
+   * @param blocking whether the match waits for tuples that are missing
+   * @param timer the timeout of a blocking match, if it has one
    */
   record Matching(
       List<Want> wants,
@@ -38,7 +38,7 @@ sealed interface Wait {
       return firstShared() != null;
     }
 
-    /** Once its time is up, it looks once more, and that look is what it observes. */
+    /** Returns the non-blocking form. After a timeout, one last read decides the result. */
     Matching expired() {
       return new Matching(wants, asked, form, false, null);
     }
@@ -86,7 +86,7 @@ sealed interface Wait {
   }
 
   /**
-   * @param members siblings
+   * @param members the sibling branches to join
    * @param enough how many successes end a wait for the {@link Quorum#FIRST}
    */
   record Joining(List<Branch> members, Quorum quorum, int enough) implements Wait {
@@ -103,7 +103,7 @@ sealed interface Wait {
     }
   }
 
-  /** It has returned, but has branches of its own that nobody has joined. */
+  /** The branch has returned, but has children that are not joined yet. */
   record Closing(Reply.Value result) implements Wait {
     @Override
     public Event.Builder event() {
@@ -111,10 +111,10 @@ sealed interface Wait {
     }
   }
 
-  /** The journal's note of what was asked. */
+  /** Returns the journal event that records this request. */
   Event.Builder event();
 
-  /** The call or timer whose answer ends this wait, or its blocking. */
+  /** Returns the call or timer whose answer ends this wait or times it out, or null. */
   default @Nullable Intent awaitedCall() {
     return switch (this) {
       case Calling calling -> calling.intent();

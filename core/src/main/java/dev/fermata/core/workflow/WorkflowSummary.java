@@ -5,11 +5,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workflow at the end of its journal, in words for people. Long lists and texts are cut short. It
- * holds no secret and no call's key, so it gives nobody the power to answer a call.
+ * A workflow at the end of its journal, described for people. Long lists and texts are cut short.
+ * It holds no secret and no whole call key, so it cannot be used to answer a call.
  *
- * @param from the event at which the re-enactment began
- * @param until the event before which it stopped
+ * @param from the event at which the replay began
+ * @param until the event before which the replay stopped
  * @param forked how many branches there have been, whether they are shown or not
  * @param journal the last events
  * @param claims what must still be true of the space for the workflow to commit
@@ -23,7 +23,7 @@ public record WorkflowSummary(
     List<Effect> staged,
     List<String> claims) {
 
-  /** How much of a key names a call. */
+  /** How many characters of its key identify a call. */
   public static final int CALL_NAME_CHARS = 10;
 
   /**

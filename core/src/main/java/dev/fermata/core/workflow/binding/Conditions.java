@@ -37,14 +37,14 @@ public final class Conditions {
     this.encoding = encoding;
   }
 
-  /** Conditions for the tuples that are equal to this one. Empty if only its own bytes are. */
+  /** Returns conditions for the tuples equal to this one, or none if comparing bytes is enough. */
   public static List<Condition> exactly(Class<?> record, ByteString tuple, Encoding encoding) {
     var json = Json.parse(tuple);
     var all = new Conditions(encoding).equalTo(List.of(), JsonType.of(record), json);
     return all.size() == 1 && all.getFirst().hasEqual() && !hasNumber(json) ? List.of() : all;
   }
 
-  /** Conditions for the tuples whose field, named with dots from the tuple inwards, passes. */
+  /** Returns conditions for the tuples whose field passes the test. The name is a dotted path. */
   public static List<Condition> where(Class<?> record, String name, Is test, Encoding encoding) {
     var builder = new Conditions(encoding);
     var field = builder.find(record, name);
@@ -56,7 +56,7 @@ public final class Conditions {
     };
   }
 
-  /** Refuses a path that leads through records to no component. */
+  /** Throws if the path names a component that a record does not have. */
   public static void checkPath(Class<?> type, List<String> path) {
     for (int i = 0; i < path.size() && type.isRecord(); i++) {
       type = component(type, path.get(i)).field().getType();
@@ -113,7 +113,9 @@ public final class Conditions {
     return fields.size() == 1 ? first : new Field(first.title, first.path, JsonType.UNKNOWN);
   }
 
-  /** Any number may be compared with a number. Anything else must be a value of the field. */
+  /**
+   * Encodes a test's operand. It must be a valid value of the field, or any number for a number.
+   */
   private Json operand(Field field, @Nullable Object value) {
     var json = Json.parse(Encoder.encode(value, field.type, encoding));
     try {

@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  * coerced.
  */
 public enum Decoder {
-  /** An unknown field is most likely a misspelt optional one, so it is refused. */
+  /** For inputs. An unknown field is refused, since it is most likely a misspelt optional one. */
   INPUT,
-  /** A service may say more than the program cares about. */
+  /** For answers. Unknown fields are ignored. */
   ANSWER,
-  /** So may a tuple. And since a program can put a record with nulls in it, it can take one. */
+  /** For tuples. Unknown fields are ignored, and nulls are allowed since a program can put them. */
   TUPLE;
 
   public <T> T decode(ByteString text, Class<T> type) {
@@ -55,7 +55,7 @@ public enum Decoder {
     return Frames.metered(() -> present(json, type, encoding));
   }
 
-  /** The record that an object of a sealed type names. */
+  /** Returns the variant of a sealed type that this object's discriminator names. */
   static RecordOf variant(Json json, SealedOf sealed) {
     var name = fields(json).get(sealed.discriminator());
     var names = new ArrayList<String>();

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * its declared type only says where a sealed type's variant has to be named.
  */
 public final class Encoder {
-  /** A small graph can share its way to an enormous tree, so the tree is bounded as it grows. */
+  /** Bounds the JSON as it grows, since a small graph with shared parts can expand enormously. */
   private static final int MAX_VALUES = 1 << 19;
 
   /** A set's item, with what it is sorted by: numbers by value, and all else by its JSON. */
@@ -80,7 +80,7 @@ public final class Encoder {
     return new Encoder(encoding, false).apart(value, declared, 0);
   }
 
-  /** Writes a value by itself, and not into the JSON around it. */
+  /** Encodes a value into a buffer of its own, rather than into the enclosing JSON. */
   private ByteString apart(@Nullable Object value, JsonType declared, int depth) {
     var around = out;
     out = depth == 0 ? out : new JsonWriter();
@@ -144,7 +144,7 @@ public final class Encoder {
     for (var component : type.shape().sorted(encoding)) {
       var name = component.name(encoding);
       if (sealed != null && sealed.discriminator().compareTo(name) <= 0) {
-        // A variant that has a field of that name is taken to name itself.
+        // If the variant has a field of that name, that field serves as the discriminator.
         if (!sealed.discriminator().equals(name)) {
           variant(sealed, record);
         }

@@ -25,7 +25,7 @@ public final class HttpAnswers {
     if (answer.getTruncated() && (hasFields || shape.has(Place.BODY))) {
       throw new TypeMismatch("is larger than 1 MiB");
     }
-    // Workflows of the first encoding were told that such a 200 is unreadable, and must replay so.
+    // With encoding V0 an empty 200 was unreadable, and such workflows must replay the same way.
     boolean strict = encoding == Encoding.V0 && answer.getStatus() == 0;
     if (shape.parts().isEmpty() && (strict || (hasFields && !answer.getBody().isEmpty()))) {
       return Decoder.ANSWER.decode(answer.getBody(), type, encoding);

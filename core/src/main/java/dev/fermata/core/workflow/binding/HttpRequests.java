@@ -40,7 +40,7 @@ public final class HttpRequests {
   private final Class<?> type;
   private final Encoding encoding;
 
-  /** The components that have not been placed yet. */
+  /** The components that have not yet been assigned to a part of the request. */
   private final SortedMap<String, Json> fields;
 
   private final HttpOptions.Builder http;

@@ -71,10 +71,7 @@ record HttpShape(List<Part> parts) {
     };
   }
 
-  /**
-   * The reverse of {@link #texts}. What is not of the type is left as text, for a decoder to
-   * refuse.
-   */
+  /** The reverse of {@link #texts}. A text that does not parse is kept, for a decoder to refuse. */
   static Json value(List<String> texts, JsonType declared) {
     var type = present(declared);
     var item = type instanceof ListOf(var it) ? it : type instanceof SetOf(var it) ? it : null;

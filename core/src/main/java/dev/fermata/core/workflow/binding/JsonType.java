@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A declared Java type, with its type variables resolved, sorted by how it maps to JSON. */
+/** A declared Java type, with its type variables resolved, classified by how it maps to JSON. */
 sealed interface JsonType
     permits Scalar,
         JsonType.EnumOf,

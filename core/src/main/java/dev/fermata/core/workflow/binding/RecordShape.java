@@ -28,7 +28,7 @@ final class RecordShape {
 
   /**
    * @param type with the record's own type variables unresolved
-   * @param aliases other names that it is read from, if its own is absent
+   * @param aliases other JSON names to read if the component's own is absent
    */
   record Component(
       Field field, JsonType type, String jsonName, List<String> aliases, boolean omittable) {
@@ -37,7 +37,7 @@ final class RecordShape {
       return encoding == Encoding.V0 ? field.getName() : jsonName;
     }
 
-    /** The name under which these fields hold it, if they do. */
+    /** Returns the name under which {@code fields} holds this component, or null. */
     @Nullable String nameIn(Map<String, Json> fields, Encoding encoding) {
       if (fields.containsKey(name(encoding))) {
         return name(encoding);
@@ -47,7 +47,7 @@ final class RecordShape {
           : aliases.stream().filter(fields::containsKey).findFirst().orElse(null);
     }
 
-    /** Reads the field, not the accessor, which could be any code at all. */
+    /** Reads the field directly, since the accessor could run arbitrary code. */
     @Nullable Object of(Record record) {
       try {
         return field.get(record);

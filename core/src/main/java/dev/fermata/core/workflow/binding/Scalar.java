@@ -159,7 +159,7 @@ final class Scalar implements JsonType {
     return text.charAt(0);
   }
 
-  /** The JDK also reads other spellings, which would not be equal as tuples. */
+  /** Accepts only the canonical spelling, since tuples with other spellings would not be equal. */
   private static UUID uuid(String text) {
     if (!UUID_SPELLING.matcher(text).matches()) {
       throw new TypeMismatch("must be a UUID in lower case");

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Finds out, from a type alone, whether its values can travel as JSON and what fields it has. */
+/** Checks, from a type alone, whether its values can be encoded as JSON, and lists its fields. */
 public final class TypeCheck {
   /** Ends the walk of a generic record that contains ever larger instances of itself. */
   private static final int MAX_TYPES = 2_000;
@@ -85,7 +85,7 @@ public final class TypeCheck {
     }
   }
 
-  /** Whether it is only written, and a value's own class may turn out to be supported. */
+  /** Whether the type is only encoded, and a value's runtime class may turn out to be supported. */
   private boolean isOpen(JsonType type) {
     if (decoded || !(type instanceof Unsupported(var declared))) {
       return false;

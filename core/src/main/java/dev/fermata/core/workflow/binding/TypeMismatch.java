@@ -1,6 +1,6 @@
 package dev.fermata.core.workflow.binding;
 
-/** Some JSON does not fit a type. It gathers the path to the place as it passes outwards. */
+/** Thrown when JSON does not fit a type. The path to the error is added as the stack unwinds. */
 public final class TypeMismatch extends RuntimeException {
   private static final long serialVersionUID = 1;
 

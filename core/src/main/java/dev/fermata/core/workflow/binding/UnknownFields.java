@@ -44,7 +44,7 @@ public final class UnknownFields {
   /** For each record seen, its stored forms and how many copies of each are not yet put back. */
   private final Map<Seen, Map<ByteString, Long>> originals = new HashMap<>();
 
-  /** For each class that had undeclared fields itself, where they were found. */
+  /** For each class that had undeclared fields itself, a description of where they were found. */
   private final Map<Class<?>, String> findings = new HashMap<>();
 
   private final List<Taken> unremembered = new ArrayList<>();
@@ -70,7 +70,7 @@ public final class UnknownFields {
   public Map<ByteString, Long> restore(Class<?> record, ByteString tuple, long copies) {
     unremembered.forEach(each -> remember(each.json, each.type, each.copies));
     unremembered.clear();
-    // Tuples that look alike to the program can be told apart if it puts back all of them.
+    // Tuples that look the same to the program are all restored if it puts back all of them.
     var stored = originals.get(new Seen(record, tuple));
     if (stored != null && stored.values().stream().mapToLong(n -> n).sum() == copies) {
       var all = new LinkedHashMap<>(stored);

@@ -10,7 +10,7 @@ final class Candidates {
   private Map<ByteString, Long> malformed = Map.of();
   private long total;
 
-  /** A later count for the same tuple is better informed, and replaces the earlier one. */
+  /** Adds a tuple. A later count for the same tuple replaces the earlier one. */
   void add(ByteString tuple, long count) {
     if (count > 0) {
       var earlier = counts.put(tuple, count);

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a workflow relies on, merged to one claim for each pattern, so that looking at the same
- * tuples a million times costs no more than looking once.
+ * A workflow's read set, merged to one claim for each pattern, so that reading the same tuples many
+ * times costs no more than reading them once.
  */
 public final class Claims {
   private final Map<Pattern, Grounded> byPattern = new LinkedHashMap<>(2);
@@ -36,7 +36,7 @@ public final class Claims {
     unchecked = false;
   }
 
-  /** The earliest event behind any of these. One that is unknown here could rest on any. */
+  /** Returns the earliest event that any of these claims depends on. An unknown claim gives 0. */
   public long firstEventBehind(List<Claim> claims) {
     return claims.stream()
         .map(claim -> byPattern.getOrDefault(claim.getPattern(), Grounded.getDefaultInstance()))

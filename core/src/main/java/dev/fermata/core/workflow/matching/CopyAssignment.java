@@ -9,12 +9,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares out one channel's copies among the wants of a join. First come, first served would fail
- * where "any tuple" has taken the only one that a later, pickier want could use. So an earlier want
- * gives way whenever it has another choice: a maximum flow, by augmenting paths.
+ * Assigns one channel's copies to the wants of a join. Greedy assignment fails when a wildcard has
+ * taken the only tuple that a later, narrower want could use. So this computes a maximum flow by
+ * augmenting paths (Ford and Fulkerson): an earlier want gives way if it has another choice.
  */
 final class CopyAssignment {
-  /** A want can have a tuple that the next one in the chain gives up. */
+  /** One edge of an augmenting path: {@code want} takes a tuple that the next want gives up. */
   private record Link(int want, ByteString tuple, @Nullable Link previous) {}
 
   private final Map<Integer, Candidates> candidates = new HashMap<>();
@@ -23,9 +23,9 @@ final class CopyAssignment {
   private final Map<ByteString, Map<Integer, Long>> holders = new HashMap<>();
 
   /**
-   * Serves one more want.
+   * Assigns copies to one more want.
    *
-   * @return nothing if it could; or else the wants that together need more than all their
+   * @return an empty set on success; otherwise the wants that together need more than their
    *     candidates have
    */
   Set<Integer> serve(int want, long copies, Candidates among) {
@@ -49,7 +49,7 @@ final class CopyAssignment {
     return holders.getOrDefault(tuple, Map.of()).getOrDefault(want, 0L);
   }
 
-  /** A want that staged copies were enough for has not counted the committed ones. */
+  /** Raises a tuple's known count. An earlier want may have counted only the staged copies. */
   private void learn(ByteString tuple, long count) {
     long more = count - known.getOrDefault(tuple, 0L);
     if (more > 0) {

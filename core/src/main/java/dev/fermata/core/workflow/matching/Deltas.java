@@ -16,7 +16,7 @@ final class Deltas {
     void visit(ChannelId channel, ByteString tuple, long change);
   }
 
-  // Kept apart, so that a search for what was put never wades through what was taken.
+  // Puts and takes are kept apart, so that a search among puts never scans the takes.
   private final Map<ChannelId, Bag> added = new LinkedHashMap<>(2);
   private final Map<ChannelId, Bag> removed = new LinkedHashMap<>(2);
   private final SizeEstimate sizeEstimate;
@@ -54,7 +54,7 @@ final class Deltas {
     added.forEach((channel, bag) -> bag.forEach((tuple, n) -> visitor.visit(channel, tuple, n)));
   }
 
-  /** Gives up these deltas' weight, after which they must not be used. */
+  /** Subtracts these deltas from the size estimate. They must not be used afterwards. */
   void discard() {
     forEach((channel, tuple, _) -> sizeEstimate.remove(channel.getSerializedSize() + tuple.size()));
   }

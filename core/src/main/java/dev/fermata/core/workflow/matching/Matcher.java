@@ -12,11 +12,12 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides one match, and changes nothing. Besides the copies that it picks, it gives the reason why
- * each alternative that it passed over could not be had.
+ * Decides one match, and changes nothing. Besides the copies that it picks, it records why each
+ * earlier alternative failed.
  *
- * <p>A shard cannot tell a malformed tuple, and counts it. So a claim that at most n tuples fit is
- * made of two: at most n + m match, and each of the m malformed ones is still there.
+ * <p>A shard cannot recognize a malformed tuple, and so counts it. A claim that at most n tuples
+ * fit therefore has two parts: at most n + m match, and each of the m malformed ones is still
+ * there.
  */
 final class Matcher {
   private final Deltas privateTuples;
@@ -65,7 +66,7 @@ final class Matcher {
       while (to < wants.size() && wants.get(to).alternative() == alternative) {
         to++;
       }
-      // Private channels come first: a shortage there needs neither a hop nor a claim.
+      // Private channels come first: a shortage there needs no request to a shard and no claim.
       if (to - from == 1 ? pick(from) : join(from, to, false) && join(from, to, true)) {
         finding.setAlternative(alternative);
         return;
@@ -106,7 +107,7 @@ final class Matcher {
   }
 
   private boolean shareOut(List<Integer> rivals) throws PageWanted {
-    // A want with enough candidates for all of them can never be the one that is short.
+    // A want with enough candidates for all rivals can never be short, so that many suffice.
     long together = copiesFor(rivals);
     var candidates = new LinkedHashMap<Integer, Candidates>();
     for (int index : rivals) {
@@ -154,7 +155,8 @@ final class Matcher {
   }
 
   /**
-   * A claim cannot speak of a union of patterns, so each pattern's tuples are pinned as they are.
+   * Records a shortage among several wants. A claim cannot cover a union of patterns, so for
+   * different patterns it claims each one's tuples exactly as they are.
    */
   private boolean tooFewForAll(Set<Integer> crowd, Map<Integer, Candidates> candidates) {
     boolean alike = crowd.stream().map(index -> wants.get(index).pattern()).distinct().count() == 1;

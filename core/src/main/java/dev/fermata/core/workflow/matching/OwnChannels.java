@@ -24,7 +24,7 @@ public final class OwnChannels {
   public interface Observer {
     int number();
 
-    /** Whether it is that branch, or descends from it. */
+    /** Whether this branch is the given one or its descendant. */
     boolean isWithin(int branch);
   }
 
@@ -72,18 +72,18 @@ public final class OwnChannels {
     }
   }
 
-  /** What these wants would find now. It is no observation until it is applied. */
+  /** Returns what these wants would find now. Nothing is claimed until {@link #apply}. */
   public Finding match(List<Want> wants, Fit fit) throws PageWanted {
     var finding = new Matcher(privateTuples, pageCache, wants, fit).match();
     if (!isReadOnly() || wants.stream().noneMatch(Want::shared)) {
       return finding;
     }
-    // A match that was decided by its private channels alone may come before the first look.
+    // A match that its private channels decided may come before the first read of the space.
     var snapshot = pageCache.pagesAt();
     return snapshot == null ? finding : finding.toBuilder().setSnapshot(snapshot).build();
   }
 
-  /** Makes the claims that a finding rests on, and then takes what it picked. */
+  /** Adds the claims that a finding depends on, and then takes the tuples that it picked. */
   public void apply(Finding finding, List<Want> wants, Observer observer, long event) {
     IntPredicate inseparable = observer::isWithin;
     Margins margins =
@@ -109,7 +109,7 @@ public final class OwnChannels {
         : finding.hasSnapshot();
   }
 
-  /** Claims on the space under which a match that has failed would fail again. */
+  /** Returns claims on the space under which a failed match would fail again. */
   public List<Claim> blockedOn(Finding failed, List<Want> wants) {
     if (hasSnapshot()) {
       return List.of();
@@ -124,9 +124,7 @@ public final class OwnChannels {
     staging.merge(branch, parent);
   }
 
-  /**
-   * Drops what these branches staged. Returns a survivor whose answer that would change, if any.
-   */
+  /** Drops what these branches staged. Returns a surviving branch that depended on it, if any. */
   public Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
     return staging.drop(branches, changed);
   }
@@ -163,7 +161,7 @@ public final class OwnChannels {
     long of(Pattern pattern, int sign, long slack);
   }
 
-  /** A finding speaks of the workflow's own view, and a claim of committed tuples alone. */
+  /** Converts a finding, which includes staged effects, into claims on committed tuples alone. */
   private List<Claim> claimsBehind(Finding finding, List<Want> wants, Margins margins) {
     var behind = new ArrayList<Claim>();
     var picked = new HashMap<Pattern, Long>();

@@ -17,14 +17,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pages of committed tuples that a workflow has fetched, so that a run of matches on one channel is
- * not a run of hops. None of this is journaled or trusted: what a match makes of it becomes a
- * claim. It is forgotten whenever the workflow waits, and a rewind starts without it.
+ * Caches the pages of committed tuples that a workflow has fetched, so that consecutive matches on
+ * a channel do not each ask the shard. The cache is neither journaled nor trusted: whatever a match
+ * concludes from it becomes a claim. It is cleared whenever the workflow waits or rewinds.
  *
  * <p>A read-only workflow fetches all its pages from one snapshot, whose position is journaled.
  */
 public final class PageCache {
-  /** Well above what a workflow may claim, so only a match that could not be kept gets here. */
+  /**
+   * Well above a workflow's budget for claims, so only a match that would exceed that gets here.
+   */
   private static final int MAX_BYTES = 24 << 20;
 
   private static final int SAMPLE_COPIES = 100;
@@ -47,7 +49,7 @@ public final class PageCache {
     boolean steered;
     boolean refusesSteering;
 
-    /** The workflow had taken all of the rows before this one, as of so many returns. */
+    /** All rows before this index have been taken. Valid while {@code asOfReturns} is current. */
     int firstLeft;
 
     long asOfReturns;
@@ -78,7 +80,9 @@ public final class PageCache {
   /** Null until a match of a read-only workflow has been journaled. */
   private @Nullable Position snapshot;
 
-  /** Where its pages come from. Before it has a snapshot, this is forgotten with them. */
+  /**
+   * The position that pages are read at. Until there is a snapshot, it is cleared with the pages.
+   */
   private @Nullable Position pagesAt;
 
   PageCache(String workflow, Staging staging, boolean readOnly) {
@@ -131,8 +135,8 @@ public final class PageCache {
   }
 
   /**
-   * The malformed tuples among the oldest that match. A count looks no further, so that its cost
-   * does not grow with the channel.
+   * Finds the malformed tuples among the oldest matches. A count samples no further, so that its
+   * cost does not grow with the channel.
    */
   Candidates sample(Want want, Predicate<ByteString> fits) throws PageWanted {
     var found = new Candidates();
@@ -172,11 +176,11 @@ public final class PageCache {
           Find.newBuilder().setPattern(pattern).setCountOnly(true).build(),
           found -> totals.put(pattern, found.getTotal()));
     }
-    // Below zero, an earlier claim is already stale, and will be found out.
+    // A negative sum means that an earlier claim is stale, which its check will detect.
     return Math.max(0, Math.addExact(committed, staging.net.of(pattern)));
   }
 
-  /** At least {@code enough} copies, staged ones first; or else all that there are. */
+  /** Gathers at least {@code enough} copies, staged ones first, or else all that there are. */
   Candidates gather(Want want, long enough, Predicate<ByteString> fits) throws PageWanted {
     var pattern = want.pattern();
     var found = staging.net.gatherAdded(pattern, enough);
@@ -190,7 +194,8 @@ public final class PageCache {
     if (found.total() >= enough || (cursor.ended && !cursor.steered)) {
       return found;
     }
-    if (cursor.ended) { // Steering hid some, and only the whole truth can show an absence.
+    if (cursor.ended) { // Steering hid some tuples, so read again without it: an absence needs the
+      // complete list.
       cursor = new Cursor();
       cursor.refusesSteering = true;
       cursors.put(pattern, cursor);
@@ -218,7 +223,7 @@ public final class PageCache {
     }
   }
 
-  /** Each page is as large as all before it: few hops for a glutton, no hoarding by a nibbler. */
+  /** Requests as many copies as all earlier pages held, so that page sizes double. */
   private Find nextPage(Cursor cursor, Want want, long missing) {
     long copies = Math.max(missing, cursor.copies);
     boolean steer =

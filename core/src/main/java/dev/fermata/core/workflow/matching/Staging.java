@@ -13,11 +13,11 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * A workflow's staged effects, and whose they are, so that a branch's share can be dropped.
+ * A workflow's staged effects, tracked by branch so that a branch's share can be dropped.
  *
- * <p>An observation may lean on a sibling's share. If committed tuples would do as well, its claim
- * is made strong enough to stand without that share. If not, the observer is noted as relying on
- * the sibling, which from then on can be dropped only together with it.
+ * <p>An observation may depend on a sibling's share. If committed tuples would do as well, its
+ * claim is tightened so that it holds without that share. If not, the observer is recorded as
+ * relying on the sibling, which can then be dropped only together with the observer.
  */
 final class Staging {
   /** The root is never dropped, so its share need not be known. */
@@ -41,16 +41,16 @@ final class Staging {
     changeShare(branch, channel, tuple, change);
   }
 
-  /** Changes whenever copies that had been taken are there again. */
+  /** Returns a counter that increases whenever taken copies become available again. */
   long returns() {
     return returns;
   }
 
   /**
-   * By how much a bound on {@code pattern} must be tightened to survive the dropping of shares.
+   * Returns how much a bound on {@code pattern} must be tightened to hold if shares are dropped.
    *
-   * @param sign 1 for a floor, which puts prop up; -1 for a ceiling, which takes hold down
-   * @param slack how far what was seen lay within the bound
+   * @param sign 1 for a lower bound, which may depend on puts; -1 for an upper bound, on takes
+   * @param slack the distance between the observed count and the bound
    * @param inseparable the branches that cannot be dropped without the observer
    */
   long margin(int observer, IntPredicate inseparable, Pattern pattern, int sign, long slack) {

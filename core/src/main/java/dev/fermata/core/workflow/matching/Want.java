@@ -4,12 +4,12 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
 
 /**
- * One part of a match. A match is a list of these, in order of their alternatives; one that wants
- * all copies, or their count, stands alone.
+ * One part of a match. A match is a list of wants, ordered by alternative. A want for all copies,
+ * or for their count, is the only one in its match.
  *
  * @param alternative counts from 1
- * @param digest of what the program asked, for the journal. It does not change with how that is
- *     translated into {@code pattern}
+ * @param digest a hash of what the program asked, for the journal. It does not depend on how that
+ *     is translated into {@code pattern}
  */
 public record Want(
     int alternative, Verb verb, Pattern pattern, boolean shared, long copies, int digest) {
@@ -30,7 +30,7 @@ public record Want(
     return pattern.getChannel();
   }
 
-  /** The same want, which finds its tuples by another pattern. */
+  /** Returns the same want with another pattern and an unchanged digest. */
   public Want translated(Pattern other) {
     return new Want(alternative, verb, other, shared, copies, digest);
   }
@@ -39,7 +39,7 @@ public record Want(
     return verb == Verb.TAKE || verb == Verb.TAKE_ALL;
   }
 
-  /** The same in every JVM, which a message's own hash code is not. */
+  /** Computes a hash that is the same in every JVM, which a Protobuf message's hash code is not. */
   private static int digest(Verb verb, Pattern pattern, long copies) {
     return 31 * pattern.toByteString().hashCode() + 7 * Long.hashCode(copies) + verb.ordinal();
   }
