@@ -41,7 +41,7 @@ version was never committed, the one that stands was judged against the design a
 | Simulation, `HOLE`, after seed 6 failed `FINISHES` | A hole closes once its two ends are the only nodes left. | **Right.** That seed has two nodes, and replaces them three times; the hole came between the last two. No system can commit across a cut that has no way round and never heals. With any third node the hole stays as before, and the seed, its limits and all safety checks are unchanged. |
 | `CrowdsTest` | A crowd is through in 1.2 s, not 0.9, and other trade now runs beside it. | **Right.** It had not failed: the spread was changed on purpose, and the test pins the new one more tightly. |
 | `TransportTest`, garbage | Its oversized hello has the new format's byte. | **Right.** With the old byte it would be refused for that, and no longer try the size. |
-| The fuzzer's `HttpTarget`; `BindingTest`, `Stage`, `Rig`, `SpaceModelTest`, `BackupIT` and `LookingIT` | They follow changed signatures. | **The same.** No input and no assertion changed. `HttpTarget` now reaches the new server, with the same gateway and bound on sockets. `BindingTest` got stricter by the way: its check of the canonical form now meets the encoder's own bytes. |
+| The fuzzer's `HttpTarget`; `BindingTest`, `Stage`, `Rig`, `SpaceModelTest`, `BackupIT` and `InspectionIT` | They follow changed signatures. | **The same.** No input and no assertion changed. `HttpTarget` now reaches the new server, with the same gateway and bound on sockets. `BindingTest` got stricter by the way: its check of the canonical form now meets the encoder's own bytes. |
 | Audit, when it gained the rush and HTTP/2 (929da22) | Its load, faults and clients were rearranged for reuse. | **As strict, and one rule stricter.** The three old parts keep their rates, dice, plan of faults, deadlines and HTTP/1.1. No rule of the judge was edited, and the watch for elections only moved. |
 | The benchmarks' driver, after it hung in `bench overload` (cf89ebc) | `FailedWrites` reports a failed write as done, and closes the connection. | **As strict,** judged by reading. `Link` takes an outcome only from a response, never from a write, and the close ends every waiting request with the same 599 as before. No load, limit, seed or check changed. It mends the hang alone: the slow acks of that run are not explained by it, and no test pins it. |
 | The story `reservations-behind-a-dead-home.txt` | A waiter that has stood aside is refused when its 10 s are over, not after 500 ms. | **Right, but it left a gap; mended.** The behaviour was changed on purpose, and the story pins the new time from both sides. But the early refusal had also shown that a waiter soon gets another chance, and no story showed what replaces it. `turns-after-standing-aside.txt` now demands its turn within the same 500 ms. |
@@ -67,7 +67,7 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `MeteredStore` | It passes `freeze` on to the replica's store. Before, it used the default for memory, which copies the whole store in one task and so broke the bound on reads (seed 101) where a real node does not. Backups in the simulation now use the real image. | Not yet checked |
 | The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | Not yet checked |
 | The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | Not yet checked |
-| `LookingIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | Not yet checked |
+| `InspectionIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | Not yet checked |
 | Chaos, the full disk, after `ChaosIT` gave up waiting (seed 178936249713482) | The node may run out of space by itself, before the cluster is calm. A node is now ready only after its warm-up, and the load filled the small disk in 8 s. The node stopped as it should, and the test waited for it for ever. | Not yet checked. |
 | `WritingAheadTest` | A save has 4 puts, not 2: it also writes the index of due times and the count of workflows. | Not yet checked. |
 | The story `wake.txt` and `StoryRunner` | They follow the subscriptions that replaced single watches ([takeover.md](takeover.md)). | Not yet checked. |

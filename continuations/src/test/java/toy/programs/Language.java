@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import toy.host.Desk;
+import toy.host.ToyHost;
 
 /** The constructs of the language, each with a wait inside. */
 public class Language {
@@ -28,53 +28,53 @@ public class Language {
   enum Op {
     ADD {
       @Override
-      long apply(Desk desk, long value) {
-        return value + desk.take();
+      long apply(ToyHost host, long value) {
+        return value + host.take();
       }
     },
     KEEP;
 
-    long apply(Desk desk, long value) {
+    long apply(ToyHost host, long value) {
       return value;
     }
   }
 
   interface Greeter {
-    default String greet(Desk desk) {
-      Supplier<String> later = () -> name(desk) + desk.take();
+    default String greet(ToyHost host) {
+      Supplier<String> later = () -> name(host) + host.take();
       return later.get();
     }
 
-    private String name(Desk desk) {
-      return desk.echo("hello");
+    private String name(ToyHost host) {
+      return host.echo("hello");
     }
   }
 
   static class Base implements Greeter {
     transient long total;
 
-    long add(Desk desk) {
-      return total += desk.take();
+    long add(ToyHost host) {
+      return total += host.take();
     }
   }
 
   static final class Sub extends Base {
     @Override
-    long add(Desk desk) {
-      return super.add(desk) * 2 + super.add(desk);
+    long add(ToyHost host) {
+      return super.add(host) * 2 + super.add(host);
     }
 
     final class Inner {
-      long peek(Desk desk) {
-        return desk.take() + total;
+      long peek(ToyHost host) {
+        return host.take() + total;
       }
     }
   }
 
-  record Resource(Desk desk, List<String> log, String name) implements AutoCloseable {
+  record Resource(ToyHost host, List<String> log, String name) implements AutoCloseable {
     @Override
     public void close() {
-      log.add(name + desk.take());
+      log.add(name + host.take());
       throw new IllegalStateException(name);
     }
   }
@@ -95,25 +95,25 @@ public class Language {
 
   interface Marker {}
 
-  public static Object loops(Desk desk) {
+  public static Object loops(ToyHost host) {
     long sum = 0;
     outer:
     for (int i = 0; i < 4; i++) {
       int j = 0;
       do {
-        if (desk.take() % 5 == 0) {
+        if (host.take() % 5 == 0) {
           continue outer;
         }
-        sum = sum * 31 + i * desk.take();
+        sum = sum * 31 + i * host.take();
       } while (++j < 2);
     }
     for (int weight : new int[] {3, 500, 7}) {
-      sum += weight * desk.take();
+      sum += weight * host.take();
     }
     return sum;
   }
 
-  public static Object primitives(Desk desk) {
+  public static Object primitives(ToyHost host) {
     byte b = -3;
     short s = 3000;
     char c = '\ud800';
@@ -123,105 +123,105 @@ public class Language {
     String nothing = null;
     double[][] grid = {{1, 2}, {3}};
     char[] letters = {'a', 'é'};
-    grid[1][0] += f * desk.take() + d * desk.take();
-    String half = desk.echo("" + c);
+    grid[1][0] += f * host.take() + d * host.take();
+    String half = host.echo("" + c);
     return "" + b + s + (int) half.charAt(0) + f + d + yes + nothing + grid[1][0] + letters[1];
   }
 
-  public static Object recursion(Desk desk) {
-    return fibonacci(desk, 5);
+  public static Object recursion(ToyHost host) {
+    return fibonacci(host, 5);
   }
 
-  private static long fibonacci(Desk desk, int n) {
-    return n < 2 ? desk.take() : fibonacci(desk, n - 1) + fibonacci(desk, n - 2);
+  private static long fibonacci(ToyHost host, int n) {
+    return n < 2 ? host.take() : fibonacci(host, n - 1) + fibonacci(host, n - 2);
   }
 
-  public static Object constructorArguments(Desk desk) {
-    var doubled = new Doubled(desk.take());
-    var pair = new Pair(new Square(desk.take()), desk.take() > 5 ? new Square(desk.take()) : null);
+  public static Object constructorArguments(ToyHost host) {
+    var doubled = new Doubled(host.take());
+    var pair = new Pair(new Square(host.take()), host.take() > 5 ? new Square(host.take()) : null);
     var guarded =
         new Square(
-            switch ((int) desk.take() % 1) {
+            switch ((int) host.take() % 1) {
               case 0 -> {
                 try {
-                  desk.fail("no");
+                  host.fail("no");
                   yield 1;
-                } catch (Desk.Closed e) {
-                  yield desk.take();
+                } catch (ToyHost.Closed e) {
+                  yield host.take();
                 }
               }
               default -> 2;
             });
-    return new StringBuilder(desk.echo("=")).append(doubled).append(pair) + "" + guarded;
+    return new StringBuilder(host.echo("=")).append(doubled).append(pair) + "" + guarded;
   }
 
-  public static Object switchPatterns(Desk desk) {
-    return area(desk, new Pair(new Square(2), new Pair(new Square(90), new Square(4))))
-        + switch (desk.echo("b")) {
+  public static Object switchPatterns(ToyHost host) {
+    return area(host, new Pair(new Square(2), new Pair(new Square(90), new Square(4))))
+        + switch (host.echo("b")) {
           case "a" -> 1;
-          case "b" -> desk.take();
+          case "b" -> host.take();
           default -> 3;
         };
   }
 
-  private static long area(Desk desk, Shape shape) {
+  private static long area(ToyHost host, Shape shape) {
     return switch (shape) {
-      case Square(long side) when side > desk.take() -> side;
-      case Square square -> square.side() * desk.take();
-      case Pair(var left, var right) -> area(desk, left) + area(desk, right);
+      case Square(long side) when side > host.take() -> side;
+      case Square square -> square.side() * host.take();
+      case Pair(var left, var right) -> area(host, left) + area(host, right);
     };
   }
 
-  public static Object inheritance(Desk desk) {
+  public static Object inheritance(ToyHost host) {
     var sub = new Sub();
-    Base base = desk.take() > 0 ? sub : new Base();
-    long sum = base.add(desk) + sub.new Inner().peek(desk);
+    Base base = host.take() > 0 ? sub : new Base();
+    long sum = base.add(host) + sub.new Inner().peek(host);
     for (Op op : Op.values()) {
       sum =
           switch (op) {
-            case ADD -> op.apply(desk, sum);
-            case KEEP -> op.apply(desk, sum) + desk.take();
+            case ADD -> op.apply(host, sum);
+            case KEEP -> op.apply(host, sum) + host.take();
           };
     }
-    return sum + base.greet(desk);
+    return sum + base.greet(host);
   }
 
-  public static Object exceptions(Desk desk) {
+  public static Object exceptions(ToyHost host) {
     List<String> log = new ArrayList<>();
-    try (var a = new Resource(desk, log, "a");
-        var b = new Resource(desk, log, "b")) {
+    try (var a = new Resource(host, log, "a");
+        var b = new Resource(host, log, "b")) {
       try {
-        desk.fail("closed");
-      } catch (Desk.Closed | IllegalArgumentException e) {
-        throw new Declined(desk.take(), e);
+        host.fail("closed");
+      } catch (ToyHost.Closed | IllegalArgumentException e) {
+        throw new Declined(host.take(), e);
       } finally {
-        log.add("finally" + desk.take());
+        log.add("finally" + host.take());
       }
     } catch (Declined e) {
-      desk.take();
-      log.add(e.getMessage() + e.getCause() + ((Desk.Closed) e.getCause()).code);
+      host.take();
+      log.add(e.getMessage() + e.getCause() + ((ToyHost.Closed) e.getCause()).code);
       log.add(List.of(e.getSuppressed()).toString());
     }
     try {
-      Integer.parseInt("x" + desk.take());
+      Integer.parseInt("x" + host.take());
     } catch (NumberFormatException e) {
-      log.add(desk.take() + e.getMessage());
+      log.add(host.take() + e.getMessage());
     }
     return log;
   }
 
-  public static Object lambdas(Desk desk) {
-    long base = desk.take();
-    Function<Long, Function<Long, Long>> curried = x -> y -> base + x * y + desk.take();
-    LongSupplier bound = desk::take;
-    ToLongFunction<Desk> unbound = Desk::take;
-    BiFunction<Desk, Integer, Long> named = Language::fibonacci;
+  public static Object lambdas(ToyHost host) {
+    long base = host.take();
+    Function<Long, Function<Long, Long>> curried = x -> y -> base + x * y + host.take();
+    LongSupplier bound = host::take;
+    ToLongFunction<ToyHost> unbound = ToyHost::take;
+    BiFunction<ToyHost, Integer, Long> named = Language::fibonacci;
     Function<Long, Square> constructor = Square::new;
     IntFunction<long[]> array = long[]::new;
     Function<Character, Long> widening = Language::widen;
-    var marked = (LongSupplier & Marker & Serializable) () -> desk.take();
+    var marked = (LongSupplier & Marker & Serializable) () -> host.take();
     List<LongSupplier> stored = List.of(bound, marked, () -> curried.apply(2L).apply(3L));
-    long sum = unbound.applyAsLong(desk) + named.apply(desk, 2) + widening.apply('a');
+    long sum = unbound.applyAsLong(host) + named.apply(host, 2) + widening.apply('a');
     for (var supplier : stored) {
       sum = sum * 7 + supplier.getAsLong();
     }
@@ -232,8 +232,8 @@ public class Language {
     return value;
   }
 
-  public static Object oneInterfaceWithAndWithoutWaits(Desk desk) {
-    Function<Long, Long> waiting = x -> x + desk.take();
+  public static Object oneInterfaceWithAndWithoutWaits(ToyHost host) {
+    Function<Long, Long> waiting = x -> x + host.take();
     Function<Long, Long> pure = x -> x * 2;
     return List.of(1L, 2L).stream().map(x -> twice(pure, x)).toList() + "" + twice(waiting, 1);
   }

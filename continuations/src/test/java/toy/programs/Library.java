@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import toy.host.Desk;
+import toy.host.ToyHost;
 
 /** Everyday uses of the JDK, with its objects alive across waits. */
 public class Library {
@@ -72,7 +72,7 @@ public class Library {
     }
   }
 
-  public static Object values(Desk desk) {
+  public static Object values(ToyHost host) {
     var formatter = DAY;
     var values =
         List.of(
@@ -88,39 +88,39 @@ public class Library {
             Item.class.getSimpleName(),
             BitSet.valueOf(new byte[] {5}),
             Map.entry("k", 1000));
-    var day = LocalDate.of(2027, 1, 4).plusDays(desk.take());
-    desk.take();
-    return values + day.format(formatter) + String.format("%05d", desk.take()) + Math.sqrt(2);
+    var day = LocalDate.of(2027, 1, 4).plusDays(host.take());
+    host.take();
+    return values + day.format(formatter) + String.format("%05d", host.take()) + Math.sqrt(2);
   }
 
-  public static Object text(Desk desk) {
+  public static Object text(ToyHost host) {
     String[] words = "a1 b22,c".split("[ ,]");
     var digits = Pattern.compile("\\d+").matcher(words[1]);
     String found = digits.find() ? digits.group() : "";
-    desk.take();
+    host.take();
     return found + words[0].replaceAll("(\\d)", "<$1>").toUpperCase() + words[2].matches("\\w");
   }
 
-  public static Object writingThroughIterators(Desk desk) {
+  public static Object writingThroughIterators(ToyHost host) {
     Map<Integer, Long> map = new HashMap<>();
     IntStream.range(0, 4).forEach(i -> map.put(i, (long) i));
     for (var entry : map.entrySet()) {
-      entry.setValue(desk.take() + entry.getValue());
+      entry.setValue(host.take() + entry.getValue());
     }
     for (var values = map.values().iterator(); values.hasNext(); ) {
-      if ((values.next() + desk.take()) % 3 == 0) {
+      if ((values.next() + host.take()) % 3 == 0) {
         values.remove();
       }
     }
     var list = new LinkedList<>(List.of(1L, 2L, 3L));
     for (var cursor = list.listIterator(); cursor.hasNext(); ) {
-      cursor.set(cursor.next() + desk.take());
-      cursor.add(desk.take());
+      cursor.set(cursor.next() + host.take());
+      cursor.add(host.take());
     }
     return map + "" + list;
   }
 
-  public static Object views(Desk desk) {
+  public static Object views(ToyHost host) {
     var tree = new TreeMap<>(Map.of(1, "a", 2, "b", 3, "c", 4, "d"));
     var head = tree.headMap(3, true).descendingMap();
     var list = new ArrayList<>(List.of(1, 2, 3, 4, 5));
@@ -131,13 +131,13 @@ public class Library {
     middle.remove(0);
     var seen = new StringBuilder();
     for (var key : head.keySet()) {
-      seen.append(key).append(desk.take());
+      seen.append(key).append(host.take());
     }
     for (var element : list.reversed()) {
-      seen.append(element).append(desk.take());
+      seen.append(element).append(host.take());
     }
     for (var back = new ArrayDeque<>(list).descendingIterator(); back.hasNext(); ) {
-      seen.append(back.next()).append(desk.take());
+      seen.append(back.next()).append(host.take());
     }
     tree.put(0, "z");
     middle.add(9);
@@ -145,7 +145,7 @@ public class Library {
     return "" + seen + head + middle + readOnly + backed;
   }
 
-  public static Object comparators(Desk desk) {
+  public static Object comparators(ToyHost host) {
     var queue = new PriorityQueue<>(BY_PRICE.reversed());
     var sorted = new TreeSet<>(Comparator.comparing(Item::name).thenComparing(BY_PRICE));
     var words = new TreeMap<String, Long>(String.CASE_INSENSITIVE_ORDER);
@@ -154,20 +154,20 @@ public class Library {
     var filled = blank.negate();
     var same = Function.<String>identity().andThen(String::length);
     for (int i = 0; i < 6; i++) {
-      var item = new Item("i" + i, (int) desk.take() % 3);
+      var item = new Item("i" + i, (int) host.take() % 3);
       queue.add(item);
       sorted.add(item);
       words.merge(i % 2 == 0 ? "a" : "A", 1L, Long::sum);
-      natural.add(desk.take());
+      natural.add(host.take());
     }
     var order = new ArrayList<Item>();
     while (!queue.isEmpty()) {
-      order.add(desk.echo(queue.poll()));
+      order.add(host.echo(queue.poll()));
     }
     return "" + order + sorted + words + natural + filled.test("x") + same.apply("four");
   }
 
-  public static Object collected(Desk desk) {
+  public static Object collected(ToyHost host) {
     var groups = IntStream.range(0, 6).boxed().collect(groupingBy(i -> i % 3, counting()));
     var halves = Stream.of(1, 2, 3).collect(partitioningBy(i -> i > 1));
     var squares = Stream.of(1, 2, 3).collect(toMap(i -> i, i -> i * i));
@@ -175,24 +175,24 @@ public class Library {
     var ranked = squares.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
     long sum = 0;
     for (var entry : ranked) {
-      sum += desk.take() * entry.getValue();
+      sum += host.take() * entry.getValue();
     }
     for (int n : new Countdown(3)) {
-      sum += n * desk.take();
+      sum += n * host.take();
     }
     return "" + groups + halves + withNull.contains(null) + sum;
   }
 
-  public static Object queues(Desk desk) {
+  public static Object queues(ToyHost host) {
     var deque = new ArrayDeque<>(List.of(1, 2, 1, 3));
     var heap = new PriorityQueue<>(List.of(5, 1, 4, 2));
     for (var cursor = deque.iterator(); cursor.hasNext(); ) {
-      if (cursor.next() + desk.take() == 86) {
+      if (cursor.next() + host.take() == 86) {
         cursor.remove();
       }
     }
     for (var cursor = heap.iterator(); cursor.hasNext(); ) {
-      if (desk.echo(cursor.next()) % 2 == 0) {
+      if (host.echo(cursor.next()) % 2 == 0) {
         cursor.remove();
       }
     }
@@ -200,21 +200,21 @@ public class Library {
     var backwards = linked.reversed();
     var cursor = new LinkedList<>(deque).descendingIterator();
     var latest = new LinkedHashMap<>(Map.of(1, 2)).reversed();
-    desk.take();
+    host.take();
     return "" + deque + heap.poll() + heap + backwards + cursor.next() + latest;
   }
 
-  public static Object enumCollections(Desk desk) {
+  public static Object enumCollections(ToyHost host) {
     var counts = new EnumMap<Size, Long>(Size.class);
     var seen = EnumSet.noneOf(Size.class);
     for (Size size : EnumSet.allOf(Size.class)) {
-      counts.put(size, desk.take());
+      counts.put(size, host.take());
       seen.add(size);
     }
     return "" + counts + EnumSet.copyOf(List.copyOf(seen));
   }
 
-  public static Object cycles(Desk desk) {
+  public static Object cycles(ToyHost host) {
     Member ann = new Member();
     Member bob = new Member();
     ann.name = "ann";
@@ -223,7 +223,7 @@ public class Library {
     bob.friends.add(ann);
     List<Member> circle = List.of(ann, bob);
     ann.circle = circle;
-    desk.take();
+    host.take();
     Member first = circle.getFirst();
     return ""
         + (first.circle == circle)
@@ -231,21 +231,21 @@ public class Library {
         + circle.getLast().friends.contains(first);
   }
 
-  public static Object identities(Desk desk) {
+  public static Object identities(ToyHost host) {
     Item constant = MENU.get("tea").getFirst();
     Long big = 1000L;
     Long same = big;
     Long other = 1000L;
-    desk.take();
+    host.take();
     return List.of(constant == MENU.get("tea").getFirst(), big == same, big == other);
   }
 
-  public static Object changeWhileIterating(Desk desk) {
+  public static Object changeWhileIterating(ToyHost host) {
     var list = new ArrayList<>(List.of(1, 2, 3));
     try {
       for (int element : list) {
         list.add(element);
-        desk.take();
+        host.take();
       }
       return "unnoticed";
     } catch (ConcurrentModificationException e) {

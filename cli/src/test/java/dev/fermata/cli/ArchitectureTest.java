@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The shape of the house: which way things depend, and what the core may not touch. */
+/** Checks the direction of dependencies, and that the core uses no threads, I/O or clock. */
 class ArchitectureTest {
   private static final JavaClasses FERMATA =
       new ClassFileImporter()
@@ -86,7 +86,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void theProtocolsTakeTimeAndChanceFromTheirLoop() {
+  void theProtocolsTakeTimeAndRandomnessFromTheirLoop() {
     var forbidden =
         String.join(
             "|",

@@ -66,7 +66,7 @@ class ChaosIT {
     command.addAll(List.of("chaos", "--shards=4", "--dir", scratch.toString()));
     command.addAll(List.of(options));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    // Other tests do without it, but faults must meet the nodes as they run by default.
+    // Other tests turn the warm-up off, but fault tests run nodes with their defaults.
     builder.environment().remove("FERMATA_JIT_WARMUP");
     chaos = builder.start();
   }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The documents are run: their commands on real nodes, and their code through the compiler. */
+/** Tests the documents: runs their commands on real nodes, and compiles their code. */
 class DocumentsIT {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final List<String> OF_THE_LAUNCHER =

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
-/** A runaway ends alone, and can do nothing about it. */
+/** A runaway program is halted, cannot catch that, and harms nothing else. */
 class BudgetTest {
   static final String RECURSION = "static int down(int n) { return n == 0 ? 0 : 1 + down(n - 1); }";
 
@@ -85,7 +85,7 @@ class BudgetTest {
         Source.start(
             RECURSION
                 + " static void fail(int n) { if (n == 0) throw new IllegalStateException(); fail(n - 1); }",
-            "long sum = 0; for (int i = 0; i < 50; i++) { desk.take();"
+            "long sum = 0; for (int i = 0; i < 50; i++) { host.take();"
                 + " for (int j = 0; j < 10_000_000; j++) sum += j;"
                 + " try { fail(900); } catch (IllegalStateException e) {} } return down(900);");
     assertThat(run.finish()).isEqualTo(new Step.Returned(900));

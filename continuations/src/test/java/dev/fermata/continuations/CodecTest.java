@@ -41,7 +41,7 @@ class CodecTest {
 
   @Test
   void aCheckpointDoesNotGrowWithTheNumberOfWaits() {
-    var run = Source.start("", "long sum = 0; while (true) sum += desk.take();");
+    var run = Source.start("", "long sum = 0; while (true) sum += host.take();");
     int first = run.save().length;
     for (int i = 0; i < 400_000; i++) {
       run.resume();
@@ -56,8 +56,8 @@ class CodecTest {
                 "record Order(String id, List<Long> lines) {} record Cart(Order order, List<Long> a, List<Long> b) {}",
                 "var order = new Order(\"o\", List.of(1L)); var list = new ArrayList<Long>();"
                     + " var cart = new Cart(order, list, list); Supplier<Cart> captures = () -> cart;"
-                    + " Cart copy = desk.fork(captures).get(); copy.a().add(5L);"
-                    + " return List.of(desk.fork(order) == order, copy.order() == order,"
+                    + " Cart copy = host.fork(captures).get(); copy.a().add(5L);"
+                    + " return List.of(host.fork(order) == order, copy.order() == order,"
                     + " copy.a() == copy.b(), list.isEmpty());"))
         .isEqualTo(List.of(true, true, true, true));
   }
@@ -65,7 +65,7 @@ class CodecTest {
   @Test
   void aForkOfAnUnsavableValueNamesItsLine() {
     assertThat(
-            Source.start("", "return desk.fork(List.of(new StringJoiner(\"\")));")
+            Source.start("", "return host.fork(List.of(new StringJoiner(\"\")));")
                 .finish()
                 .toString())
         .contains("Sample.java:4: cannot save or copy a java.util.StringJoiner");
@@ -93,7 +93,7 @@ class CodecTest {
     Suspendable program =
         Source.load(
             "static void fail() { throw new IllegalStateException(); }",
-            "try { fail(); } finally { desk.take(); }");
+            "try { fail(); } finally { host.take(); }");
     var threw = (Step.Threw) Run.restore(program, Run.start(program, "run").save()).finish();
 
     assertThat(Location.of(threw.exception())).hasToString("Sample.java:2");
@@ -104,7 +104,7 @@ class CodecTest {
     var classes =
         Source.compile(
             "",
-            "var own = new Stack(); var jdks = new java.util.Stack<Long>(); desk.take();"
+            "var own = new Stack(); var jdks = new java.util.Stack<Long>(); host.take();"
                 + " return own.depth + jdks.size();",
             "class Stack { int depth = 7; }");
     var program = Suspendable.load(ClassFiles.of(classes), Run.HOST);
@@ -117,7 +117,7 @@ class CodecTest {
   @ValueSource(
       strings = {"java.util.regex.Pattern.compile(\"a(?i)b\")", "Locale.of(\"en\", \"USA\")"})
   void aValueThatWouldComeBackChangedIsNotSaved(String value) {
-    var run = Source.start("", "var value = " + value + "; desk.take(); return value;");
+    var run = Source.start("", "var value = " + value + "; host.take(); return value;");
 
     assertThatThrownBy(run::save).isInstanceOf(UnsavableException.class);
   }

@@ -21,7 +21,7 @@ class JarTest {
   private static final Map<String, byte[]> CLASSES =
       Source.compile(
           "record Pair(long a, String b) {}",
-          "LongSupplier s = desk::take; try { return new Pair(s.getAsLong(), \"b\").a(); } finally { desk.take(); }");
+          "LongSupplier s = host::take; try { return new Pair(s.getAsLong(), \"b\").a(); } finally { host.take(); }");
 
   @Test
   void aJarLoadsAsItsClassesDo() {
@@ -56,7 +56,7 @@ class JarTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"java/lang/Evil", "dev/fermata/continuations/runtime/Frames", "toy/host/Desk"})
+      strings = {"java/lang/Evil", "dev/fermata/continuations/runtime/Frames", "toy/host/ToyHost"})
   void aClassInAReservedPackageIsRefused(String name) {
     assertRefused(
         ClassFiles.of(Map.of(name, emptyClass(name, "java/lang/Object"))).toJar(),
@@ -65,7 +65,7 @@ class JarTest {
 
   @Test
   void aMethodOfManyWaitsWorksUntilItIsTooLarge() {
-    String wait = "sum += desk.take();";
+    String wait = "sum += host.take();";
 
     assertThat(Source.start("", "long sum = 0;" + wait.repeat(400) + "return sum;").finish())
         .isInstanceOf(Step.Returned.class);

@@ -10,8 +10,8 @@ import toy.programs.Language;
 /** Prints the numbers in journal/continuations.md. It is run by hand, and asserts nothing. */
 final class Measurements {
   private static final String THREE_FRAMES =
-      "static long a(Desk d, int i) { return i + b(d); } static long b(Desk d) { return d.take(); }";
-  private static final String FOREVER = "long sum = 0; for (int i = 0; ; i++) sum += a(desk, i);";
+      "static long a(ToyHost d, int i) { return i + b(d); } static long b(ToyHost d) { return d.take(); }";
+  private static final String FOREVER = "long sum = 0; for (int i = 0; ; i++) sum += a(host, i);";
 
   private Measurements() {}
 
@@ -23,7 +23,7 @@ final class Measurements {
     checkpoint(
         "one branch that kept 39,990 results",
         Source.load(
-            "", "var all = new ArrayList<Long>(); while (true) all.add(desk.take() * 1000);"),
+            "", "var all = new ArrayList<Long>(); while (true) all.add(host.take() * 1000);"),
         20);
     fork(
         "fork of immutable records",

@@ -31,13 +31,13 @@ class RefusalTest {
           new Thread(() -> {}).start();                               | Fork a branch
           return List.of(1).parallelStream().count();                 | Fork a branch
           return Stream.of(1).collect(Collectors.toConcurrentMap(x -> x, x -> x)); | Fork a branch
-          synchronized (desk) { desk.take(); }                        | synchronized is not allowed
+          synchronized (host) { host.take(); }                        | synchronized is not allowed
           System.out.println("hello");                                | Call a service
           return new ProcessBuilder("true");                          | Call a service
           new Exception().printStackTrace();                          | Call a service
           return Sample.class.getMethods();                           | reflection
           return Class.forName("Sample");                             | reflection
-          return System.identityHashCode(desk);                       | give the object an id
+          return System.identityHashCode(host);                       | give the object an id
           return System.getenv("HOME");                               | depends on the machine
           return java.time.ZoneId.systemDefault();                    | depends on the machine
           return new LinkedHashMap<>(4, 1f, true);                    | Access order
@@ -45,13 +45,13 @@ class RefusalTest {
           return new StringBuilder().capacity();                      | Ask for its length
           return new ArrayList<Long>() {{ add(1L); }};                | Keep one in a field
           return org.objectweb.asm.Type.INT_TYPE;                     | neither in the program
-          return Stream.of(1).map(x -> desk.take()).toList();         | beneath java.util.stream.Stream.map
-          List.of(1).forEach(x -> run2(desk));                        | Use a plain loop
-          return Optional.of(1L).orElseGet(desk::take);               | beneath java.util.Optional
-          return new Object() { long first = desk.take(); };          | pass the result to the constructor
+          return Stream.of(1).map(x -> host.take()).toList();         | beneath java.util.stream.Stream.map
+          List.of(1).forEach(x -> run2(host));                        | Use a plain loop
+          return Optional.of(1L).orElseGet(host::take);               | beneath java.util.Optional
+          return new Object() { long first = host.take(); };          | pass the result to the constructor
           """)
   void aStatementIsRefusedAtLoad(String statement, String advice) {
-    assertThatThrownBy(() -> Source.load("static void run2(Desk d) { d.take(); }", statement))
+    assertThatThrownBy(() -> Source.load("static void run2(ToyHost d) { d.take(); }", statement))
         .isInstanceOf(ProgramRefusedException.class)
         .hasMessageStartingWith("Sample.java:4: ")
         .hasMessageContaining(advice);
@@ -75,7 +75,7 @@ class RefusalTest {
           static final int BROKEN = Integer.parseInt("x");            | NumberFormatException
           static { for (int i = 1; i != 0; i += 2) {} }               | endless loop
           static synchronized void locked() {}                        | synchronized is not allowed
-          abstract static class Fake implements Desk {}               | cannot implement toy.host.Desk
+          abstract static class Fake implements ToyHost {}               | cannot implement toy.host.ToyHost
           """)
   void aMemberIsRefusedAtLoad(String member, String advice) {
     assertThatThrownBy(() -> Source.load(member, ""))
@@ -97,11 +97,11 @@ class RefusalTest {
       delimiter = '|',
       textBlock =
           """
-          Function<Long, Long> f = x -> desk.take(); return Stream.of(1L).map(f).toList();
-          Function<Long, Long> f = x -> desk.take(); return f.andThen(y -> y).apply(1L);
-          LongSupplier s = desk::take; return new Object() { long first = s.getAsLong(); };
-          return "" + new Object() { public String toString() { return "" + desk.take(); } };
-          Consumer<Long> c = x -> desk.take(); try { List.of(1L).forEach(c); } catch (Throwable t) {} finally { return 0; }
+          Function<Long, Long> f = x -> host.take(); return Stream.of(1L).map(f).toList();
+          Function<Long, Long> f = x -> host.take(); return f.andThen(y -> y).apply(1L);
+          LongSupplier s = host::take; return new Object() { long first = s.getAsLong(); };
+          return "" + new Object() { public String toString() { return "" + host.take(); } };
+          Consumer<Long> c = x -> host.take(); try { List.of(1L).forEach(c); } catch (Throwable t) {} finally { return 0; }
           """)
   void aWaitBeneathAForeignFrameHaltsWhetherOrNotItWouldSuspend(String body) {
     Suspendable program = Source.load("", body);
@@ -118,10 +118,10 @@ class RefusalTest {
       delimiter = '|',
       textBlock =
           """
-          var s = new StringJoiner(","); desk.take(); return s;       | a java.util.StringJoiner.
-          var b = new Box(Stream.of(1)); desk.take(); return b;       | held by Sample$Box
-          var k = new ArrayList<>(); var s = Set.of(k); k.add(1); desk.take(); return s; | A key has changed
-          var l = new ArrayList<>(List.of(1)); var v = l.subList(0, 1); l.add(2); desk.take(); return v; | take the view again
+          var s = new StringJoiner(","); host.take(); return s;       | a java.util.StringJoiner.
+          var b = new Box(Stream.of(1)); host.take(); return b;       | held by Sample$Box
+          var k = new ArrayList<>(); var s = Set.of(k); k.add(1); host.take(); return s; | A key has changed
+          var l = new ArrayList<>(List.of(1)); var v = l.subList(0, 1); l.add(2); host.take(); return v; | take the view again
           """)
   void anUnsavableValueFailsTheSaveButNotTheRun(String body, String advice) {
     var run = Source.start("record Box(Object content) {}", body);

@@ -9,15 +9,16 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import toy.host.Desk;
+import toy.host.ToyHost;
 
 /** A small host: one run of one method, whose waits get answers that depend only on their order. */
-final class Run implements Desk, HostObjects {
+final class Run implements ToyHost, HostObjects {
   static final Host HOST =
       new Host(
-          Desk.class.getClassLoader(),
+          ToyHost.class.getClassLoader(),
           Set.of("toy.host"),
-          method -> method.getDeclaringClass() == Desk.class && !method.getName().equals("fork"));
+          method ->
+              method.getDeclaringClass() == ToyHost.class && !method.getName().equals("fork"));
 
   private record Saved(Continuation continuation, int waits, Object answer, boolean throwing) {}
 
@@ -53,7 +54,7 @@ final class Run implements Desk, HostObjects {
   static Object original(Class<?> type, String name) throws ReflectiveOperationException {
     var run = new Run(null);
     run.suspends = false;
-    return type.getMethod(name, Desk.class).invoke(null, run);
+    return type.getMethod(name, ToyHost.class).invoke(null, run);
   }
 
   static Run restore(Suspendable program, byte[] checkpoint) {

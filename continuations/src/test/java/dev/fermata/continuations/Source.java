@@ -42,7 +42,7 @@ final class Source {
         """
         import java.math.*; import java.util.*; import java.util.function.*; import java.util.stream.*; import toy.host.*; public class Sample {
           %s
-          public static Object run(Desk desk) throws Exception { if (desk != null) {
+          public static Object run(ToyHost host) throws Exception { if (host != null) {
             %s } return null; }
         }
         %s

@@ -47,7 +47,7 @@ public final class ClientSession extends Http2FrameAdapter {
   private int takenBytes;
   private long maxStreams = Long.MAX_VALUE;
   private int nextId = 1;
-  private boolean dismissed;
+  private boolean receivedGoAway;
   private int cutOffAfter;
 
   /**
@@ -60,7 +60,7 @@ public final class ClientSession extends Http2FrameAdapter {
       WriteBuffer writeBuffer, SensitivityDetector unindexed, Runnable onSettings) {
     this.writeBuffer = writeBuffer;
     this.frames = new FrameWriter(writeBuffer, unindexed);
-    this.flowController = new FlowController(writeBuffer, frames, this::saidAll);
+    this.flowController = new FlowController(writeBuffer, frames, this::sentAll);
     this.onSettings = onSettings;
   }
 
@@ -78,14 +78,14 @@ public final class ClientSession extends Http2FrameAdapter {
 
   /** Whether no stream can be opened any more: after GOAWAY, closing, or running out of ids. */
   public boolean isSpent() {
-    return dismissed || nextId < 0 || !writeBuffer.isOpen();
+    return receivedGoAway || nextId < 0 || !writeBuffer.isOpen();
   }
 
   public boolean hasRoom() {
     return !isSpent() && size() < maxStreams;
   }
 
-  public int asked() {
+  public int requestCount() {
     return nextId >>> 1;
   }
 
@@ -99,11 +99,11 @@ public final class ClientSession extends Http2FrameAdapter {
     frames.ping();
   }
 
-  public void ask(Stream stream, Http2Headers headers, ByteString body) {
+  public void send(Stream stream, Http2Headers headers, ByteString body) {
     stream.id = nextId;
     streams.put(nextId, stream);
     nextId += 2;
-    say(stream, headers, body);
+    sendRequest(stream, headers, body);
   }
 
   public int size() {
@@ -119,17 +119,17 @@ public final class ClientSession extends Http2FrameAdapter {
   }
 
   /** Sends a request's headers and body. */
-  private void say(Stream stream, Http2Headers headers, ByteString body) {
-    if (sayHeaders(stream, headers, body.isEmpty())) {
+  private void sendRequest(Stream stream, Http2Headers headers, ByteString body) {
+    if (sendHeaders(stream, headers, body.isEmpty())) {
       if (body.isEmpty()) {
-        saidAll(stream);
+        sentAll(stream);
       } else {
         flowController.send(stream, body);
       }
     }
   }
 
-  private boolean sayHeaders(Stream stream, Http2Headers headers, boolean last) {
+  private boolean sendHeaders(Stream stream, Http2Headers headers, boolean last) {
     try {
       frames.headers(stream.id, headers, last);
       return true;
@@ -139,9 +139,9 @@ public final class ClientSession extends Http2FrameAdapter {
     }
   }
 
-  private void saidAll(Stream stream) {
-    stream.saidAll = true;
-    if (stream.heardAll) {
+  private void sentAll(Stream stream) {
+    stream.sentAll = true;
+    if (stream.receivedAll) {
       streams.remove(stream.id);
     }
   }
@@ -186,7 +186,7 @@ public final class ClientSession extends Http2FrameAdapter {
   }
 
   /** Sends GOAWAY, and closes the connection. */
-  public void leave(Http2Error why) {
+  public void goAway(Http2Error why) {
     frames.goAway(0, why);
     writeBuffer.hangUp();
   }
@@ -203,7 +203,7 @@ public final class ClientSession extends Http2FrameAdapter {
     if (stream == null || (!stream.begun && !last && isInterim(headers))) {
       return;
     }
-    if (stream.heardAll) {
+    if (stream.receivedAll) {
       throw streamError(id, STREAM_CLOSED, "headers came after the end");
     }
     if (!stream.begun) {
@@ -216,7 +216,7 @@ public final class ClientSession extends Http2FrameAdapter {
       throw streamError(id, PROTOCOL_ERROR, "headers came in the middle of a body");
     }
     if (last) {
-      heardAll(stream);
+      receivedAll(stream);
     }
   }
 
@@ -258,7 +258,7 @@ public final class ClientSession extends Http2FrameAdapter {
     if (stream == null) {
       return 0;
     }
-    if (!stream.begun || stream.heardAll) {
+    if (!stream.begun || stream.receivedAll) {
       throw streamError(id, stream.begun ? STREAM_CLOSED : PROTOCOL_ERROR, "data came out of turn");
     }
     if (stream.owedBytes >= 0 && (stream.owedBytes -= length) < 0) {
@@ -266,7 +266,7 @@ public final class ClientSession extends Http2FrameAdapter {
     }
     stream.add(data);
     if (last) {
-      heardAll(stream);
+      receivedAll(stream);
     }
     return 0;
   }
@@ -279,15 +279,15 @@ public final class ClientSession extends Http2FrameAdapter {
     }
   }
 
-  private void heardAll(Stream stream) throws Http2Exception {
+  private void receivedAll(Stream stream) throws Http2Exception {
     if (!isOpen(stream)) {
       return;
     }
     if (stream.owedBytes > 0) {
       throw streamError(stream.id, PROTOCOL_ERROR, "the body was shorter than its content-length");
     }
-    stream.heardAll = true;
-    if (stream.saidAll) {
+    stream.receivedAll = true;
+    if (stream.sentAll) {
       streams.remove(stream.id);
     }
     stream.end();
@@ -322,7 +322,7 @@ public final class ClientSession extends Http2FrameAdapter {
 
   @Override
   public void onGoAwayRead(ChannelHandlerContext context, int lastId, long error, ByteBuf debug) {
-    dismissed = true;
+    receivedGoAway = true;
     for (var stream : streams()) {
       if (stream.id > lastId) {
         cutOffAfter = (lastId + 1) / 2;

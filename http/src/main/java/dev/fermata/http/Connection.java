@@ -45,7 +45,7 @@ final class Connection {
   }
 
   /** Starts the deadline for the remainder of a request that has begun to arrive. */
-  Deadlines.Deadline awaitRest(Runnable ifLate) {
+  Deadlines.Deadline startDeadline(Runnable ifLate) {
     hold(UNFINISHED_REQUEST_BYTES);
     return server.deadlines.start(
         () -> {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 final class FlowController {
   private final WriteBuffer writeBuffer;
   private final FrameWriter frames;
-  private final Consumer<Stream> saidAll;
+  private final Consumer<Stream> sentAll;
 
   /** The streams with an open window that wait for the connection's window or for the socket. */
   private final SequencedSet<Stream> waiting = new LinkedHashSet<>();
@@ -26,10 +26,10 @@ final class FlowController {
   private long window = DEFAULT_WINDOW_SIZE;
   private int initialWindow = DEFAULT_WINDOW_SIZE;
 
-  FlowController(WriteBuffer writeBuffer, FrameWriter frames, Consumer<Stream> saidAll) {
+  FlowController(WriteBuffer writeBuffer, FrameWriter frames, Consumer<Stream> sentAll) {
     this.writeBuffer = writeBuffer;
     this.frames = frames;
-    this.saidAll = saidAll;
+    this.sentAll = sentAll;
   }
 
   void send(Stream stream, ByteString body) {
@@ -107,7 +107,7 @@ final class FlowController {
     stream.unsent = last ? ByteString.EMPTY : body.substring(length);
     frames.data(stream.id, last ? body : body.substring(0, length), last);
     if (last) {
-      saidAll.accept(stream);
+      sentAll.accept(stream);
     }
   }
 }

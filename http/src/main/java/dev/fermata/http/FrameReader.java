@@ -31,7 +31,7 @@ final class FrameReader extends ByteToMessageDecoder {
       session.refuse(fault.streamId(), fault);
     } catch (Http2Exception fault) {
       session.breakAll(String.valueOf(fault.getMessage()));
-      session.leave(fault.error());
+      session.goAway(fault.error());
     }
   }
 

@@ -41,7 +41,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   /**
    * Pipelined input that cannot be handled yet. Reading from the socket pauses while there is any.
    */
-  private final Queue<HttpObject> early = new ArrayDeque<>(2);
+  private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
   private @Nullable Http1Exchange current;
 
@@ -80,11 +80,12 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   /** Runs the deadline only while the server waits for the client, and not the other way round. */
   private void watchDeadline() {
-    boolean awaited = !betweenRequests && early.isEmpty() && (current == null || !current.heardAll);
+    boolean awaited =
+        !betweenRequests && pipelined.isEmpty() && (current == null || !current.receivedAll);
     if (!awaited || !writeBuffer.isOpen()) {
       cancelDeadline();
     } else if (deadline == null) {
-      deadline = connection.awaitRest(this::timeOut);
+      deadline = connection.startDeadline(this::timeOut);
     }
   }
 
@@ -100,47 +101,47 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       current.isLast = true;
       current.takeBody().timedOut();
     }
-    writeBuffer.part();
+    writeBuffer.closeAfterWrites();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!(message instanceof HttpObject part) || !writeBuffer.isOpen()) {
       ReferenceCountUtil.release(message);
-    } else if (early.isEmpty() && isListening()) {
-      hear(context, part);
+    } else if (pipelined.isEmpty() && isListening()) {
+      receive(context, part);
     } else {
-      early.add(part);
+      pipelined.add(part);
       context.channel().config().setAutoRead(false);
     }
   }
 
   /** Whether input is handled now. Backpressure: a client that reads no responses must wait. */
   private boolean isListening() {
-    return current == null ? writeBuffer.hasRoom() : !current.heardAll;
+    return current == null ? writeBuffer.hasRoom() : !current.receivedAll;
   }
 
   private void catchUp(ChannelHandlerContext context) {
-    while (!early.isEmpty() && writeBuffer.isOpen() && isListening()) {
-      hear(context, early.remove());
+    while (!pipelined.isEmpty() && writeBuffer.isOpen() && isListening()) {
+      receive(context, pipelined.remove());
     }
-    context.channel().config().setAutoRead(early.isEmpty());
+    context.channel().config().setAutoRead(pipelined.isEmpty());
     watchDeadline();
   }
 
   private void catchUpSoon(ChannelHandlerContext context) {
-    if (!early.isEmpty()) {
+    if (!pipelined.isEmpty()) {
       context.executor().execute(() -> catchUp(context));
     }
   }
 
-  private void hear(ChannelHandlerContext context, HttpObject part) {
+  private void receive(ChannelHandlerContext context, HttpObject part) {
     try {
       if (part instanceof HttpRequest head) {
         current = new Http1Exchange(context, head);
         current.begin(head);
       } else if (current != null && part instanceof HttpContent more) {
-        current.hear(more);
+        current.receive(more);
       }
     } finally {
       ReferenceCountUtil.release(part);
@@ -154,8 +155,8 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    early.forEach(ReferenceCountUtil::release);
-    early.clear();
+    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.clear();
     cancelDeadline();
     if (current != null) {
       current.takeBody().cut();
@@ -170,7 +171,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     private HttpHeaders headers;
     private Body body = Body.IGNORED;
     private boolean isLast;
-    private boolean heardAll;
+    private boolean receivedAll;
     private boolean answered;
 
     /** Where the response goes, if the connection has been upgraded. */
@@ -219,7 +220,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       };
     }
 
-    void hear(HttpContent more) {
+    void receive(HttpContent more) {
       if (more.decoderResult().isFailure()) {
         isLast = true;
         hangUp();
@@ -235,14 +236,14 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     private void end() {
-      heardAll = true;
+      receivedAll = true;
       cancelDeadline();
       if (answered) {
         takeBody().end();
         finish();
         return;
       }
-      var offer = mayUpgrade && !isLast && early.isEmpty() ? Upgrade.offeredIn(headers) : null;
+      var offer = mayUpgrade && !isLast && pipelined.isEmpty() ? Upgrade.offeredIn(headers) : null;
       if (offer != null) {
         upgrade(offer);
       }
@@ -283,7 +284,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         if (!method.equals("HEAD")) {
           writeBuffer.add(response.body());
         }
-        if (heardAll) {
+        if (receivedAll) {
           finish();
         }
       }
@@ -299,7 +300,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     private void finish() {
       current = null;
       if (isLast) {
-        writeBuffer.part();
+        writeBuffer.closeAfterWrites();
       } else {
         catchUpSoon(context);
         watchDeadline();
@@ -309,7 +310,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     @Override
     public void hangUp() {
       takeBody().cut();
-      writeBuffer.part();
+      writeBuffer.closeAfterWrites();
     }
 
     @Override

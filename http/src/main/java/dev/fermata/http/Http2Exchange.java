@@ -64,7 +64,7 @@ final class Http2Exchange implements Request {
 
   void begin(boolean whole) {
     if (!whole) {
-      deadline = connection.awaitRest(this::timeOut);
+      deadline = connection.startDeadline(this::timeOut);
     }
     body = connection.handler().begin(this);
     if (!whole && written == null && headers.contains(EXPECT, HttpHeaderValues.CONTINUE, true)) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Detects whether a client begins with the HTTP/2 preface, and then removes itself. */
 final class ProtocolDetector extends ByteToMessageDecoder {
-  private static final ByteBuf WORDS = Http2CodecUtil.connectionPrefaceBuf();
+  private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
   private final Runnable ifSo;
   private final Runnable ifNot;
@@ -21,11 +21,11 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
-    int length = Math.min(bytes.readableBytes(), WORDS.readableBytes());
-    if (!ByteBufUtil.equals(WORDS, 0, bytes, bytes.readerIndex(), length)) {
+    int length = Math.min(bytes.readableBytes(), PREFACE.readableBytes());
+    if (!ByteBufUtil.equals(PREFACE, 0, bytes, bytes.readerIndex(), length)) {
       ifNot.run();
       context.pipeline().remove(this);
-    } else if (length == WORDS.readableBytes()) {
+    } else if (length == PREFACE.readableBytes()) {
       ifSo.run();
       context.pipeline().remove(this);
     }

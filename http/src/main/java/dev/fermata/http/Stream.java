@@ -12,13 +12,13 @@ public abstract class Stream {
   long credit;
 
   ByteString unsent = ByteString.EMPTY;
-  boolean saidAll;
+  boolean sentAll;
 
   /** How much of the declared length is still to come; negative if none was declared. */
   long owedBytes = -1;
 
   boolean begun;
-  boolean heardAll;
+  boolean receivedAll;
 
   /**
    * Receives the response's headers. Returns false if they are malformed, which fails the stream.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a connection's output during a turn, and sends it in one write when the turn ends. */
 public final class WriteBuffer {
-  private static final int USUAL_BYTES = 8 << 10;
+  private static final int INITIAL_BYTES = 8 << 10;
   private static final WriteBufferWaterMark FULL = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
   /**
@@ -25,7 +25,7 @@ public final class WriteBuffer {
   private final @Nullable ObjLongConsumer<ChannelFuture> onWrite;
   private final Runnable write = this::flush;
   private @Nullable ByteBuf gathered;
-  private boolean parting;
+  private boolean closing;
 
   public WriteBuffer(Channel channel, ConnectionLoop loop) {
     this(channel, loop, null);
@@ -45,7 +45,7 @@ public final class WriteBuffer {
   /** Returns the buffer to write to. It is valid until the current task ends. */
   public ByteBuf buffer() {
     if (gathered == null) {
-      gathered = channel.alloc().ioBuffer(USUAL_BYTES);
+      gathered = channel.alloc().ioBuffer(INITIAL_BYTES);
       loop.last(write);
     }
     return gathered;
@@ -68,20 +68,20 @@ public final class WriteBuffer {
   }
 
   public boolean isOpen() {
-    return !parting && channel.isActive();
+    return !closing && channel.isActive();
   }
 
   /** Closes the connection at once, after writing as much as the socket accepts. */
   public void hangUp() {
-    parting = true;
+    closing = true;
     flush();
     var _ = channel.close();
   }
 
   /** Closes the connection once all output has been written. */
-  void part() {
-    if (!parting) {
-      parting = true;
+  void closeAfterWrites() {
+    if (!closing) {
+      closing = true;
       loop.last(this::closeWhenWritten);
     }
   }

@@ -123,7 +123,7 @@ class HostileClientTest implements Request.Handler {
     return socket;
   }
 
-  /** The first reset, goodbye or answer to a ping. */
+  /** Returns the first RST_STREAM, GOAWAY or ping acknowledgement. */
   private static String verdictOn(Socket socket) throws IOException {
     var in = new DataInputStream(socket.getInputStream());
     while (true) {
@@ -152,10 +152,10 @@ class HostileClientTest implements Request.Handler {
         arguments("a window for an idle stream", frame(WINDOW_UPDATE, 0, 1, CANCEL), "goodbye 1"),
         arguments("a continuation of nothing", frame(CONTINUATION, 4, 1, GET_ROOT), "goodbye 1"),
         arguments("an even stream", whole(2), "goodbye 1"),
-        // Netty cannot tell it from one that was closed. The RFC asks for a goodbye.
+        // Netty cannot tell this from a closed stream. The RFC asks for GOAWAY.
         arguments("a stream below the last", whole(5) + whole(3), "reset 5"),
         arguments("data after the end", whole(1) + frame(DATA, 0, 1, "x"), "reset 5"),
-        // Netty calls them one block too many. The RFC asks for the code 5.
+        // Netty reports an extra header block. The RFC asks for error code 5.
         arguments("headers after the end", whole(1) + frame(HEADERS, 5, 1, TRAILER), "reset 1"),
         arguments(
             "data after a reset",

@@ -99,7 +99,7 @@ public final class SessionsTarget implements Target, Request.Handler {
     var session = new ClientSession(writeBuffer, (_, _) -> false, () -> {});
     channel.pipeline().addLast(session.start());
     for (var body : List.of(ByteString.EMPTY, LARGE, LARGE.substring(0, 9))) {
-      session.ask(new Call(), new DefaultHttp2Headers().method("POST").path("/"), body);
+      session.send(new Call(), new DefaultHttp2Headers().method("POST").path("/"), body);
     }
   }
 

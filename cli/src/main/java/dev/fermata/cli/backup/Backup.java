@@ -33,7 +33,7 @@ public final class Backup {
   private final LongConsumer progress;
   private final int shards;
   private final Map<Integer, BackupResponse> images = new ConcurrentHashMap<>();
-  private final Semaphore turns = new Semaphore(PIECES_AT_ONCE, true);
+  private final Semaphore permits = new Semaphore(PIECES_AT_ONCE, true);
   private volatile boolean failed;
 
   private Backup(Client client, LongConsumer progress) {
@@ -92,13 +92,13 @@ public final class Backup {
     var piece = Piece.getDefaultInstance();
     for (long number = 0; !piece.getLast() && !failed; number++) {
       var fetch = Fetch.newBuilder().setImage(imageOf(shard)).setNumber(number);
-      turns.acquireUninterruptibly();
+      permits.acquireUninterruptibly();
       try {
         piece = steps.take(atImage(shard).setFetch(fetch)).getPiece();
         archive.add(piece);
         progress.accept(piece.getSerializedSize());
       } finally {
-        turns.release();
+        permits.release();
       }
     }
     return piece;

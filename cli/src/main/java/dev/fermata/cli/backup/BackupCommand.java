@@ -30,7 +30,7 @@ public final class BackupCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       showDefaultValue = Visibility.NEVER,
-      description = "It is replaced only by a whole backup.")
+      description = "The backup's file. An existing one is replaced only by a complete backup.")
   private Path file = Path.of("");
 
   @Option(names = "--verify", description = "Only checks a file that is there already.")

@@ -35,7 +35,7 @@ public record Restore(Path file, Manifest manifest) {
   }
 
   /** Bootstraps the cluster and returns its id. Fails if the nodes are in one of another origin. */
-  public String found(Client client, List<String> peers, int replicas) {
+  public String bootstrap(Client client, List<String> peers, int replicas) {
     var origin = Backups.text(manifest.getOrigin());
     return client.admin().foundFrom(origin, peers, manifest.getShards(), replicas);
   }

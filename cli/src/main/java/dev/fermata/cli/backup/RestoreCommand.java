@@ -25,8 +25,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "restore",
     description = {
-      "Founds a new cluster from a backup: of blank nodes that are running, or on this machine.",
-      "It serves nobody until all is loaded. If it is interrupted, run it again.",
+      "Creates a cluster from a backup, on running nodes with empty disks or on this machine.",
+      "The cluster serves only once all is loaded. If the command is interrupted, run it again.",
       "Then its workflows go on and CALL THEIR SERVICES, so for a drill name others with --service."
     },
     footer = {
@@ -46,7 +46,7 @@ public final class RestoreCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "HOST:PORT",
       showDefaultValue = Visibility.NEVER,
-      description = "The peer addresses of the blank nodes, as for 'found'.")
+      description = "The peer addresses of the empty nodes, as for 'init'.")
   private List<String> peers = new ArrayList<>();
 
   @Option(names = "--dir", description = "In place of --peers: starts nodes here, as 'up' does.")
@@ -60,7 +60,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--shards",
-      description = "Reshards it to so many afterwards. Default: as it was.")
+      description = "The number of shards to raise it to. Default: as it was.")
   private @Nullable Integer shards;
 
   @Option(
@@ -106,14 +106,14 @@ public final class RestoreCommand implements Callable<Integer> {
         plan.shards(restore.manifest().getShards()).replicas(copies),
         blank -> {
           try (var client = cluster.connectTo(blank.urls())) {
-            return restore.found(client, peersOf(blank), copies);
+            return restore.bootstrap(client, peersOf(blank), copies);
           }
         });
   }
 
   private void run(Restore restore, Client client, List<String> nodes, int copies)
       throws IOException, InterruptedException {
-    var id = restore.found(client, nodes, copies);
+    var id = restore.bootstrap(client, nodes, copies);
     var meter = new Meter();
     restore.load(client, meter);
     Output.tell("Loaded %s.", meter);

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"%nExample:", "  fermata drain n4"})
 public final class DrainCommand implements Callable<Integer> {
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   record Result(String node, boolean draining, int replicas) {}
 
@@ -49,7 +49,7 @@ public final class DrainCommand implements Callable<Integer> {
           Output.tell("%s still has %d replicas...", node, left);
           told = left;
         }
-        Thread.sleep(BETWEEN_LOOKS);
+        Thread.sleep(POLL_INTERVAL);
       }
       var text =
           "%s has %d replicas, and is %sdraining.%n".formatted(node, left, undo ? "not " : "");

@@ -12,8 +12,8 @@ import picocli.CommandLine.Option;
     name = "init",
     aliases = "found",
     description = {
-      "Founds a cluster of running nodes whose disks are blank. It is done once.",
-      "No node ever founds one by itself, since an empty disk may be one that was lost."
+      "Bootstraps a cluster from running nodes whose disks are empty. Run it once.",
+      "Nodes never bootstrap by themselves, since an empty disk may mean that data was lost."
     },
     footer = {
       "%nExample:",
@@ -35,13 +35,13 @@ public final class InitCommand implements Runnable {
   @Option(names = "--shards", description = "How many to begin with. 'reshard' adds more.")
   private int shards = 8;
 
-  @Option(names = "--replicas", description = "Of each shard: 1, 3 or 5.")
+  @Option(names = "--replicas", description = "Replicas of each shard: 1, 3 or 5.")
   private int replicas = 3;
 
   @Override
   public void run() {
     try (var client = cluster.connect()) {
-      System.out.println("Founded cluster " + client.admin().found(peers, shards, replicas) + ".");
+      System.out.println("Created cluster " + client.admin().found(peers, shards, replicas) + ".");
     }
   }
 }

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     },
     footer = {"%nExample:", "  fermata reshard --shards 16"})
 public final class ReshardCommand implements Callable<Integer> {
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   record Result(int shards) {}
 
@@ -26,7 +26,7 @@ public final class ReshardCommand implements Callable<Integer> {
       names = "--shards",
       required = true,
       showDefaultValue = Visibility.NEVER,
-      description = "How many it should have.")
+      description = "The new number of shards.")
   private int shards;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
@@ -51,7 +51,7 @@ public final class ReshardCommand implements Callable<Integer> {
         Output.tell("%d of %d shards serve...", serving, shards);
         told = serving;
       }
-      Thread.sleep(BETWEEN_LOOKS);
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 }

@@ -30,7 +30,9 @@ public final class TokenCommand implements Runnable {
       description = "read; submit, which also starts and cancels; or admin, which also deploys.")
   private String role = "";
 
-  @Option(names = "--holder", description = "Whose it is: the name by which it can be revoked.")
+  @Option(
+      names = "--holder",
+      description = "The token's holder: the name by which it can be revoked.")
   private String holder = "operator";
 
   @Option(names = "--days", description = "How long it lasts.")

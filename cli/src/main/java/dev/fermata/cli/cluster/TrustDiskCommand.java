@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "unsafe-trust-disk",
     aliases = "vouch",
     description = {
-      "Gives your word that a node's disk has all that the node ever acknowledged.",
+      "Declares, without proof, that a node's disk has all that the node ever acknowledged.",
       "It ends the wait of a shard that cannot prove that by itself. If the disk is an older copy, acknowledged commits can be lost."
     },
     footer = {"%nExample:", "  fermata unsafe-trust-disk n2 --yes"})
@@ -59,7 +59,8 @@ public final class TrustDiskCommand implements Callable<Integer> {
       output.print(
           client.admin().vouch(),
           done ->
-              "Vouched for the %d replicas on %s.%n".formatted(done.path("groups").size(), node));
+              "Trusted the disk for the %d replicas on %s.%n"
+                  .formatted(done.path("groups").size(), node));
     }
     return 0;
   }

@@ -15,8 +15,8 @@ import picocli.CommandLine.Option;
     name = "up",
     description = {
       "Starts a cluster on this machine, and returns once every shard has a leader.",
-      "In a new folder it founds one. In a folder that has one, it starts the nodes that are down,"
-          + " just as they were, and the other options do not count."
+      "In a new folder it creates one. In a folder that has one, it starts the nodes that are down,"
+          + " just as they were, and ignores the other options."
     },
     footer = {"%nExample:", "  fermata up --dir /tmp/tidewell --nodes 5 --zones a,b,c"})
 public final class UpCommand implements Runnable {
@@ -34,7 +34,11 @@ public final class UpCommand implements Runnable {
   @Option(names = "--port", description = "The first of two ports a node; 0 finds free ones.")
   private int port = 7100;
 
-  @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Dealt out in turn.")
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Assigned to the nodes round-robin.")
   private List<String> hosts = new ArrayList<>(List.of("127.0.0.1"));
 
   @Option(
@@ -42,7 +46,7 @@ public final class UpCommand implements Runnable {
       split = ",",
       paramLabel = "ZONE",
       showDefaultValue = Visibility.NEVER,
-      description = "Dealt out in turn.")
+      description = "Assigned to the nodes round-robin.")
   private List<String> zones = new ArrayList<>();
 
   @Option(
@@ -61,7 +65,7 @@ public final class UpCommand implements Runnable {
 
   @Option(
       names = "--tls",
-      description = "Secures it, with an authority of its own in DIR/security.")
+      description = "Turns on TLS and tokens, with a certificate authority in DIR/security.")
   private boolean tls;
 
   @Override
@@ -84,17 +88,17 @@ public final class UpCommand implements Runnable {
     System.out.printf(
         LocalCluster.existsIn(folder.dir)
             ? "Starting the nodes of %s that are down...%n"
-            : "Founding a cluster in %s...%n",
+            : "Creating a cluster in %s...%n",
         folder.dir);
     var cluster = LocalCluster.up(plan);
     for (var member : cluster.members()) {
       System.out.printf("  %-4s %s  pid %d%n", member.id(), member.http(), member.pid());
     }
-    cluster.authority().ifPresent(UpCommand::showWayIn);
+    cluster.authority().ifPresent(UpCommand::printCredentials);
     System.out.println("Every shard has a leader. To stop: ./fermata down --dir " + folder.dir);
   }
 
-  private static void showWayIn(Authority authority) {
+  private static void printCredentials(Authority authority) {
     System.out.println("It is secured. To use it:");
     System.out.println("  export FERMATA_AUTHORITY=" + authority.certificate().toAbsolutePath());
     System.out.printf(

@@ -36,7 +36,7 @@ public final class ClusterUrls {
   @Option(
       names = "--token-file",
       paramLabel = "FILE",
-      description = "Holds a token for it. Default: the token in $FERMATA_TOKEN.")
+      description = "A file with a token. Default: the token in $FERMATA_TOKEN.")
   private @Nullable Path tokenFile;
 
   public Client connect() {

@@ -80,26 +80,25 @@ public final class WorkflowText {
                   last.path("key").asText(),
                   last.path("problem").asText()));
     }
-    var portrait = workflow.path("portrait");
-    if (!portrait.isObject()) {
+    var summary = workflow.path("portrait");
+    if (!summary.isObject()) {
       return facts + "\nIts journal has been purged.\n";
     }
     boolean running = workflow.path("state").asText().equals("running");
     var part =
-        portrait.path("from").asLong() == 0
-                && portrait.path("until").equals(workflow.path("events"))
+        summary.path("from").asLong() == 0 && summary.path("until").equals(workflow.path("events"))
             ? ""
             : "\nThis is events %s to %s, of %s. 'fermata replay' runs them all.\n"
-                .formatted(portrait.path("from"), portrait.path("until"), workflow.path("events"));
+                .formatted(summary.path("from"), summary.path("until"), workflow.path("events"));
     return facts
         + part
         + "\n"
         + CallText.section(workflow.path("calls"))
-        + portrait(portrait, workflow.path("incidents"), running);
+        + summary(summary, workflow.path("incidents"), running);
   }
 
-  public static String portrait(JsonNode portrait, JsonNode incidents, boolean running) {
-    return Stream.of(branches(portrait, running), effects(portrait), journal(portrait, incidents))
+  public static String summary(JsonNode summary, JsonNode incidents, boolean running) {
+    return Stream.of(branches(summary, running), effects(summary), journal(summary, incidents))
         .filter(section -> !section.isEmpty())
         .collect(joining("\n"));
   }
@@ -116,35 +115,35 @@ public final class WorkflowText {
         + (status.path("committing").asBoolean() ? ", committing" : "");
   }
 
-  private static String branches(JsonNode portrait, boolean running) {
+  private static String branches(JsonNode summary, boolean running) {
     var table = new Table("BRANCH", "OF", "LIFE", "STATE", "AT", "WAITS FOR", "UNTIL");
-    for (var branch : portrait.path("branches")) {
+    for (var branch : summary.path("branches")) {
       var need = branch.path("waitingFor");
       var state = need.isObject() && !running ? "stopped" : branch.path("state");
       table.add(
           branch.path("number"),
           branch.path("parent"),
-          bar(branch, portrait),
+          bar(branch, summary),
           state,
           need.path("at"),
           need(need),
           need.path("deadline").asText(""));
     }
-    int hidden = portrait.path("forked").asInt() - portrait.path("branches").size();
+    int hidden = summary.path("forked").asInt() - summary.path("branches").size();
     return table + (hidden > 0 ? "and " + hidden + " more\n" : "");
   }
 
-  private static String bar(JsonNode branch, JsonNode portrait) {
-    long origin = portrait.path("from").asLong();
-    double scale = (BAR_COLUMNS - 1.0) / Math.max(1, portrait.path("until").asLong() - origin);
+  private static String bar(JsonNode branch, JsonNode summary) {
+    long origin = summary.path("from").asLong();
+    double scale = (BAR_COLUMNS - 1.0) / Math.max(1, summary.path("until").asLong() - origin);
     int from = (int) ((branch.path("from").asLong() - origin) * scale);
     int until = (int) ((branch.path("until").asLong() - origin) * scale);
     return ".".repeat(from) + "=".repeat(until - from + 1) + ".".repeat(BAR_COLUMNS - 1 - until);
   }
 
-  private static String effects(JsonNode portrait) {
+  private static String effects(JsonNode summary) {
     var table = new Table();
-    for (var effect : portrait.path("staged")) {
+    for (var effect : summary.path("staged")) {
       table.add(
           "staged",
           "%+d × %s on %s/%s"
@@ -154,15 +153,15 @@ public final class WorkflowText {
                   effect.path("channel").asText(),
                   effect.path("key").asText()));
     }
-    portrait.path("claims").forEach(claim -> table.add("claims", claim));
+    summary.path("claims").forEach(claim -> table.add("claims", claim));
     return table.toString();
   }
 
-  private static String journal(JsonNode portrait, JsonNode incidents) {
+  private static String journal(JsonNode summary, JsonNode incidents) {
     var table = new Table("EVENT", "TIME", "BRANCH", "AT", "WHAT");
     var byEvent = Comparator.<JsonNode>comparingLong(row -> row.path("event").asLong());
     for (var row :
-        Stream.concat(incidents.valueStream(), portrait.path("journal").valueStream())
+        Stream.concat(incidents.valueStream(), summary.path("journal").valueStream())
             .sorted(byEvent)
             .toList()) {
       if (row.has("need")) {
@@ -178,7 +177,7 @@ public final class WorkflowText {
         table.add("", "", "", "", incident(row));
       }
     }
-    return portrait.path("journal").isEmpty() && incidents.isEmpty() ? "" : table.toString();
+    return summary.path("journal").isEmpty() && incidents.isEmpty() ? "" : table.toString();
   }
 
   private static String incident(JsonNode incident) {

@@ -12,7 +12,7 @@ abstract class DefiningCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "NAME",
-      description = "Its name. One that exists is changed.")
+      description = "The trigger's name. An existing trigger of that name is changed.")
   private String name = "";
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();

@@ -18,7 +18,7 @@ public final class ExpireCommand extends DefiningCommand {
   @Parameters(
       index = "2",
       paramLabel = "FIELD",
-      description = "It holds an ISO 8601 instant, or milliseconds since 1970.")
+      description = "The field with an ISO 8601 instant, or milliseconds since 1970.")
   private @Nullable String field;
 
   @Option(names = "--key", description = "Only this key of the channel. Default: every key.")

@@ -15,13 +15,19 @@ import picocli.CommandLine.Option;
         "Lists schedules, consumers and expiries, after pausing, resuming or deleting one.",
     footer = {"%nExamples:", "  fermata triggers", "  fermata triggers --pause nightly"})
 public final class TriggersCommand implements Callable<Integer> {
-  @Option(names = "--pause", paramLabel = "NAME", description = "It starts nothing more.")
+  @Option(names = "--pause", paramLabel = "NAME", description = "Pauses a trigger.")
   private @Nullable String pause;
 
-  @Option(names = "--resume", paramLabel = "NAME", description = "A schedule goes on from now.")
+  @Option(
+      names = "--resume",
+      paramLabel = "NAME",
+      description = "Resumes a trigger. A schedule continues from now.")
   private @Nullable String resume;
 
-  @Option(names = "--delete", paramLabel = "NAME", description = "What it has started goes on.")
+  @Option(
+      names = "--delete",
+      paramLabel = "NAME",
+      description = "Deletes a trigger. Workflows that it has started keep running.")
   private @Nullable String delete;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();

@@ -35,7 +35,11 @@ public final class AnswerCommand implements Callable<Integer> {
       description = "The workflow.")
   private String id = "";
 
-  @Parameters(index = "1", arity = "0..1", paramLabel = "ANSWER", description = "As JSON.")
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "ANSWER",
+      description = "The answer, as JSON.")
   private JsonNode answer = JsonNodeFactory.instance.objectNode();
 
   @Option(

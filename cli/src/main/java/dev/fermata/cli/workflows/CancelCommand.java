@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "cancel",
     description = {
-      "Aborts workflows. Their homes do that alone, so it works whatever their programs are doing.",
+      "Aborts workflows. This runs none of their code, so it works whatever they are doing.",
       "It fails if one that was named has committed."
     },
     footer = {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over the pages of a list of workflows. */
 final class Listing {
   private static final int PAGES_BETWEEN_REPORTS = 100;
-  private static final int PATIENT_TRIES = 5;
+  private static final int MAX_TRIES = 5;
 
   private final Client client;
   private final Filter filter;
@@ -38,7 +38,7 @@ final class Listing {
     after = page.path("next").textValue();
     page.path("silent").forEach(shard -> silent.add(shard.asInt()));
     if (++pages % PAGES_BETWEEN_REPORTS == 0 && after != null) {
-      Output.tell("Has looked at %,d pages of the list...", pages);
+      Output.tell("Read %,d pages of the list...", pages);
     }
     return page.path("workflows").valueStream().toList();
   }
@@ -46,8 +46,8 @@ final class Listing {
   /**
    * Enables retries of a page that lacks a shard, since the shard may only be electing a leader.
    */
-  Listing patiently() {
-    maxTries = PATIENT_TRIES;
+  Listing withRetries() {
+    maxTries = MAX_TRIES;
     return this;
   }
 

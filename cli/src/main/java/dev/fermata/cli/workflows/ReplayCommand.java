@@ -1,5 +1,6 @@
 package dev.fermata.cli.workflows;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.protobuf.ByteString;
@@ -52,7 +53,11 @@ public final class ReplayCommand implements Callable<Integer> {
     @Nullable Path file;
   }
 
-  record Result(String id, WorkflowSummary summary, String ending, @Nullable String difference) {}
+  record Result(
+      String id,
+      @JsonProperty("portrait") WorkflowSummary summary,
+      String ending,
+      @Nullable String difference) {}
 
   @ArgGroup(multiplicity = "1")
   private Source source = new Source();
@@ -137,7 +142,7 @@ public final class ReplayCommand implements Callable<Integer> {
             : "As recorded, after %s events, it %s."
                 .formatted(
                     result.path("portrait").path("until"), Table.text(result.path("ending")));
-    return WorkflowText.portrait(result.path("portrait"), MissingNode.getInstance(), waits)
+    return WorkflowText.summary(result.path("portrait"), MissingNode.getInstance(), waits)
         + "\n"
         + verdict
         + "\n";

@@ -66,7 +66,7 @@ final class Selection {
             .withProgram(bulk.program)
             .withReason(bulk.reason);
     var pages =
-        new Listing(client, onlyPaused || bulk.paused ? filter.onlyPaused() : filter).patiently();
+        new Listing(client, onlyPaused || bulk.paused ? filter.onlyPaused() : filter).withRetries();
     listing = pages;
     return Stream.generate(() -> pages)
         .takeWhile(Listing::hasMore)

@@ -89,14 +89,14 @@ final class Browser implements AutoCloseable {
     return driver.executeScript(script);
   }
 
-  /** What the browser has complained of since this was last asked. */
+  /** Returns the browser's console errors since the last call. */
   List<String> complaints() {
     return driver.manage().logs().get("browser").getAll().stream()
         .map(LogEntry::getMessage)
         .toList();
   }
 
-  /** Leaves a picture in the build's folder, for a person to look at. */
+  /** Saves a screenshot in the build folder. */
   Browser photograph(String name) throws IOException {
     var folder = Files.createDirectories(Path.of("target", "screenshots"));
     Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));

@@ -12,7 +12,7 @@ final class Careful {
   record Note(int lines) {}
 
   static final Channels<Note> NOTES = Channels.named("notes", Note.class);
-  static final Operation<Note, Note> SEND = Operation.of("desk", "send", Note.class);
+  static final Operation<Note, Note> SEND = Operation.of("mailer", "send", Note.class);
 
   private Careful() {}
 

@@ -11,7 +11,7 @@ final class Careless {
   record Note(int lines) {}
 
   static final Channels<Note> NOTES = Channels.named("notes", Note.class);
-  static final Operation<Note, Note> SEND = Operation.of("desk", "send", Note.class);
+  static final Operation<Note, Note> SEND = Operation.of("mailer", "send", Note.class);
 
   private Careless() {}
 

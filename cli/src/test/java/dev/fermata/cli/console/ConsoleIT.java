@@ -111,7 +111,7 @@ class ConsoleIT {
   void aPausedWorkflowIsFoundAndMigrated() throws IOException {
     try (var client = Client.of(List.of(console))) {
       // Nobody is at that address, so its call fails, and the program does not handle that.
-      var services = Map.of("desk", "http://127.0.0.1:1");
+      var services = Map.of("mailer", "http://127.0.0.1:1");
       client.admin().deploy(Program.pack(List.of(Careless.class)).toByteArray(), services);
       client.transact("junk", new Transaction().put("notes", "n", Map.of("lines", "many"), 1));
       client.start("careless-1", "file", Map.of("lines", 1));

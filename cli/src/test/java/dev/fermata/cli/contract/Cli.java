@@ -35,7 +35,7 @@ record Cli(int exitCode, String output) {
     return output;
   }
 
-  /** What it said, which must be meant for people. */
+  /** Asserts that the command failed, and returns its message. */
   String fails() {
     assertThat(exitCode).as(output).isEqualTo(1);
     assertThat(output).doesNotContain("\tat ");

@@ -140,7 +140,7 @@ class CommandsIT {
   }
 
   @Test
-  void aPortInUseIsNamedAndNothingIsFounded() throws IOException {
+  void aPortInUseIsNamedAndNoClusterIsCreated() throws IOException {
     try (var taken = new ServerSocket(0)) {
       var port = Integer.toString(taken.getLocalPort());
       assertThat(fermata("up", "--dir", dir, "--port", port).fails()).contains(port, "--port");

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The metrics, and the dashboard and alerts that rest on them. */
+/** Tests the metrics, and the dashboard and alerts that use them. */
 @ExtendWith(Rig.Shared.class)
 class MonitoringIT {
   private static final Path ALERTS = Path.of("../docs/monitoring/alerts.yaml");
@@ -33,7 +33,7 @@ class MonitoringIT {
   void aCommitIsTimedOnceInTheWholeCluster() {
     rig.stock("timed");
     rig.http.put("/v1/workflows/timed", Rig.purchase("timed")).is(202);
-    var approval = rig.partners.approvalPath("timed");
+    var approval = rig.services.approvalPath("timed");
     double before = sum("fermata_answer_to_ack_seconds_count");
 
     rig.http.post(approval, "{'ref': 'boss', 'approved': true}").is(200);
@@ -46,7 +46,7 @@ class MonitoringIT {
   void everyMetricThatIsChartedOrAlertedOnExists() throws IOException {
     rig.stock("charted");
     rig.http.put("/v1/workflows/charted", Rig.purchase("charted")).is(202);
-    rig.http.post(rig.partners.approvalPath("charted"), "{'ref': 'boss', 'approved': true}");
+    rig.http.post(rig.services.approvalPath("charted"), "{'ref': 'boss', 'approved': true}");
     rig.http.ending("charted");
     var used =
         Pattern.compile("\\b(fermata|jvm|process)_\\w+")

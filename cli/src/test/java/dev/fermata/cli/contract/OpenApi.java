@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The OpenAPI file that a node serves, as a judge of requests and responses. */
+/** Validates requests and responses against the OpenAPI file that a node serves. */
 final class OpenApi {
   private final ObjectNode document;
   private final SchemaRegistry schemas =

@@ -80,7 +80,7 @@ class OpenApiIT {
   private void liveAndDie() {
     rig.stock("described");
     ask(202, "PUT /v1/workflows/{id}", "described", Rig.purchase("described"));
-    var token = rig.partners.approvalPath("described").substring("/v1/replies/".length());
+    var token = rig.services.approvalPath("described").substring("/v1/replies/".length());
     ask(200, "GET /v1/inspections/{id}", "described");
     ask(200, "PUT /v1/admin/pauses/{id}", "described");
     ask(200, "DELETE /v1/admin/pauses/{id}", "described");

@@ -58,28 +58,28 @@ class RepairIT {
     assertThat(run("migrate", "refund-nobody").fails()).contains("not-found");
 
     run("pause", "refund-parked").succeeds();
-    rig.http.post(rig.partners.approvalPath("refund-parked"), APPROVED).is(200);
+    rig.http.post(rig.services.approvalPath("refund-parked"), APPROVED).is(200);
     assertThat(run("resume", "--all", "--type", "refund").succeeds()).contains("Resumed 1.");
     for (var id : List.of("refund-paused", "refund-parked")) {
       assertThat(rig.http.ending(id).path("result").asInt()).isEqualTo(100);
-      assertThat(rig.partners.calls(id)).hasSize(1);
+      assertThat(rig.services.calls(id)).hasSize(1);
     }
 
     run("migrate", "refund-changed", "--allow-repeats").succeeds();
-    Await.require("the new call", () -> rig.partners.calls("refund-changed").size() == 2);
+    Await.require("the new call", () -> rig.services.calls("refund-changed").size() == 2);
     run("cancel", "refund-changed").succeeds();
   }
 
   private void start(String id, int parts) {
     var body = "{'type': 'refund', 'input': {'order': '%s', 'parts': %d}}".formatted(id, parts);
     rig.http.put("/v1/workflows/" + id, body).is(202);
-    rig.partners.approvalPath(id);
+    rig.services.approvalPath(id);
   }
 
   private void deploy(Class<?> program) throws IOException {
     var jar = folder.resolve(program.getSimpleName() + ".jar");
     Files.write(jar, Program.pack(List.of(program)).toByteArray());
-    run("deploy", jar, "--service", "approver=" + rig.partners.url("approver")).succeeds();
+    run("deploy", jar, "--service", "approver=" + rig.services.url("approver")).succeeds();
   }
 
   private Cli run(Object... arguments) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
 
-/** Three real nodes that run Tidewell, shared by all the tests that do them no harm. */
+/** Three real nodes that run Tidewell, shared by all the tests that inject no faults. */
 final class Rig implements AutoCloseable {
   static final class Shared extends TypeBasedParameterResolver<Rig> {
     @Override
@@ -31,7 +31,7 @@ final class Rig implements AutoCloseable {
   static final Path TIDEWELL = Path.of("../examples/tidewell/target/tidewell.jar");
 
   final Path dir = Files.createTempDirectory("fermata-contract");
-  final FakeServices partners = new FakeServices();
+  final FakeServices services = new FakeServices();
   final LocalCluster cluster;
   final Http http;
 
@@ -43,7 +43,7 @@ final class Rig implements AutoCloseable {
 
     var deploy = new ArrayList<Object>(List.of("deploy", TIDEWELL, "--cluster", url()));
     for (var service : List.of("supplier", "credit", "approver", "auditor")) {
-      deploy.addAll(List.of("--service", service + "=" + partners.url(service)));
+      deploy.addAll(List.of("--service", service + "=" + services.url(service)));
     }
     assertThat(fermata(deploy.toArray()).succeeds()).contains("purchase");
   }
@@ -85,7 +85,7 @@ final class Rig implements AutoCloseable {
   /** Whatever the tests sent, no node may have stopped or met a failure that it did not foresee. */
   @Override
   public void close() throws IOException {
-    try (partners;
+    try (services;
         cluster) {
       for (var member : cluster.members()) {
         var log = Files.readString(Path.of(member.log()));

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** No code of a user's can stop a node, or the other work on it. */
+/** A user's code cannot stop a node, or the other work on it. */
 class RunawayIT {
   private static final List<String> PAUSED =
       List.of(
@@ -81,7 +81,7 @@ class RunawayIT {
   }
 
   /** Its status once it has ended or is paused. Other work must commit meanwhile. */
-  private JsonNode fateOf(String id) {
+  private JsonNode finalStatusOf(String id) {
     while (true) {
       var other = "by-" + id + bystanders.incrementAndGet();
       var put = "{'put': [{'channel': 'other', 'key': '" + other + "', 'tuple': {}}]}";
@@ -99,13 +99,13 @@ class RunawayIT {
     HALTED.forEach(type -> start(type, type));
 
     for (var id : PAUSED) {
-      var status = fateOf(id);
+      var status = finalStatusOf(id);
       assertThat(status.at("/paused/reason").asText()).as("%s", status).isEqualTo("runaway");
       assertThat(status.at("/paused/detail").asText())
           .containsPattern("RunawayPrograms.java:\\d+: the code used more");
     }
     for (var id : HALTED) {
-      assertThat(fateOf(id).path("detail").asText())
+      assertThat(finalStatusOf(id).path("detail").asText())
           .as(id)
           .containsPattern("RunawayPrograms.java:\\d+");
     }
@@ -138,8 +138,8 @@ class RunawayIT {
     start("heavy", "heavy");
     http.transact("in", "{'put': [{'channel': 'counts', 'key': 'in', 'tuple': {'n': 5}}]}");
 
-    assertThat(fateOf("scan").path("result").asInt()).isEqualTo(12_000);
-    assertThat(fateOf("heavy").path("result").asInt()).isEqualTo((20 << 20) + 6);
+    assertThat(finalStatusOf("scan").path("result").asInt()).isEqualTo(12_000);
+    assertThat(finalStatusOf("heavy").path("result").asInt()).isEqualTo((20 << 20) + 6);
     assertThat(http.read("{'channel': 'counts'}").at("/results/0").findValuesAsText("key"))
         .containsExactly("out");
   }

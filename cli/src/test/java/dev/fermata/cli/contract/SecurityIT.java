@@ -37,21 +37,21 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Three real nodes with every lock on. */
+/** Three real nodes with TLS and tokens. */
 class SecurityIT {
   private static final String SECRET = "only-the-credit-bureau-knows";
 
   @TempDir private static Path dir;
-  private static FakeServices partners;
+  private static FakeServices services;
   private static LocalCluster cluster;
   private static Authority authority;
   private static HttpClient https;
 
   @BeforeAll
   static void startSecured() throws IOException {
-    partners = new FakeServices();
+    services = new FakeServices();
     var headers = dir.resolve("headers");
-    Files.writeString(headers, partners.url("credit") + " Authorization: Bearer " + SECRET);
+    Files.writeString(headers, services.url("credit") + " Authorization: Bearer " + SECRET);
     var home = dir.resolve("cluster");
     var flag = "--node-flag=--service-headers=" + headers;
     fermata("up", "--tls", "--dir", home, "--port", 0, "--shards", 2, flag).succeeds();
@@ -64,14 +64,14 @@ class SecurityIT {
     deploy.addAll(List.of("--authority", authority.certificate()));
     deploy.addAll(List.of("--token-file", Files.writeString(dir.resolve("token"), token)));
     for (var service : List.of("supplier", "credit", "approver", "auditor")) {
-      deploy.addAll(List.of("--service", service + "=" + partners.url(service)));
+      deploy.addAll(List.of("--service", service + "=" + services.url(service)));
     }
     fermata(deploy.toArray()).succeeds();
   }
 
   @AfterAll
   static void stop() {
-    partners.close();
+    services.close();
     cluster.close();
   }
 
@@ -127,7 +127,7 @@ class SecurityIT {
           "stock",
           new Transaction().put("stock", "po", Map.of(), 9).put("escrow", "po", Map.of(), 999));
       client.start("po", "purchase", Http.json(Rig.purchase("po")).path("input"));
-      var path = partners.approvalPath("po");
+      var path = services.approvalPath("po");
       var token = path.substring(path.lastIndexOf('/') + 1);
       // These characters stand for the call's key alone.
       assertThat(client.inspect("po").toString()).doesNotContain(token.substring(0, 20));
@@ -147,7 +147,7 @@ class SecurityIT {
       assertThat(client.await("po").committed()).isTrue();
     }
 
-    for (var call : partners.calls("po")) {
+    for (var call : services.calls("po")) {
       assertThat(call.header("Authorization"))
           .isEqualTo(call.path().equals("/credit/check") ? "Bearer " + SECRET : null);
     }

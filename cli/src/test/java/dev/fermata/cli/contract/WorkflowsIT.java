@@ -29,7 +29,7 @@ class WorkflowsIT {
   private String awaitingApproval(String order, String body) {
     rig.stock(order);
     http.put("/v1/workflows/" + order, body).is(202);
-    return rig.partners.approvalPath(order);
+    return rig.services.approvalPath(order);
   }
 
   private JsonNode approved(String order, String suppliers) {
@@ -83,7 +83,7 @@ class WorkflowsIT {
     http.put("/v1/workflows/same", purchase("other")).isProblem(409);
     http.put("/v1/transactions/same", "{'take': [], 'put': []}").isProblem(409);
     http.put("/v1/workflows/stock-same", purchase("same")).isProblem(409);
-    assertThat(rig.partners.quotes("same", "s22")).hasSizeLessThan(2);
+    assertThat(rig.services.quotes("same", "s22")).hasSizeLessThan(2);
   }
 
   @Test
@@ -115,7 +115,7 @@ class WorkflowsIT {
     http.post(approval, "{'ref': 'boss', 'approved'").isProblem(400);
     http.post(approval, APPROVED).is(200);
     http.post(approval, "{'ref': 'other', 'approved': false}").is(200);
-    http.post(rig.partners.slowQuotePath("twice"), "{'ref': 'q', 'amount': 1, 'terms': ''}")
+    http.post(rig.services.slowQuotePath("twice"), "{'ref': 'q', 'amount': 1, 'terms': ''}")
         .is(200);
     assertThat(http.ending("twice").at("/result/approval").asText()).isEqualTo("boss");
   }
@@ -152,14 +152,14 @@ class WorkflowsIT {
     var ended = http.ending("unstocked");
     assertThat(ended.path("reason").asText()).isEqualTo("sold-out");
     assertThat(ended.path("position").isTextual()).isTrue();
-    assertThat(rig.partners.calls("unstocked")).isEmpty();
+    assertThat(rig.services.calls("unstocked")).isEmpty();
   }
 
   @Test
   void aKeyedCallIsSentAgainAsItWasAfterALoss() {
     var ended = approved("keyed", "{'name': 'flaky', 'keyed': true}");
     assertThat(ended.at("/result/quotes")).isEqualTo(json("['flaky']"));
-    var sendings = rig.partners.quotes("keyed", "flaky");
+    var sendings = rig.services.quotes("keyed", "flaky");
     assertThat(sendings).hasSize(2);
     assertThat(sendings.getLast()).isEqualTo(sendings.getFirst());
   }
@@ -170,7 +170,7 @@ class WorkflowsIT {
         "{'name': 'flaky', 'keyed': false}, {'name': 'failing', 'keyed': true},"
             + " {'name': 'steady', 'keyed': false}";
     assertThat(approved("once", suppliers).at("/result/quotes")).isEqualTo(json("['steady']"));
-    assertThat(rig.partners.calls("once"))
+    assertThat(rig.services.calls("once"))
         .hasSize(5)
         .allMatch(call -> call.header("Fermata-Workflow").equals("once"))
         .extracting(call -> call.header("Idempotency-Key"))
@@ -186,8 +186,8 @@ class WorkflowsIT {
     http.send("PUT", "/v1/workflows/traced", purchase("traced"), "traceparent", traceparent)
         .join()
         .is(202);
-    rig.partners.approvalPath("traced");
-    assertThat(rig.partners.calls("traced"))
+    rig.services.approvalPath("traced");
+    assertThat(rig.services.calls("traced"))
         .allSatisfy((Call call) -> assertThat(call.header("traceparent")).contains(trace));
   }
 
@@ -203,7 +203,7 @@ class WorkflowsIT {
         Stream.generate(() -> upgraded.send("GET", "/v1/workflows/awaited?wait=60s", ""))
             .limit(2_000)
             .toList();
-    upgraded.post(rig.partners.approvalPath("awaited"), APPROVED).is(200);
+    upgraded.post(rig.services.approvalPath("awaited"), APPROVED).is(200);
     assertThat(waits)
         .extracting(wait -> wait.join().is(200).path("state").asText())
         .containsOnly("committed");

@@ -32,14 +32,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One backup is taken under load, and restored with an interruption. The tests then look. */
+/**
+ * Takes one backup under load, and restores it with an interruption. The tests check the result.
+ */
 class BackupIT {
   private static final Traffic KEYED = new Traffic(50, 0.99, 0.8, 3, 3, 0, 2, 0.2, 500, 20, 16, 0);
   private static final int RELAYS = 4;
   private static final int LEGS = 400;
 
   /** The reader waits this long after its first piece, so that much changes beneath the images. */
-  private static final Duration DAWDLE = Duration.ofSeconds(Long.getLong("dawdle", 2));
+  private static final Duration READER_DELAY = Duration.ofSeconds(Long.getLong("dawdle", 2));
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private static Path scratch;
@@ -133,15 +135,16 @@ class BackupIT {
       long beganAt = shop.rig.now();
       var first = new AtomicBoolean(true);
       var manifest =
-          Backup.take(old, file, _ -> Await.sleep(first.getAndSet(false) ? DAWDLE : Duration.ZERO));
+          Backup.take(
+              old, file, _ -> Await.sleep(first.getAndSet(false) ? READER_DELAY : Duration.ZERO));
       return new RestoredHistory(
           shop.end(), SerialOrder.text(manifest.getOrigin().getPosition()), beganAt);
     }
   }
 
   private static String found(Restore restore, LocalCluster nodes) {
-    try (var founder = Client.of(nodes.urls())) {
-      return restore.found(founder, nodes.members().stream().map(Member::peer).toList(), 3);
+    try (var admin = Client.of(nodes.urls())) {
+      return restore.bootstrap(admin, nodes.members().stream().map(Member::peer).toList(), 3);
     }
   }
 

@@ -131,8 +131,8 @@ class OldBackupIT {
   }
 
   private static String found(Restore restore, LocalCluster nodes) {
-    try (var founder = Client.of(nodes.urls())) {
-      return restore.found(founder, nodes.members().stream().map(Member::peer).toList(), 3);
+    try (var admin = Client.of(nodes.urls())) {
+      return restore.bootstrap(admin, nodes.members().stream().map(Member::peer).toList(), 3);
     }
   }
 }

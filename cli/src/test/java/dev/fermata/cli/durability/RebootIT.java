@@ -14,7 +14,9 @@ import org.junit.jupiter.api.io.TempDir;
 class RebootIT {
   private static final Traffic TRAFFIC = new Traffic(50, 0.99, 0.8, 3, 3, 1, 1, 0.2, 10, 50, 16, 0);
 
-  /** Without its marks, a node's restart is what a reboot or a new container makes it. */
+  /**
+   * Deletes a node's marks, so that its restart is like one after a reboot or in a new container.
+   */
   @Test
   void purchasesResumeWhenOneNodeIsDownAndAnotherRebootsCleanly(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path scratch) throws IOException {

@@ -10,12 +10,12 @@ final class Copy {
   /** Bounds on the search for immutability. Past them, an object is simply copied. */
   private static final int MAX_DEPTH = 24;
 
-  private static final int MAX_LOOKS = 100_000;
+  private static final int MAX_VISITS = 100_000;
 
   private final Shapes shapes;
   private final Constants constants;
   private final HostObjects host;
-  private int looks;
+  private int visits;
 
   Copy(Shapes shapes, Constants constants, HostObjects host) {
     this.shapes = shapes;
@@ -56,7 +56,8 @@ final class Copy {
     return switch (shape.kind()) {
       case VALUE, FLAT -> true;
       case MUTABLE -> false;
-      case HOLDER -> depth < MAX_DEPTH && looks < MAX_LOOKS && holdsOnlyFrozen(shape, value, depth);
+      case HOLDER ->
+          depth < MAX_DEPTH && visits < MAX_VISITS && holdsOnlyFrozen(shape, value, depth);
     };
   }
 
@@ -70,7 +71,7 @@ final class Copy {
   }
 
   private boolean allFrozen(Parts parts, int depth) {
-    looks += parts.size();
+    visits += parts.size();
     for (Object part : parts.values()) {
       if (!isFrozen(part, depth)) {
         return false;

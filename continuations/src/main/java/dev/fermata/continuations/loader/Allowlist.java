@@ -11,7 +11,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 /** The part of the JDK that gives the same result everywhere, and advice about the rest. */
 final class Allowlist {
   private static final String CLOCK = "Ask the flow for the time, or let it sleep.";
-  private static final String CHANCE = "Ask the flow for a random number.";
+  private static final String RANDOM = "Ask the flow for a random number.";
   private static final String THREADS = "Fork a branch; branches share no memory and need no lock.";
   private static final String OUTSIDE = "Call a service, or put a tuple, to reach the outside.";
   private static final String REFLECTION = "Call the code directly; reflection cannot be checked.";
@@ -121,7 +121,7 @@ final class Allowlist {
   private static final List<Advice> ADVICE =
       List.of(
           new Advice(".*/(Clock|InstantSource|Date|Calendar|Timer)", CLOCK),
-          new Advice(".*Random.*", CHANCE),
+          new Advice(".*Random.*", RANDOM),
           new Advice("java/util/concurrent/atomic/.*", "Use a variable, or a field of your own."),
           new Advice("java/lang/Thread.*|java/util/concurrent/.*", THREADS),
           new Advice("java/(n?io|net|sql|util/logging|lang/(Process|Runtime|IO)).*", OUTSIDE),
@@ -131,7 +131,7 @@ final class Allowlist {
 
   static {
     refuse(CLOCK, "now dateNow currentTimeMillis nanoTime Thread.sleep");
-    refuse(CHANCE, "random randomUUID shuffle probablePrime isProbablePrime nextProbablePrime");
+    refuse(RANDOM, "random randomUUID shuffle probablePrime isProbablePrime nextProbablePrime");
     refuse(THREADS, "wait notify notifyAll parallel parallelStream mapConcurrent");
     refuse(THREADS, "parallelSort parallelSetAll parallelPrefix parallelMultiply");
     refuse(THREADS, "toConcurrentMap groupingByConcurrent");

@@ -58,7 +58,7 @@ final class FrameRewriter {
   private final ClassNode owner;
   private final MethodNode method;
   private final InsnList code;
-  private final WaysToWait waits;
+  private final WaitAnalysis waits;
   private final List<Location> waitLocations;
   private final Slot frames;
   private final Slot resumable;
@@ -72,7 +72,7 @@ final class FrameRewriter {
       ClassNode owner,
       MethodNode method,
       Slot frames,
-      WaysToWait waits,
+      WaitAnalysis waits,
       List<Location> waitLocations)
       throws AnalyzerException {
     this.owner = owner;

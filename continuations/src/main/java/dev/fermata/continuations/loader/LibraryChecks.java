@@ -56,7 +56,7 @@ final class LibraryChecks {
         }
         boolean atLoad =
             instruction instanceof MethodInsnNode call && Allowlist.allowsWhileLoading(call);
-        new Vetter(
+        new RuleChecker(
                 known,
                 owner,
                 it -> traps.putIfAbsent(instruction, new Trap(it.what(), it.instead(), atLoad)))
@@ -75,7 +75,7 @@ final class LibraryChecks {
       for (var instruction : method.instructions.toArray()) {
         var trap = traps.get(instruction);
         if (trap != null) {
-          method.instructions.insertBefore(instruction, spring(owner, trap));
+          method.instructions.insertBefore(instruction, trapCode(owner, trap));
         } else if (instruction instanceof LineNumberNode) {
           method.instructions.remove(instruction);
         } else if (instruction.getOpcode() == MONITORENTER
@@ -86,7 +86,7 @@ final class LibraryChecks {
     }
   }
 
-  private static InsnList spring(ClassNode owner, Trap trap) {
+  private static InsnList trapCode(ClassNode owner, Trap trap) {
     var message = new LdcInsnNode(trap.what + ". " + trap.instead);
     return trap.onlyAfterLoading
         ? list(

@@ -68,11 +68,11 @@ public final class Loader {
     eachClass(parser::addFrames);
     stopIfRefused();
 
-    var asWritten = new WaysToWait(known);
+    var asWritten = new WaitAnalysis(known);
     var libraries = new LibraryChecks(known);
     var certainTraps = new CertainTraps(known, libraries.traps(), reachability::instancesOf);
     eachOfLibraries(libraries::findTraps);
-    eachOfAuthor(type -> new Vetter(known, type, this::report).check());
+    eachOfAuthor(type -> new RuleChecker(known, type, this::report).check());
     eachOfAuthor(type -> asWritten.check(type, this::report));
     eachOfAuthor(type -> certainTraps.check(type, this::report));
     stopIfRefused();
@@ -85,7 +85,7 @@ public final class Loader {
     }
     eachClass(type -> type.methods.forEach(method -> new AllocationChecks(method).apply()));
     eachClass(new Substitutions(known)::apply);
-    var waits = new WaysToWait(known);
+    var waits = new WaitAnalysis(known);
     Map<String, byte[]> rewritten = new HashMap<>();
     eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, waits)));
     stopIfRefused();
@@ -198,7 +198,7 @@ public final class Loader {
         .map(
             mutable ->
                 new Problem(
-                    Vetter.locationOf(owner, field.getName()),
+                    RuleChecker.locationOf(owner, field.getName()),
                     "the constant %s holds a %s, which can change"
                         .formatted(field.getName(), mutable.getTypeName()),
                     "Use List.of, Map.of, records and final fields, only read it, or make it in a method."))
@@ -241,7 +241,7 @@ public final class Loader {
     }
   }
 
-  private byte[] rewrite(ClassNode type, WaysToWait waits) throws AnalyzerException {
+  private byte[] rewrite(ClassNode type, WaitAnalysis waits) throws AnalyzerException {
     for (MethodNode method : type.methods) {
       var meter = new Meter(known, method);
       var sites = waits.sitesIn(method);

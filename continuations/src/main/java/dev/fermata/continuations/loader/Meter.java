@@ -38,7 +38,7 @@ import org.objectweb.asm.tree.TableSwitchInsnNode;
  */
 final class Meter {
   // Prices, in units of about one instruction.
-  private static final long TURN = 4;
+  private static final long ITERATION = 4;
   private static final int ENTRY = 10;
   private static final int ALLOCATION = 40;
 
@@ -70,7 +70,7 @@ final class Meter {
       targetsOf(instruction)
           .map(costBefore::get)
           .filter(Objects::nonNull) // Only a backward jump's label is known yet.
-          .map(before -> totalCost - before + TURN)
+          .map(before -> totalCost - before + ITERATION)
           .forEach(cost -> loopCosts.merge(instruction, cost, Math::max));
       callsOut |= mayRunLong(instruction);
     }

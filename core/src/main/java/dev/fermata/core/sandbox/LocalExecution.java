@@ -51,7 +51,7 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
 
   @Override
   public void lookAgain() {
-    execution.lookAgain();
+    execution.readAgain();
   }
 
   @Override

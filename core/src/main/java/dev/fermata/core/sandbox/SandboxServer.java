@@ -125,7 +125,7 @@ public final class SandboxServer {
     }
     request.getAnswersList().forEach(running::answer);
     if (request.getLookAgain()) {
-      running.lookAgain();
+      running.readAgain();
     }
     var response = SandboxResponse.newBuilder();
     switch (running.run(request.getWallMillis())) {

@@ -24,7 +24,7 @@ final class BranchScheduler {
    * again before any answer is delivered. This limit keeps a polling branch from starving its
    * siblings.
    */
-  private static final int MAX_LOOKS_IN_A_ROW = 64;
+  private static final int MAX_READS_IN_A_ROW = 64;
 
   private final Interpreter interpreter;
   private final Queues queues;
@@ -42,11 +42,11 @@ final class BranchScheduler {
 
   /** Makes one move. Returns false if none is possible. */
   boolean next(long wallMillis) throws PageWanted {
-    return wakeOne(wallMillis) || attendNext(wallMillis) || replay() || outer();
+    return wakeOne(wallMillis) || runNextReady(wallMillis) || replay() || outer();
   }
 
   private boolean wakeOne(long wallMillis) throws PageWanted {
-    var signal = queues.firstStirred();
+    var signal = queues.firstRaised();
     if (signal == null) {
       return false;
     }
@@ -60,11 +60,11 @@ final class BranchScheduler {
         }
       }
     }
-    queues.calm(signal);
+    queues.clear(signal);
     return true;
   }
 
-  private boolean attendNext(long wallMillis) throws PageWanted {
+  private boolean runNextReady(long wallMillis) throws PageWanted {
     var branch = queues.nextReady();
     if (branch == null) {
       return false;
@@ -119,19 +119,19 @@ final class BranchScheduler {
   }
 
   private boolean outer() throws PageWanted {
-    var looker = queues.nextToLook();
+    var reader = queues.nextToRead();
     var answered = calls.nextAnswered();
-    if (answered != null && (looker == null || interpreter.looksInARow >= MAX_LOOKS_IN_A_ROW)) {
-      feed(answered);
-    } else if (looker != null && looker.waitingFor instanceof Wait.Matching matching) {
+    if (answered != null && (reader == null || interpreter.readsInARow >= MAX_READS_IN_A_ROW)) {
+      deliverAnswer(answered);
+    } else if (reader != null && reader.waitingFor instanceof Wait.Matching matching) {
       var finding = channels.match(matching.wants(), fitFor(matching));
       if (blocks(matching, finding)) {
-        looker.blockedOn = channels.blockedOn(finding, matching.wants());
+        reader.blockedOn = channels.blockedOn(finding, matching.wants());
       } else {
-        look(looker, matching, finding);
+        readSpace(reader, matching, finding);
       }
     }
-    return looker != null || answered != null;
+    return reader != null || answered != null;
   }
 
   /**
@@ -160,9 +160,9 @@ final class BranchScheduler {
         var mode = channels.isReadOnly() ? "read-only" : "no longer read-only";
         throw journal.diverged(recorded, "the workflow is " + mode, branch.location());
       }
-      look(branch, matching, recorded.getFinding());
+      readSpace(branch, matching, recorded.getFinding());
     } else if (call != null && calls.answerTo(call.getCall()) != null) {
-      feed(branch);
+      deliverAnswer(branch);
     } else {
       var asked = JournalTail.describe(wait.event().setBranch(branch.number()));
       throw journal.diverged(recorded, "the program waits for another " + asked, branch.location());
@@ -170,8 +170,8 @@ final class BranchScheduler {
     return true;
   }
 
-  private void look(Branch branch, Wait.Matching matching, Finding finding) {
-    interpreter.looksInARow++;
+  private void readSpace(Branch branch, Wait.Matching matching, Finding finding) {
+    interpreter.readsInARow++;
     interpreter.observedBytes += finding.getSerializedSize();
     Budget.OBSERVED_BYTES.check(interpreter.observedBytes, branch::location);
     observe(branch, matching, finding, matching.event().setFinding(finding));
@@ -183,16 +183,16 @@ final class BranchScheduler {
     journal.record(branch, event);
     queues.remove(branch);
     if (finding.hasSnapshot() && !channels.hasSnapshot()) {
-      queues.lookAgain(); // Blocked branches may have read before this snapshot.
+      queues.readAgain(); // Blocked branches may have read before this snapshot.
     }
     channels.apply(finding, matching.wants(), branch, number);
-    Budget.TUPLE_BYTES.check(channels.weightBytes(), branch::location);
+    Budget.TUPLE_BYTES.check(channels.sizeBytes(), branch::location);
     interpreter.run(
         branch, Replies.to(matching, finding, branch.location(), interpreter.encoding()));
   }
 
-  private void feed(Branch branch) {
-    interpreter.looksInARow = 0;
+  private void deliverAnswer(Branch branch) {
+    interpreter.readsInARow = 0;
     switch (branch.waitingFor) {
       case Wait.Calling calling -> {
         var answer = Objects.requireNonNull(calls.answerTo(calling.intent().getCall()));

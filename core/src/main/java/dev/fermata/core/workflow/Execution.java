@@ -83,7 +83,7 @@ public final class Execution {
     replayed = (int) journal.sinceCheckpoint();
     started = checkpoint.getAt() > 0;
     interpreter = restore(start);
-    checkpointDue = interpreter.toil() + interval();
+    checkpointDue = interpreter.computeUnits() + interval();
   }
 
   /**
@@ -145,9 +145,9 @@ public final class Execution {
   }
 
   /** Makes the branches that are blocked on the space read it again. */
-  public void lookAgain() {
+  public void readAgain() {
     pageCache().forget();
-    interpreter.queues().lookAgain();
+    interpreter.queues().readAgain();
   }
 
   /** Returns all that the workflow has observed of the space, as claims on committed tuples. */
@@ -157,7 +157,7 @@ public final class Execution {
 
   /** Whether the next drain would send a call on claims that have not been {@link #checked}. */
   public boolean needsCheck() {
-    return end == null && interpreter.channels().claims().haveNews() && calls.hasUnsentCall();
+    return end == null && interpreter.channels().claims().hasUnchecked() && calls.hasUnsentCall();
   }
 
   public void checked() {
@@ -166,7 +166,7 @@ public final class Execution {
 
   /** Whether the next drain holds something that cannot wait: a call, a timer or a checkpoint. */
   public boolean mustAppend() {
-    return calls.hasUrgentNews() || effort() >= checkpointDue;
+    return calls.hasUrgentChanges() || effort() >= checkpointDue;
   }
 
   /**
@@ -330,14 +330,14 @@ public final class Execution {
               + " Nothing was committed.\n"
               + interpreter.tree().branches().stream()
                   .limit(20)
-                  .map(Execution::plight)
+                  .map(Execution::describeState)
                   .collect(joining("\n")));
     }
     pageCache().forget();
     return new Pause.Waiting(interpreter.queues().blockedOn());
   }
 
-  private static String plight(Branch branch) {
+  private static String describeState(Branch branch) {
     return switch (branch.outcome) {
       case null -> branch + " waits at " + branch.location();
       case Reply.Failure failure ->
@@ -405,7 +405,7 @@ public final class Execution {
 
   /** Returns events plus computation on one scale, since both take time to run and to replay. */
   private long effort() {
-    return journal.effort() + interpreter.toil();
+    return journal.effort() + interpreter.computeUnits();
   }
 
   private int interval() {

@@ -31,12 +31,12 @@ final class Interpreter {
       SavedChannels channels,
       ChannelTypes channelTypes,
       long privateChannels,
-      int looksInARow,
+      int readsInARow,
       long observedBytes,
-      long toil) {}
+      long computeUnits) {}
 
   /** One unit is about ten microseconds. A lighter step counts only as its event. */
-  private static final int FUEL_IN_A_UNIT_OF_TOIL = 20_000;
+  private static final int FUEL_PER_COMPUTE_UNIT = 20_000;
 
   private final Program program;
   private final Start start;
@@ -46,12 +46,12 @@ final class Interpreter {
   private final MalformedTuples malformed;
   private ChannelTypes channelTypes = new ChannelTypes();
   private long privateChannels;
-  private long toil;
+  private long computeUnits;
   private @Nullable Branch running;
   private @Nullable Branch returnedRoot;
 
   /** How many reads of the space have been journaled since the last answer. */
-  int looksInARow;
+  int readsInARow;
 
   /** How many bytes of the journal are findings from the space. */
   long observedBytes;
@@ -112,8 +112,8 @@ final class Interpreter {
   }
 
   /** Returns how many units of computation the workflow has used. */
-  long toil() {
-    return toil;
+  long computeUnits() {
+    return computeUnits;
   }
 
   /** The root, once it has returned and all its branches are joined. */
@@ -131,8 +131,8 @@ final class Interpreter {
     Supplier<Step> next = () -> reply == null ? routine.start() : routine.resume(reply);
     var step = encoding() == Encoding.V0 ? Formats.asTheJdkDoes(next) : next.get();
     running = null;
-    toil += (frames.spent() - spentBefore) / FUEL_IN_A_UNIT_OF_TOIL;
-    Budget.TOIL.check(toil, routine::location);
+    computeUnits += (frames.spent() - spentBefore) / FUEL_PER_COMPUTE_UNIT;
+    Budget.TOIL.check(computeUnits, routine::location);
     switch (step) {
       case Step.Suspended _ -> queues.makeReady(branch);
       case Step.Returned(var value) when branch.children().isEmpty() ->
@@ -188,11 +188,11 @@ final class Interpreter {
 
   void put(ChannelId channel, boolean shared, ByteString tuple, long copies) {
     channels.put(running().number(), channel, shared, tuple, copies);
-    Budget.TUPLE_BYTES.check(channels.weightBytes());
+    Budget.TUPLE_BYTES.check(channels.sizeBytes());
     if (shared) {
-      queues.stirShared(channel);
+      queues.signalStaged(channel);
     } else {
-      queues.stirPrivate(channel);
+      queues.signalPrivatePut(channel);
     }
   }
 
@@ -225,9 +225,9 @@ final class Interpreter {
         channels.save(),
         channelTypes,
         privateChannels,
-        looksInARow,
+        readsInARow,
         observedBytes,
-        toil);
+        computeUnits);
   }
 
   void restore(Saved saved) {
@@ -236,9 +236,9 @@ final class Interpreter {
     channels.restore(saved.channels());
     channelTypes = saved.channelTypes();
     privateChannels = saved.privateChannels();
-    looksInARow = saved.looksInARow();
+    readsInARow = saved.readsInARow();
     observedBytes = saved.observedBytes();
-    toil = saved.toil();
+    computeUnits = saved.computeUnits();
   }
 
   // A program can call equals, hashCode and toString through its flow, so they are deterministic.

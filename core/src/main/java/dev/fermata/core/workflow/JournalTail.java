@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class JournalTail {
   private static final int BYTES_FOR_ONE_EVENT = 1_024;
   private static final byte[] NO_BYTES = {};
-  private static final int USUAL_BYTES = 128;
+  private static final int INITIAL_BYTES = 128;
 
   private long checkpointAt;
 
@@ -44,7 +44,7 @@ final class JournalTail {
   private boolean freshFinding;
   private final ArrayDeque<Event> toReplay;
   private long length;
-  private @Nullable BiConsumer<Branch, Event> onlooker;
+  private @Nullable BiConsumer<Branch, Event> observer;
   private long effort;
   private long wallMillis;
 
@@ -131,8 +131,8 @@ final class JournalTail {
   }
 
   /** Sets an observer that sees each event before it is recorded, while its branch still waits. */
-  void beforeEach(BiConsumer<Branch, Event> onlooker) {
-    this.onlooker = onlooker;
+  void beforeEach(BiConsumer<Branch, Event> observer) {
+    this.observer = observer;
   }
 
   void record(Branch branch, Event.Builder builder) {
@@ -144,8 +144,8 @@ final class JournalTail {
       stampedMillis = wallMillis;
     }
     var event = builder.setBranch(branch.number()).build();
-    if (onlooker != null) {
-      onlooker.accept(branch, event);
+    if (observer != null) {
+      observer.accept(branch, event);
     }
     if (expected == null) {
       Budget.EVENTS.check(length + 1, branch::location);
@@ -174,7 +174,7 @@ final class JournalTail {
     if (size > fresh.length - freshBytes) {
       fresh =
           Arrays.copyOf(
-              fresh, Math.max(USUAL_BYTES, Math.max(2 * fresh.length, freshBytes + size)));
+              fresh, Math.max(INITIAL_BYTES, Math.max(2 * fresh.length, freshBytes + size)));
     }
     try {
       CodedOutputStream.newInstance(fresh, freshBytes, size)

@@ -51,7 +51,7 @@ final class KnownCalls {
   }
 
   private final Map<ByteString, Entry> entries = new LinkedHashMap<>();
-  private final PriorityQueue<Entry> feedable =
+  private final PriorityQueue<Entry> deliverable =
       new PriorityQueue<>(Comparator.comparingInt(entry -> entry.answeredAs));
   private final List<Entry> unrecorded = new ArrayList<>();
   private final List<Entry> abandoned = new ArrayList<>();
@@ -139,10 +139,10 @@ final class KnownCalls {
 
   /** Returns the branch that waits for the earliest answer, or null. */
   @Nullable Branch nextAnswered() {
-    while (!feedable.isEmpty() && feedable.peek().waiter == null) {
-      feedable.poll();
+    while (!deliverable.isEmpty() && deliverable.peek().waiter == null) {
+      deliverable.poll();
     }
-    return feedable.isEmpty() ? null : feedable.peek().waiter;
+    return deliverable.isEmpty() ? null : deliverable.peek().waiter;
   }
 
   boolean anyAwaited() {
@@ -158,7 +158,7 @@ final class KnownCalls {
     return any(unrecorded, entry -> entry.needsIntent() && !entry.isTimer());
   }
 
-  boolean hasUrgentNews() {
+  boolean hasUrgentChanges() {
     return any(unrecorded, Entry::needsIntent) || any(abandoned, entry -> entry.answer == null);
   }
 
@@ -198,7 +198,7 @@ final class KnownCalls {
     if (entry.needsIntent()) {
       unrecorded.add(entry);
     } else if (entry.waiter != null && entry.answer != null) {
-      feedable.add(entry);
+      deliverable.add(entry);
     }
   }
 

@@ -30,12 +30,12 @@ final class Queues {
     record ChildEnded(int parent) implements Signal {}
   }
 
-  record Saved(List<Branch> ready, List<Branch> parked, List<Signal> stirred) {}
+  record Saved(List<Branch> ready, List<Branch> parked, List<Signal> raised) {}
 
   private final KnownCalls calls;
   private final ArrayDeque<Branch> ready = new ArrayDeque<>();
   private final Map<Signal, Set<Branch>> listeners = new HashMap<>();
-  private final SequencedSet<Signal> stirred = new LinkedHashSet<>();
+  private final SequencedSet<Signal> raised = new LinkedHashSet<>();
   private final Set<Branch> onSpace = new LinkedHashSet<>();
   private long parkings;
 
@@ -89,28 +89,28 @@ final class Queues {
     }
   }
 
-  void stirPrivate(ChannelId channel) {
-    stir(new Signal.PrivatePut(channel));
+  void signalPrivatePut(ChannelId channel) {
+    raise(new Signal.PrivatePut(channel));
   }
 
-  void stirShared(ChannelId channel) {
-    stir(new Signal.Staged(channel));
+  void signalStaged(ChannelId channel) {
+    raise(new Signal.Staged(channel));
   }
 
-  void stirJoinersOf(Branch ended) {
-    stir(new Signal.ChildEnded(ended.parentNumber));
+  void signalJoinersOf(Branch ended) {
+    raise(new Signal.ChildEnded(ended.parentNumber));
   }
 
   /**
    * Returns the oldest raised signal. It stays raised until none of its listeners can continue, so
    * no wake-up is lost.
    */
-  @Nullable Signal firstStirred() {
-    return stirred.isEmpty() ? null : stirred.getFirst();
+  @Nullable Signal firstRaised() {
+    return raised.isEmpty() ? null : raised.getFirst();
   }
 
-  void calm(Signal signal) {
-    stirred.remove(signal);
+  void clear(Signal signal) {
+    raised.remove(signal);
   }
 
   Collection<Branch> listenersOf(Signal signal) {
@@ -118,7 +118,7 @@ final class Queues {
   }
 
   /** Returns the first branch that waits on the space and is not known to be blocked, or null. */
-  @Nullable Branch nextToLook() {
+  @Nullable Branch nextToRead() {
     if (onSpace.isEmpty()) {
       return null;
     }
@@ -130,7 +130,7 @@ final class Queues {
     return null;
   }
 
-  void lookAgain() {
+  void readAgain() {
     onSpace.forEach(branch -> branch.blockedOn = null);
   }
 
@@ -156,19 +156,19 @@ final class Queues {
             .filter(branch -> branch.parkedAs > 0)
             .sorted(Comparator.comparingLong(branch -> branch.parkedAs))
             .toList(),
-        List.copyOf(stirred));
+        List.copyOf(raised));
   }
 
   void restore(Saved saved) {
     ready.addAll(saved.ready());
     saved.parked().forEach(branch -> park(branch, Objects.requireNonNull(branch.waitingFor)));
-    stirred.addAll(saved.stirred());
+    raised.addAll(saved.raised());
   }
 
-  private void stir(Signal signal) {
+  private void raise(Signal signal) {
     var affected = listeners.get(signal);
     if (affected != null) {
-      stirred.add(signal);
+      raised.add(signal);
       if (!onSpace.isEmpty()) {
         affected.forEach(branch -> branch.blockedOn = null);
       }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Requests {
   /** Longer durations are cut to this, since they could overflow a deadline. */
-  private static final Duration LONGEST = Duration.ofDays(365L * 1_000);
+  private static final Duration MAX_DURATION = Duration.ofDays(365L * 1_000);
 
   private static final int MAX_NAME_CHARS = 200;
 
@@ -127,7 +127,8 @@ final class Requests {
     if (!duration.isPositive()) {
       return 0;
     }
-    return (duration.compareTo(LONGEST) > 0 ? LONGEST : duration.plusNanos(999_999)).toMillis();
+    return (duration.compareTo(MAX_DURATION) > 0 ? MAX_DURATION : duration.plusNanos(999_999))
+        .toMillis();
   }
 
   /** Checks the name of a service or an operation, which becomes part of a URL. */

@@ -94,7 +94,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public <T extends Record> List<Copies<T>> takeAll(Pattern<T> pattern) {
-    return survey(Verb.TAKE_ALL, pattern, Form.COPIES);
+    return matchAll(Verb.TAKE_ALL, pattern, Form.COPIES);
   }
 
   @Override
@@ -125,12 +125,12 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public <T extends Record> List<Copies<T>> readAll(Pattern<T> pattern) {
-    return survey(Verb.READ_ALL, pattern, Form.COPIES);
+    return matchAll(Verb.READ_ALL, pattern, Form.COPIES);
   }
 
   @Override
   public long count(Pattern<?> pattern) {
-    survey(Verb.COUNT, pattern, Form.COUNT);
+    matchAll(Verb.COUNT, pattern, Form.COUNT);
     return 0;
   }
 
@@ -251,7 +251,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
         new Wait.Matching(wants, asked, form, timeout == null || millis > 0, timer));
   }
 
-  private <T> T survey(Verb verb, Pattern<?> pattern, Form form) {
+  private <T> T matchAll(Verb verb, Pattern<?> pattern, Form form) {
     var asked = pattern.read();
     var wants = List.of(want(1, verb, asked));
     return interpreter.suspend(new Wait.Matching(wants, List.of(asked), form, false, null));

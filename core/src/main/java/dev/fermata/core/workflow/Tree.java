@@ -52,14 +52,14 @@ final class Tree {
         parent == null
             ? new Branch(forked++, Branch.NO_PARENT, 0, routine)
             : new Branch(forked++, parent.number(), parent.nextChildPath(), routine);
-    plant(branch);
+    add(branch);
     queues.makeReady(branch);
     return branch;
   }
 
   void succeed(Branch branch, Reply.Value result) {
     branch.end(result, ++ended);
-    queues.stirJoinersOf(branch);
+    queues.signalJoinersOf(branch);
   }
 
   /**
@@ -79,7 +79,7 @@ final class Tree {
     }
     if (!unjoined.isEmpty()) {
       drop(unjoined, "was cancelled");
-      unjoined.forEach(this::uproot);
+      unjoined.forEach(this::remove);
     }
   }
 
@@ -143,7 +143,7 @@ final class Tree {
   }
 
   void restore(Saved saved) {
-    saved.branches().forEach(this::plant);
+    saved.branches().forEach(this::add);
     forked = saved.forked();
     ended = saved.ended();
   }
@@ -163,7 +163,7 @@ final class Tree {
         AfterCommitActions.add(parent, branch.sequel, parent::location);
         branch.sequel = Sequel.getDefaultInstance();
       }
-      uproot(branch);
+      remove(branch);
     }
   }
 
@@ -176,14 +176,14 @@ final class Tree {
       pending.addAll(branch.children());
       beneath.addAll(branch.children());
       queues.remove(branch);
-      queues.stirJoinersOf(branch);
+      queues.signalJoinersOf(branch);
       branch.sequel = Sequel.getDefaultInstance();
       if (!(branch.outcome instanceof Reply.Failure)) {
         branch.end(Reply.CANCELLED, ++ended);
       }
     }
-    beneath.forEach(this::uproot);
-    var survivor = channels.drop(numbers, queues::stirShared).map(branches::get);
+    beneath.forEach(this::remove);
+    var survivor = channels.drop(numbers, queues::signalStaged).map(branches::get);
     if (survivor.isPresent()) {
       throw new Stop(
           Stop.ENTANGLED,
@@ -199,7 +199,7 @@ final class Tree {
     }
   }
 
-  private void plant(Branch branch) {
+  private void add(Branch branch) {
     branches.put(branch.number(), branch);
     var parent = branches.get(branch.parentNumber);
     if (parent != null) {
@@ -207,7 +207,7 @@ final class Tree {
     }
   }
 
-  private void uproot(Branch branch) {
+  private void remove(Branch branch) {
     branches.remove(branch.number());
     branch.leaveParent();
   }

@@ -110,7 +110,7 @@ class ExecutionTest {
 
     space.with("a", 1, 1);
     assertThat(blockedOn).noneMatch(space::holds);
-    stage.execution.lookAgain();
+    stage.execution.readAgain();
     assertThat(stage.result()).isEqualTo("{\"n\":1}");
 
     space.with("a", 1, 0);

@@ -17,7 +17,7 @@ final class AccessTokens {
   private static final int MAX_WAITING = 100_000;
 
   /** The lifetime to assume when the token response has no {@code expires_in}. */
-  private static final long USUAL_LIFE_SECONDS = 300;
+  private static final long DEFAULT_LIFE_SECONDS = 300;
 
   private static final long MAX_LIFE_SECONDS = 86_400;
 
@@ -54,7 +54,7 @@ final class AccessTokens {
     } else if (fetching && waiting.size() < MAX_WAITING) {
       waiting.add(new Waiter(granted, failed));
     } else {
-      failed.accept(fetching ? "too many calls wait for one" : lastError);
+      failed.accept(fetching ? "too many calls wait for a token" : lastError);
     }
   }
 
@@ -121,7 +121,7 @@ final class AccessTokens {
     return switch (response.at(List.of("expires_in"))) {
       case Json.Decimal(var seconds) -> seconds.longValue();
       case Json.Text(var seconds) when seconds.matches("[0-9]{1,9}") -> Long.parseLong(seconds);
-      case null, default -> USUAL_LIFE_SECONDS;
+      case null, default -> DEFAULT_LIFE_SECONDS;
     };
   }
 

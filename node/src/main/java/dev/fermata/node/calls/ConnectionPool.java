@@ -35,7 +35,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private final SequencedSet<ServiceConnection> withRoom = new LinkedHashSet<>();
 
   /** Connections that still wait for the server's HTTP/2 settings. They count as connecting. */
-  private final Set<ServiceConnection> greeting = new HashSet<>();
+  private final Set<ServiceConnection> awaitingSettings = new HashSet<>();
 
   private int dialling;
   private boolean dispatchIsDue;
@@ -75,7 +75,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         withRoom.remove(connection);
       }
     }
-    int connecting = dialling + greeting.size();
+    int connecting = dialling + awaitingSettings.size();
     int wanted = Math.min(backlog(), target.multiplexed() ? 1 : MAX_CONNECTING) - connecting;
     // A pool takes no more sockets than remain free, so a service that hangs cannot starve others.
     for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
@@ -94,7 +94,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     if (pendingCall.isStale()) {
       pendingCall.failAsStale();
     } else {
-      pendingCall.leave();
+      pendingCall.markSent();
       connection.send(pendingCall);
     }
   }
@@ -119,7 +119,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
             ? new Http2Connection(channel, loop, this, streamLimit)
             : new Http1Connection(channel, loop, this);
     connections.add(connection);
-    greeting.add(connection);
+    awaitingSettings.add(connection);
     channel.pipeline().addLast(connection);
   }
 
@@ -142,7 +142,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   @Override
   public void changed(ServiceConnection connection) {
-    greeting.remove(connection);
+    awaitingSettings.remove(connection);
     if (connection.hasRoom()) {
       withRoom.addLast(connection);
     } else if (connection.isDone(loop.millis())) {
@@ -155,7 +155,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   public void closed(ServiceConnection connection, String why) {
     connections.remove(connection);
     withRoom.remove(connection);
-    if (greeting.remove(connection)) {
+    if (awaitingSettings.remove(connection)) {
       failOne(why);
     }
     dispatchSoon();
@@ -169,7 +169,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   private void hangUp(ServiceConnection connection) {
     connection.hangUp();
-    closed(connection, "the server did not greet in HTTP/2");
+    closed(connection, "the server sent no HTTP/2 settings");
   }
 
   /** Fails overdue calls and closes idle connections. Returns true if the pool is now empty. */

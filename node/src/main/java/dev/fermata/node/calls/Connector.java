@@ -48,7 +48,7 @@ final class Connector {
 
   /** The handler until the connection is established. It closes the channel on any failure. */
   @ChannelHandler.Sharable
-  private static final class Quiet extends ChannelInboundHandlerAdapter {
+  private static final class CloseOnFailure extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
       var _ = context.close();
@@ -66,7 +66,7 @@ final class Connector {
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-            .handler(new Quiet());
+            .handler(new CloseOnFailure());
     if (Netty.usesEpoll(loop.thread())) {
       bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
     }
@@ -103,12 +103,12 @@ final class Connector {
               } else if (tls == null) {
                 loop.run(() -> handOver(attempt.channel(), target.multiplexed(), listener));
               } else {
-                loop.run(() -> shakeHands(attempt.channel(), target, tls, listener));
+                loop.run(() -> startTls(attempt.channel(), target, tls, listener));
               }
             });
   }
 
-  private void shakeHands(Channel channel, Target target, SslContext tls, Listener listener) {
+  private void startTls(Channel channel, Target target, SslContext tls, Listener listener) {
     var handler = tls.newHandler(channel.alloc(), target.host(), target.port());
     channel.pipeline().addFirst(handler);
     var shaken = handler.handshakeFuture();
@@ -125,7 +125,7 @@ final class Connector {
 
   private static void handOver(Channel channel, boolean multiplexed, Listener listener) {
     if (channel.isActive()) {
-      channel.pipeline().remove(Quiet.class);
+      channel.pipeline().remove(CloseOnFailure.class);
       listener.connected(channel, multiplexed);
     } else {
       listener.refused("the connection was closed");

@@ -28,8 +28,8 @@ final class Http1Connection extends ServiceConnection {
   private long trustedIdleMillis = -1;
   private boolean spent;
 
-  Http1Connection(Channel channel, LaneLoop loop, Owner keeper) {
-    super(channel, loop, keeper);
+  Http1Connection(Channel channel, LaneLoop loop, Owner owner) {
+    super(channel, loop, owner);
   }
 
   @Override
@@ -90,7 +90,7 @@ final class Http1Connection extends ServiceConnection {
     if (part instanceof HttpResponse response) {
       status = response.status().code();
       current.begin(status, response.headers());
-      heed(response);
+      readKeepAlive(response);
     }
     if (HttpStatusClass.INFORMATIONAL.contains(status)) {
       return;
@@ -105,7 +105,7 @@ final class Http1Connection extends ServiceConnection {
   }
 
   /** Reads from the response how long the server will keep the connection open. */
-  private void heed(HttpResponse response) {
+  private void readKeepAlive(HttpResponse response) {
     spent |=
         response.protocolVersion().equals(HttpVersion.HTTP_1_0) || !HttpUtil.isKeepAlive(response);
     if (trustedIdleMillis < 0) {

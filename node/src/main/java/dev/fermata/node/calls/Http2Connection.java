@@ -17,10 +17,10 @@ final class Http2Connection extends ServiceConnection {
   /** Silence is counted in sweeps, so that a pause of this node is not blamed on the server. */
   private static final int SWEEPS_UNTIL_PING = 2;
 
-  private static final int SWEEPS_UNTIL_DOUBT = 6;
+  private static final int SWEEPS_UNTIL_SUSPECTED = 6;
 
   /** Closing loses the at-most-once calls in flight, so a paused server gets a long timeout. */
-  private static final int SWEEPS_UNTIL_DEAF = 40;
+  private static final int SWEEPS_UNTIL_CLOSED = 40;
 
   private final ClientSession session;
   private final StreamLimit streamLimit;
@@ -30,8 +30,8 @@ final class Http2Connection extends ServiceConnection {
   /** True if a call timed out with no response to any call meanwhile. The server may be gone. */
   private boolean silent;
 
-  Http2Connection(Channel channel, LaneLoop loop, Owner keeper, StreamLimit streamLimit) {
-    super(channel, loop, keeper);
+  Http2Connection(Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit) {
+    super(channel, loop, owner);
     this.streamLimit = streamLimit;
     // No call is sent before the server's stream limit is known: a call beyond it would be lost.
     this.session =
@@ -48,26 +48,26 @@ final class Http2Connection extends ServiceConnection {
    * server's TCP may back off for a minute while ours gets through. Calls then arrive but no
    * responses return, and only an unanswered ping reveals that.
    */
-  private void listen() {
+  private void checkLiveness() {
     silentSweeps = isIdle() && silentSweeps < SWEEPS_UNTIL_PING ? 0 : silentSweeps + 1;
     if (silentSweeps == SWEEPS_UNTIL_PING) {
       session.ping();
-    } else if (silentSweeps == SWEEPS_UNTIL_DEAF) {
+    } else if (silentSweeps == SWEEPS_UNTIL_CLOSED) {
       hangUp();
     }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    boolean doubted = isInDoubt();
+    boolean wasSuspected = isSuspected();
     silentSweeps = 0;
-    if (doubted) {
+    if (wasSuspected) {
       changed();
     }
   }
 
-  private boolean isInDoubt() {
-    return silentSweeps >= SWEEPS_UNTIL_DOUBT;
+  private boolean isSuspected() {
+    return silentSweeps >= SWEEPS_UNTIL_SUSPECTED;
   }
 
   /** Allows the longest idle time, since an HTTP/2 server sends GOAWAY before it closes. */
@@ -77,12 +77,12 @@ final class Http2Connection extends ServiceConnection {
 
   @Override
   boolean hasRoom() {
-    return !isSpent() && !isInDoubt() && session.hasRoom() && session.size() < MAX_STREAMS;
+    return !isSpent() && !isSuspected() && session.hasRoom() && session.size() < MAX_STREAMS;
   }
 
   @Override
   boolean isSpent() {
-    return session.isSpent() || silent || streamLimit.isUsedUpBy(session.asked());
+    return session.isSpent() || silent || streamLimit.isUsedUpBy(session.requestCount());
   }
 
   @Override
@@ -92,7 +92,7 @@ final class Http2Connection extends ServiceConnection {
 
   @Override
   void send(PendingCall pendingCall) {
-    session.ask(
+    session.send(
         new Call(pendingCall),
         pendingCall.requestHeaders.fields(pendingCall),
         pendingCall.post.body());
@@ -100,7 +100,7 @@ final class Http2Connection extends ServiceConnection {
 
   @Override
   void expire(long nowMillis) {
-    listen();
+    checkLiveness();
     for (var stream : session.streams()) {
       if (stream instanceof Call call && call.pendingCall.expire(nowMillis)) {
         silent |= call.answersBefore == answers;
@@ -111,7 +111,7 @@ final class Http2Connection extends ServiceConnection {
 
   @Override
   void hangUp() {
-    session.leave(Http2Error.NO_ERROR);
+    session.goAway(Http2Error.NO_ERROR);
   }
 
   private final class Call extends Stream {
@@ -159,9 +159,9 @@ final class Http2Connection extends ServiceConnection {
 
     @Override
     protected void declined(String why) {
-      if (pendingCall.takeBack()) {
+      if (pendingCall.mayResendAfterRefusal()) {
         streamLimit.learn(session.cutOffAfter());
-        keeper.offerAgain(pendingCall);
+        owner.offerAgain(pendingCall);
         changed();
       } else {
         broke(why);

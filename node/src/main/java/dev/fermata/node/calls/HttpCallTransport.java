@@ -57,7 +57,7 @@ public final class HttpCallTransport implements CallTransport {
     long decidedAt = loop.millis();
     Route route;
     try {
-      route = routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
+      route = routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::routeTo);
     } catch (IllegalArgumentException badUrl) {
       loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()), true)));
       return;
@@ -75,7 +75,7 @@ public final class HttpCallTransport implements CallTransport {
         token -> {
           // The pool may have been closed as idle while the token was being fetched.
           var open =
-              routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::wayTo);
+              routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::routeTo);
           var pendingCall =
               new PendingCall(
                   post,
@@ -98,7 +98,7 @@ public final class HttpCallTransport implements CallTransport {
             post, false, loop.millis(), new RequestHeaders(target, List.of()), loop, then));
   }
 
-  private Route wayTo(Service service) {
+  private Route routeTo(Service service) {
     var target = Target.parse(service.baseUrl());
     var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name());
     var pool = pools.computeIfAbsent(owner, this::open);

@@ -122,12 +122,12 @@ final class PendingCall {
   }
 
   /** Marks the call as sent. After this, a failure cannot claim that the request never arrived. */
-  void leave() {
+  void markSent() {
     sent = true;
   }
 
   /** Counts a refusal of the call's HTTP/2 stream, and returns whether it may be sent again. */
-  boolean takeBack() {
+  boolean mayResendAfterRefusal() {
     return requestHeaders.target.believed() && ++refusals < MAX_OFFERS;
   }
 

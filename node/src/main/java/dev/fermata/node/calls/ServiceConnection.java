@@ -29,14 +29,14 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   }
 
   final WriteBuffer writeBuffer;
-  final Owner keeper;
+  final Owner owner;
   private final LaneLoop loop;
   private long trustedUntilMillis;
 
-  ServiceConnection(Channel channel, LaneLoop loop, Owner keeper) {
+  ServiceConnection(Channel channel, LaneLoop loop, Owner owner) {
     this.writeBuffer = new WriteBuffer(channel, loop);
     this.loop = loop;
-    this.keeper = keeper;
+    this.owner = owner;
     this.trustedUntilMillis = loop.millis() + Connector.CONNECT_MILLIS;
   }
 
@@ -65,17 +65,17 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   }
 
   final void changed() {
-    keeper.changed(this);
+    owner.changed(this);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     writeBuffer.hangUp();
-    keeper.closed(this, String.valueOf(failure.getMessage()));
+    owner.closed(this, String.valueOf(failure.getMessage()));
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    keeper.closed(this, "the connection was closed");
+    owner.closed(this, "the connection was closed");
   }
 }

@@ -7,7 +7,7 @@ package dev.fermata.node.calls;
  */
 final class StreamLimit {
   /** A GOAWAY after fewer calls than this is ignored: the server was probably shutting down. */
-  private static final int LEAST = 100;
+  private static final int MIN_LIMIT = 100;
 
   private int calls = Integer.MAX_VALUE;
 
@@ -16,7 +16,7 @@ final class StreamLimit {
   }
 
   void learn(int taken) {
-    if (taken >= LEAST) {
+    if (taken >= MIN_LIMIT) {
       calls = taken / 2;
     }
   }

@@ -41,7 +41,7 @@ final class AdminRoutes {
         new Route(READ, GET, "/v1/cluster", this::cluster),
         new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
         new Route(ANYONE, GET, "/health/ready", this::ready),
-        new Route(ADMIN, POST, "/v1/admin/founding", this::found),
+        new Route(ADMIN, POST, "/v1/admin/founding", this::bootstrap),
         new Route(ADMIN, POST, "/v1/admin/programs", MAX_JAR_BYTES, this::deploy),
         new Route(ADMIN, POST, "/v1/admin/backups", MAX_PIECE_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
@@ -49,7 +49,7 @@ final class AdminRoutes {
         new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
         new Route(ADMIN, PUT, "/v1/admin/read-only", exchange -> setReadOnly(exchange, true)),
         new Route(ADMIN, DELETE, "/v1/admin/read-only", exchange -> setReadOnly(exchange, false)),
-        new Route(ADMIN, POST, "/v1/admin/vouch", this::vouch));
+        new Route(ADMIN, POST, "/v1/admin/vouch", this::trustDisk));
   }
 
   private void cluster(Exchange exchange) {
@@ -71,7 +71,7 @@ final class AdminRoutes {
     return Documents.object(json -> json.writeStringField("status", "ok"));
   }
 
-  private void found(Exchange exchange) {
+  private void bootstrap(Exchange exchange) {
     var form = JsonBody.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
     var peers =
         form.items("peers").stream().map(peer -> Address.parse(JsonBody.text("peers", peer)));
@@ -145,11 +145,11 @@ final class AdminRoutes {
         answering(exchange, serving -> json -> json.writeNumberField("serving", serving)));
   }
 
-  private void vouch(Exchange exchange) {
-    admin.trustDisk(answering(exchange, AdminRoutes::vouched));
+  private void trustDisk(Exchange exchange) {
+    admin.trustDisk(answering(exchange, AdminRoutes::trustedGroups));
   }
 
-  private static Documents.Fields vouched(List<Integer> groups) {
+  private static Documents.Fields trustedGroups(List<Integer> groups) {
     return json -> {
       json.writeFieldName("groups");
       json.writeArray(groups.stream().mapToInt(Integer::intValue).toArray(), 0, groups.size());

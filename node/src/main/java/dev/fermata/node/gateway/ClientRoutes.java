@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 
 /** The routes for clients and services: workflows, transactions, reads and replies. */
 final class ClientRoutes {
-  private static final int USUAL_ROWS = 1_000;
+  private static final int DEFAULT_ROWS = 1_000;
   private static final int MAX_ROWS = 10_000;
   private static final AsciiString TRACE = AsciiString.cached("traceparent");
   private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
@@ -44,8 +44,8 @@ final class ClientRoutes {
         new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
         new Route(READ, GET, "/v1/workflows/{id}", this::status),
         new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
-        new Route(SUBMIT, PUT, "/v1/transactions/{id}", inTurn(this::transact)),
-        new Route(READ, POST, "/v1/reads", inTurn(this::read)),
+        new Route(SUBMIT, PUT, "/v1/transactions/{id}", scheduled(this::transact)),
+        new Route(READ, POST, "/v1/reads", scheduled(this::read)),
         new Route(READ, GET, "/v1/changes", this::changes),
         new Route(READ, GET, "/v1/placement", this::placement));
   }
@@ -53,7 +53,7 @@ final class ClientRoutes {
   /**
    * Queues the handler in the lane's scheduler. It may run after the headers have been released.
    */
-  private Consumer<Exchange> inTurn(Consumer<Exchange> handler) {
+  private Consumer<Exchange> scheduled(Consumer<Exchange> handler) {
     return exchange -> {
       var body = exchange.body();
       if (!Flows.isLarge(body.size())) {
@@ -72,7 +72,7 @@ final class ClientRoutes {
 
   private void start(Exchange exchange) {
     var trace = Parameters.trace(exchange.header(TRACE));
-    inTurn(_ -> start(exchange, trace)).accept(exchange);
+    scheduled(_ -> start(exchange, trace)).accept(exchange);
   }
 
   private void start(Exchange exchange, String trace) {
@@ -126,7 +126,7 @@ final class ClientRoutes {
     var form = JsonBody.ofBody(exchange.body(), List.of("queries", "limit", "after"));
     clientService.read(
         form.items("queries").stream().map(ClientRoutes::query).toList(),
-        form.count("limit", USUAL_ROWS, MAX_ROWS),
+        form.count("limit", DEFAULT_ROWS, MAX_ROWS),
         form.optionalText("after"),
         exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading))));
   }
@@ -148,7 +148,7 @@ final class ClientRoutes {
         new ChangeFeed.Request(
             Limits.channel(channel, "").getName(),
             Parameters.after(exchange.parameter("after")),
-            Parameters.limit(exchange.parameter("limit"), USUAL_ROWS),
+            Parameters.limit(exchange.parameter("limit"), DEFAULT_ROWS),
             Parameters.waitMillis(exchange.parameter("wait")));
     clientService.changes(
         request, exchange.whenDone(page -> exchange.answer(200, Documents.changes(page))));

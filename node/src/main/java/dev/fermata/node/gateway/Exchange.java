@@ -38,7 +38,7 @@ final class Exchange {
     } catch (IllegalArgumentException badInput) {
       refuse(new Problem(400, String.valueOf(badInput.getMessage())));
     } catch (RuntimeException bug) {
-      apologise(bug);
+      answerInternalError(bug);
     } finally {
       this.body = ByteString.EMPTY;
     }
@@ -84,7 +84,7 @@ final class Exchange {
           case Outcome.Unknown<T>(var detail) -> refuse(new Problem(503, detail));
         }
       } catch (RuntimeException bug) {
-        apologise(bug);
+        answerInternalError(bug);
       }
     };
   }
@@ -119,7 +119,7 @@ final class Exchange {
     request.respond(response);
   }
 
-  void apologise(Throwable bug) {
+  void answerInternalError(Throwable bug) {
     var path = Parameters.path(request.target()).replaceFirst("(?<=^/v1/replies/).*", "{token}");
     LOG.error("Failed to handle {} {}", request.method(), path, bug);
     refuse(new Problem(500, "This node failed; its log says why. The outcome is unknown."));

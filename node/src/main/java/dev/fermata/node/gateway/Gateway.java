@@ -63,7 +63,7 @@ public final class Gateway implements Request.Handler {
 
   /** Creates this lane's server, which holds at most {@code maxSockets} connections. */
   public Server server(int maxSockets) {
-    var tls = accessMode instanceof AccessMode.Locked(var security) ? security.serving() : null;
+    var tls = accessMode instanceof AccessMode.Locked(var security) ? security.forClients() : null;
     return new Server(loop, this, tls, Server.Limits.of(maxSockets));
   }
 

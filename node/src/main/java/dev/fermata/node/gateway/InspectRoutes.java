@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes by which the console and the command line inspect workflows and activity. */
 final class InspectRoutes {
-  private static final int USUAL_WORKFLOWS = 50;
+  private static final int DEFAULT_WORKFLOWS = 50;
   private static final int MAX_WORKFLOWS = 250;
 
   private final Inspector inspector;
@@ -123,7 +123,7 @@ final class InspectRoutes {
 
   static int limit(@Nullable String text) {
     if (text == null) {
-      return USUAL_WORKFLOWS;
+      return DEFAULT_WORKFLOWS;
     }
     if (!text.matches("[1-9][0-9]{0,2}") || Integer.parseInt(text) > MAX_WORKFLOWS) {
       throw new IllegalArgumentException("'limit' must be from 1 to " + MAX_WORKFLOWS + ".");

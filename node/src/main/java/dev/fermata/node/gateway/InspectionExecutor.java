@@ -23,7 +23,7 @@ final class InspectionExecutor {
           1,
           MINUTES,
           new ArrayBlockingQueue<>(MAX_WAITING),
-          Thread.ofPlatform().daemon().name("back-room").factory());
+          Thread.ofPlatform().daemon().name("inspection").factory());
 
   private final Executor lane;
 
@@ -41,12 +41,12 @@ final class InspectionExecutor {
                     if (failure == null) {
                       answer.accept(result);
                     } else {
-                      exchange.apologise(failure);
+                      exchange.answerInternalError(failure);
                     }
                   },
                   lane);
     } catch (RejectedExecutionException _) {
-      exchange.refuse(new Problem(429, "Too many are looking at once. Ask again shortly."));
+      exchange.refuse(new Problem(429, "Too many inspections are waiting. Try again shortly."));
     }
   }
 }

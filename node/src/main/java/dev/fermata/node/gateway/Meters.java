@@ -56,7 +56,7 @@ public final class Meters {
 
   public void watch(int lane, LaneLoop loop) {
     TimeGauge.builder("fermata.lane.lag", loop::lagMillis, MILLISECONDS)
-        .description("How long a lane's tasks wait for their turn")
+        .description("Event-loop lag: how long a lane's tasks wait to run")
         .tag("lane", Integer.toString(lane))
         .register(registry);
   }

@@ -84,17 +84,17 @@ final class Reports {
           }
           json.writeEndArray();
           CallRoutes.write(json, "calls", workflowExport.calls());
-          writePortrait(json, workflowExport, guard);
+          writeSummary(json, workflowExport, guard);
         });
   }
 
-  private static void writePortrait(JsonGenerator json, WorkflowExport workflowExport, Guard guard)
+  private static void writeSummary(JsonGenerator json, WorkflowExport workflowExport, Guard guard)
       throws IOException {
     try {
-      var portrait =
+      var summary =
           guard.call(
               new Usage(""), REPLAY_LIMITS, () -> Optional.ofNullable(workflowExport.summarize()));
-      write(json, "portrait", portrait.orElse(null));
+      write(json, "portrait", summary.orElse(null));
     } catch (Overrun overrun) {
       json.writeNullField("portrait");
       json.writeStringField("replayStopped", overrun.getMessage() + ".");

@@ -69,7 +69,7 @@ record ClusterFile(@Nullable String id, int shards, int replicas, List<Member> n
   }
 
   /** Records the cluster's id, and makes its nodes refuse the data folders of any other cluster. */
-  ClusterFile foundedAs(String cluster) {
+  ClusterFile withClusterId(String cluster) {
     var pinned = nodes.stream().map(node -> node.withOption("--cluster-id", cluster)).toList();
     return new ClusterFile(cluster, shards, replicas, pinned);
   }

@@ -24,10 +24,10 @@ import java.util.stream.Stream;
  * thrown as an {@link IllegalStateException} whose message is meant for the user.
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final Duration TO_START = Duration.ofMinutes(2);
-  private static final Duration TO_STOP = Duration.ofSeconds(10);
-  private static final Duration TO_TAKE_LEAVE = Duration.ofSeconds(30);
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(25);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int LOG_LINES_SHOWN = 5;
 
   private final Path dir;
@@ -57,31 +57,31 @@ public final class LocalCluster implements AutoCloseable {
    * down. Returns once every shard has a leader.
    */
   public static LocalCluster up(Plan plan) {
-    return up(plan, cluster -> cluster.probe.found(cluster.clusterFile));
+    return up(plan, cluster -> cluster.probe.bootstrap(cluster.clusterFile));
   }
 
   /**
    * Like {@link #up(Plan)}, but the given function bootstraps the empty nodes and returns the id.
    */
-  public static LocalCluster up(Plan plan, Function<LocalCluster, String> founder) {
-    var cluster = existsIn(plan.dir()) ? open(plan.dir()) : lay(plan);
-    boolean founding = cluster.clusterFile.id() == null;
+  public static LocalCluster up(Plan plan, Function<LocalCluster, String> bootstrapper) {
+    var cluster = existsIn(plan.dir()) ? open(plan.dir()) : create(plan);
+    boolean bootstrapping = cluster.clusterFile.id() == null;
     try {
       cluster.startThoseDown();
-      if (founding) {
-        cluster.found(founder);
+      if (bootstrapping) {
+        cluster.bootstrap(bootstrapper);
       }
       cluster.awaitLeaders();
       return cluster;
     } catch (RuntimeException failure) {
-      if (founding) {
+      if (bootstrapping) {
         cluster.close();
       }
       throw failure;
     }
   }
 
-  private static LocalCluster lay(Plan plan) {
+  private static LocalCluster create(Plan plan) {
     plan.check();
     var dir = plan.dir().toAbsolutePath().normalize();
     var clusterFile = new Layout(plan, dir).clusterFile();
@@ -130,9 +130,9 @@ public final class LocalCluster implements AutoCloseable {
     clusterFile.write(dir);
   }
 
-  private synchronized void found(Function<LocalCluster, String> founder) {
+  private synchronized void bootstrap(Function<LocalCluster, String> bootstrapper) {
     awaitAll(probe::whyNotLive);
-    clusterFile = clusterFile.foundedAs(founder.apply(this));
+    clusterFile = clusterFile.withClusterId(bootstrapper.apply(this));
     clusterFile.write(dir);
   }
 
@@ -162,17 +162,17 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns once every node that is running sees a leader for every shard. */
   public void awaitLeaders() {
-    awaitAll(probe::whyNotLed);
+    awaitAll(probe::whyNoLeader);
   }
 
   private void awaitAll(Function<Member, Optional<String>> whyNot) {
     for (var member : members()) {
       if (started.containsKey(member.id()) || isRunning(member.id())) {
-        var why = await(TO_START, () -> whyNot.apply(member).map(this::unlessOneHasEnded));
+        var why = await(START_TIMEOUT, () -> whyNot.apply(member).map(this::unlessOneHasEnded));
         if (why.isPresent()) {
           throw new IllegalStateException(
               "After %d s, %s. The logs are in %s."
-                  .formatted(TO_START.toSeconds(), why.get(), dir));
+                  .formatted(START_TIMEOUT.toSeconds(), why.get(), dir));
         }
       }
     }
@@ -221,12 +221,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL, and returns once the process has ended. */
   public void kill(String id) {
-    destroy(dismiss(Stream.of(member(id))));
+    destroy(untrack(Stream.of(member(id))));
   }
 
   /** Sends SIGTERM, on which the node transfers leadership. Returns once the process has ended. */
   public void stop(String id) {
-    terminate(dismiss(Stream.of(member(id))), TO_TAKE_LEAVE);
+    terminate(untrack(Stream.of(member(id))), GRACEFUL_STOP_TIMEOUT);
   }
 
   /** Sends SIGSTOP. */
@@ -241,15 +241,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops every node, keeps their data, and says how many were running. */
   public int down() {
-    var processes = dismiss(members().stream());
-    terminate(processes, TO_STOP);
+    var processes = untrack(members().stream());
+    terminate(processes, STOP_TIMEOUT);
     return processes.size();
   }
 
   /** Kills every node, and keeps their data. */
   @Override
   public void close() {
-    destroy(dismiss(members().stream()));
+    destroy(untrack(members().stream()));
   }
 
   private List<ProcessHandle> processesOf(Member member) {
@@ -258,7 +258,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Stops expecting these members to run, and returns their processes. */
-  private List<ProcessHandle> dismiss(Stream<Member> members) {
+  private List<ProcessHandle> untrack(Stream<Member> members) {
     return members
         .flatMap(
             member -> {
@@ -269,34 +269,33 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
-  private static void terminate(List<ProcessHandle> processes, Duration patience) {
+  private static void terminate(List<ProcessHandle> processes, Duration timeout) {
     processes.forEach(ProcessHandle::destroy);
     // A paused process would not act on SIGTERM.
     processes.forEach(process -> Processes.signal(process, "CONT"));
-    if (awaitEnd(processes, patience).isPresent()) {
+    if (awaitEnd(processes, timeout).isPresent()) {
       destroy(processes);
     }
   }
 
   private static void destroy(List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroyForcibly);
-    var survivor = awaitEnd(processes, TO_STOP);
+    var survivor = awaitEnd(processes, STOP_TIMEOUT);
     if (survivor.isPresent()) {
       throw new IllegalStateException("Process " + survivor.get() + " does not end on SIGKILL.");
     }
   }
 
-  private static Optional<ProcessHandle> awaitEnd(
-      List<ProcessHandle> processes, Duration patience) {
-    return await(patience, () -> processes.stream().filter(p -> !Processes.hasEnded(p)).findAny());
+  private static Optional<ProcessHandle> awaitEnd(List<ProcessHandle> processes, Duration timeout) {
+    return await(timeout, () -> processes.stream().filter(p -> !Processes.hasEnded(p)).findAny());
   }
 
   /** Polls until {@code obstacle} is empty or the timeout passes, and returns its last value. */
-  private static <T> Optional<T> await(Duration patience, Supplier<Optional<T>> obstacle) {
-    long deadline = System.nanoTime() + patience.toNanos();
+  private static <T> Optional<T> await(Duration timeout, Supplier<Optional<T>> obstacle) {
+    long deadline = System.nanoTime() + timeout.toNanos();
     var last = obstacle.get();
     while (last.isPresent() && System.nanoTime() - deadline < 0) {
-      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       last = obstacle.get();
     }
     return last;

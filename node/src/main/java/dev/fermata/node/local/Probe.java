@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Probe {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int GET_MILLIS = 3_000;
-  private static final int FOUND_MILLIS = 60_000;
+  private static final int BOOTSTRAP_MILLIS = 60_000;
 
   private record Response(int status, JsonNode body) {}
 
@@ -39,7 +39,7 @@ final class Probe {
   }
 
   /** Returns why this member does not see a leader for every shard, or empty if it does. */
-  Optional<String> whyNotLed(Member member) {
+  Optional<String> whyNoLeader(Member member) {
     var response = ask(member, "/v1/cluster", null);
     var cluster = response.body();
     if (response.status() != 200) {
@@ -48,24 +48,24 @@ final class Probe {
     if (cluster.path("shards").isEmpty()) {
       return Optional.of(member.id() + " has not found its cluster");
     }
-    return whyNotLed("the control group", cluster.path("sequencer"))
+    return whyNoLeader("the control group", cluster.path("sequencer"))
         .or(
             () ->
                 cluster
                     .path("shards")
                     .valueStream()
-                    .flatMap(shard -> whyNotLed("shard " + shard.path("id"), shard).stream())
+                    .flatMap(shard -> whyNoLeader("shard " + shard.path("id"), shard).stream())
                     .findFirst());
   }
 
-  private static Optional<String> whyNotLed(String name, JsonNode group) {
+  private static Optional<String> whyNoLeader(String name, JsonNode group) {
     return group.hasNonNull("leader")
         ? Optional.empty()
         : Optional.of(name + " has no leader; its replicas wait for " + group.path("waiting"));
   }
 
   /** Bootstraps the cluster, unless an interrupted attempt already has, and returns its id. */
-  String found(ClusterFile clusterFile) {
+  String bootstrap(ClusterFile clusterFile) {
     var first = clusterFile.nodes().getFirst();
     var known = ask(first, "/v1/cluster", null).body();
     if (known.hasNonNull("id")) {
@@ -76,7 +76,7 @@ final class Probe {
         Map.of("peers", peers, "shards", clusterFile.shards(), "replicas", clusterFile.replicas());
     var response = ask(first, "/v1/admin/founding", order);
     if (response.status() != 200) {
-      throw new IllegalStateException("Cannot found the cluster. " + detail(first, response));
+      throw new IllegalStateException("Cannot bootstrap the cluster. " + detail(first, response));
     }
     return response.body().path("id").asText();
   }
@@ -96,7 +96,7 @@ final class Probe {
         https.setRequestProperty("Authorization", "Bearer " + token);
       }
       http.setConnectTimeout(GET_MILLIS);
-      http.setReadTimeout(posted == null ? GET_MILLIS : FOUND_MILLIS);
+      http.setReadTimeout(posted == null ? GET_MILLIS : BOOTSTRAP_MILLIS);
       if (posted != null) {
         http.setDoOutput(true);
         http.setRequestProperty("Content-Type", "application/json");

@@ -14,15 +14,15 @@ import java.util.concurrent.locks.LockSupport;
  * with the lanes' CPU use, and is zero on a lightly loaded node.
  */
 public final class BatchWindow {
-  static final long MILLIS_BETWEEN_LOOKS = 100;
+  static final long SAMPLE_INTERVAL_MILLIS = 100;
 
   /**
    * The lanes' mean CPU use at which the window opens, and the use at which it is longest. Both
    * were chosen for the lowest p99 at each load, not for the least CPU.
    */
-  private static final double EASY = 0.35;
+  private static final double LOW_USE = 0.35;
 
-  private static final double BUSY = 0.52;
+  private static final double HIGH_USE = 0.52;
 
   /**
    * The longest window for a turn. A sync's is longer: a commit needs 20 turns but only 2 syncs.
@@ -32,7 +32,7 @@ public final class BatchWindow {
   private static final int TURNS_IN_A_SYNC = 2;
 
   /** The longest delay of a batchable write: about the gap between packets to one of 27 peers. */
-  private static final long MAX_LEISURE_MILLIS = 12;
+  private static final long MAX_WRITE_DELAY_MILLIS = 12;
 
   private static final double SCARCE_CORES_FOR_A_LANE = 2;
 
@@ -43,17 +43,17 @@ public final class BatchWindow {
   private static final double WEIGHT = 0.25;
 
   /** The window opens only after this many busy samples, since it would only slow a short burst. */
-  private static final int LOOKS_OF_A_BURST = 15;
+  private static final int BURST_SAMPLES = 15;
 
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
   private final List<Thread> lanes = new CopyOnWriteArrayList<>();
   private final double longestTurnNanos;
-  private long lookedAtNanos = System.nanoTime();
+  private long sampledAtNanos = System.nanoTime();
   private long usedNanos;
   private double use;
-  private long busyLooks;
+  private long busySamples;
   private volatile long turnNanos;
-  private volatile long leisureMillis;
+  private volatile long writeDelayMillis;
 
   public BatchWindow() {
     this(1);
@@ -71,20 +71,21 @@ public final class BatchWindow {
   }
 
   /** Samples the lanes' CPU use. Must always be called from the same thread. */
-  void look() {
+  void sample() {
     long now = System.nanoTime();
     long used = lanes.stream().mapToLong(lane -> clocks.getThreadCpuTime(lane.threadId())).sum();
-    see((double) (used - usedNanos) / (now - lookedAtNanos) / lanes.size());
-    lookedAtNanos = now;
+    addSample((double) (used - usedNanos) / (now - sampledAtNanos) / lanes.size());
+    sampledAtNanos = now;
     usedNanos = used;
   }
 
-  void see(double latestUse) {
+  void addSample(double latestUse) {
     use += WEIGHT * (latestUse - use);
-    busyLooks = use > EASY ? busyLooks + 1 : 0;
-    double share = busyLooks > LOOKS_OF_A_BURST ? Math.min((use - EASY) / (BUSY - EASY), 1) : 0;
+    busySamples = use > LOW_USE ? busySamples + 1 : 0;
+    double share =
+        busySamples > BURST_SAMPLES ? Math.min((use - LOW_USE) / (HIGH_USE - LOW_USE), 1) : 0;
     turnNanos = (long) (longestTurnNanos * share);
-    leisureMillis = (long) (MAX_LEISURE_MILLIS * share);
+    writeDelayMillis = (long) (MAX_WRITE_DELAY_MILLIS * share);
   }
 
   /** The least time from the beginning of one turn to that of the next. */
@@ -92,22 +93,22 @@ public final class BatchWindow {
     return turnNanos;
   }
 
-  long leisureMillis() {
-    return leisureMillis;
+  long writeDelayMillis() {
+    return writeDelayMillis;
   }
 
-  void restAfterTurn(long beganAtNanos) {
-    restUntil(beganAtNanos + turnNanos);
+  void sleepAfterTurn(long beganAtNanos) {
+    sleepUntil(beganAtNanos + turnNanos);
   }
 
-  public void restAfterSync(long beganAtNanos) {
-    restUntil(beganAtNanos + TURNS_IN_A_SYNC * turnNanos);
+  public void sleepAfterSync(long beganAtNanos) {
+    sleepUntil(beganAtNanos + TURNS_IN_A_SYNC * turnNanos);
   }
 
   /**
    * Sleeps until the given time. New work does not wake the thread, which saves senders a syscall.
    */
-  private static void restUntil(long nanos) {
+  private static void sleepUntil(long nanos) {
     long left = nanos - System.nanoTime() - SLACK_NANOS;
     if (left > 0) {
       LockSupport.parkNanos(left);

@@ -27,7 +27,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   /** How long a turn may keep the sockets waiting. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(8);
 
-  private static final int TASKS_BETWEEN_LOOKS_AT_THE_CLOCK = 8;
+  private static final int TASKS_BETWEEN_CLOCK_READS = 8;
 
   /** All lanes share one clock, so that they can compare their times. */
   private static final long ORIGIN_NANOS = System.nanoTime();
@@ -38,13 +38,13 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   private final BatchWindow batchWindow;
   private final Executor helpers;
   private final Consumer<Throwable> onFailure;
-  private final RandomGenerator chance = new BufferedSecureRandom();
+  private final RandomGenerator random = new BufferedSecureRandom();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> lateTasks = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
 
   private boolean turnIsDue;
-  private boolean restIsDue;
+  private boolean sleepIsDue;
   private long wokeAtNanos = System.nanoTime();
   private long lastLateness;
   private volatile long lagMillis;
@@ -116,7 +116,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
     long end = System.nanoTime() + TURN_NANOS;
     for (int done = 1; hasTasks(); done++) {
       perform((tasks.isEmpty() ? lateTasks : tasks).remove());
-      if (done % TASKS_BETWEEN_LOOKS_AT_THE_CLOCK == 0 && System.nanoTime() - end > 0) {
+      if (done % TASKS_BETWEEN_CLOCK_READS == 0 && System.nanoTime() - end > 0) {
         break;
       }
     }
@@ -131,9 +131,9 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
     if (turnIsDue) {
       // Scheduling lets Netty poll the sockets first. An executed task would run before that.
       thread.schedule(() -> run(this::turn), 0, NANOSECONDS);
-    } else if (!restIsDue && batchWindow.turnNanos() > 0) {
-      restIsDue = true;
-      thread.executeAfterEventLoopIteration(this::rest);
+    } else if (!sleepIsDue && batchWindow.turnNanos() > 0) {
+      sleepIsDue = true;
+      thread.executeAfterEventLoopIteration(this::sleep);
     }
   }
 
@@ -144,15 +144,15 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   /**
    * Sleeps for the batch window. It runs after Netty's own tasks, so no pending write is delayed.
    */
-  private void rest() {
-    restIsDue = false;
-    batchWindow.restAfterTurn(wokeAtNanos);
+  private void sleep() {
+    sleepIsDue = false;
+    batchWindow.sleepAfterTurn(wokeAtNanos);
     wokeAtNanos = System.nanoTime();
   }
 
   /** How long a write that nobody waits for may be delayed, to be batched with another. */
-  public long leisureMillis() {
-    return batchWindow.leisureMillis();
+  public long writeDelayMillis() {
+    return batchWindow.writeDelayMillis();
   }
 
   @Override
@@ -218,6 +218,6 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
 
   @Override
   public RandomGenerator random() {
-    return chance;
+    return random;
   }
 }

@@ -40,7 +40,7 @@ public final class Threads implements AutoCloseable {
             .limit(lanes)
             .toList();
     var first = loops.getFirst();
-    first.execute(() -> first.every(BatchWindow.MILLIS_BETWEEN_LOOKS, batchWindow::look));
+    first.execute(() -> first.every(BatchWindow.SAMPLE_INTERVAL_MILLIS, batchWindow::sample));
   }
 
   /** The thread that accepts HTTP connections and assigns them to the lanes. */

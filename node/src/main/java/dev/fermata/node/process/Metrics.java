@@ -162,7 +162,7 @@ final class Metrics implements Monitor {
         () -> Math.max(0, nodeState.view().getGroupsCount() - 1));
     gauge(
         "fermata.cluster.nodes.down",
-        "Nodes that the control group takes for down",
+        "Nodes that the control group considers down",
         () -> nodeState.view().getNodesList().stream().filter(node -> !node.getUp()).count());
   }
 
@@ -198,7 +198,7 @@ final class Metrics implements Monitor {
   private void watchSlowness(NodeState nodeState) {
     measurement(Indicator.LAG, "lag.seconds", "How late this node's timers run");
     measurement(Indicator.SYNC, "sync.seconds", "How long this node's log takes to sync");
-    measurement(Indicator.ROUND_TRIP, "round.trip.seconds", "To most of this node's peers");
+    measurement(Indicator.ROUND_TRIP, "round.trip.seconds", "The round-trip time to most peers");
     measurement(Indicator.LOSS, "loss.ratio", "Retransmissions to or from most of its peers");
     for (var reason :
         List.of(Indicator.LAG, Indicator.SYNC, Indicator.ROUND_TRIP, Indicator.LOSS)) {

@@ -61,7 +61,7 @@ final class Node {
   private static final long MAX_CALL_MILLIS = 20_000;
 
   /** The wait at shutdown for responses that are still being sent after the leadership transfer. */
-  private static final long PARTING_MILLIS = 200;
+  private static final long LINGER_MILLIS = 200;
 
   /** The pause between scrubs, so that a small folder is not read continuously. */
   private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(20);
@@ -99,7 +99,7 @@ final class Node {
     // These three steps are independent and take some 100 ms each, so they run in parallel.
     var opening =
         supplyAsync(
-            () -> Storage.open(options.data, batchWindow::restAfterSync),
+            () -> Storage.open(options.data, batchWindow::sleepAfterSync),
             Thread.ofPlatform()::start);
     Thread.ofPlatform().start(Watchdog::prepare);
     var metering = supplyAsync(Meters::new, Thread.ofPlatform()::start);
@@ -116,7 +116,7 @@ final class Node {
     directory = new Directory(options.id, options.peer());
     nodeState =
         new NodeState(
-            settings, Timings.DEFAULT, new SecureRandom().nextLong(), storage, news(storage));
+            settings, Timings.DEFAULT, new SecureRandom().nextLong(), storage, listener(storage));
     nodeState.setWarming(options.runsWarmup());
     tracing = options.tracing.start(options.id, this::clusterId, outcomeOf(metering).registry());
     if (tracing != null) {
@@ -227,7 +227,7 @@ final class Node {
     }
   }
 
-  private NodeState.Listener news(Storage storage) {
+  private NodeState.Listener listener(Storage storage) {
     return new NodeState.Listener() {
       private boolean claimed;
 
@@ -261,7 +261,7 @@ final class Node {
     var _ =
         over.completeOnTimeout(false, MAX_WARM_UP.toMillis(), MILLISECONDS)
             .thenRun(() -> nodeState.setWarming(false));
-    WarmupThread.play(
+    WarmupThread.start(
         () -> {
           try {
             Warmup.run();
@@ -280,7 +280,7 @@ final class Node {
    * Shuts down gracefully: transfers leadership to avoid elections, lets outside calls finish, and
    * stops the replicas. Each step has a timeout.
    */
-  void takeLeave() {
+  void shutDown() {
     if (refusal.isDone()) {
       return;
     }
@@ -288,7 +288,7 @@ final class Node {
     await(
         MAX_CALL_MILLIS,
         IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::finishCalls)));
-    LockSupport.parkNanos(MILLISECONDS.toNanos(PARTING_MILLIS));
+    LockSupport.parkNanos(MILLISECONDS.toNanos(LINGER_MILLIS));
     await(
         MAX_REPLICA_STOP_MILLIS,
         IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::stopReplicas)));

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
     name = "node",
     description = {
       "Runs one node in the foreground.",
-      "On SIGTERM or Ctrl-C it hands its leads to other nodes, finishes its calls, and stops."
+      "On SIGTERM or Ctrl-C it transfers leadership to other nodes, finishes its calls, and stops."
     },
     mixinStandardHelpOptions = true,
     exitCodeList = {
@@ -46,7 +46,7 @@ public final class NodeCommand implements Callable<Integer> {
     String refusal;
     try {
       var node = new Node(options);
-      Runtime.getRuntime().addShutdownHook(new Thread(node::takeLeave, "leaving"));
+      Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "leaving"));
       if (options.runsWarmup()) {
         node.warmUp();
       }

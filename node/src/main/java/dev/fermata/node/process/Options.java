@@ -36,7 +36,7 @@ final class Options {
       names = "--id",
       required = true,
       showDefaultValue = Visibility.NEVER,
-      description = "Its name in the cluster, for life.")
+      description = "The node's permanent name in the cluster.")
   String id = "";
 
   @Option(
@@ -44,16 +44,16 @@ final class Options {
       required = true,
       paramLabel = "DIR",
       showDefaultValue = Visibility.NEVER,
-      description = "Its data folder. If that is old, empty or missing, the node catches up.")
+      description = "The data folder. If it is old, empty or missing, the node catches up.")
   Path data = Path.of("");
 
-  @Option(names = "--host", description = "The name or address by which others reach it.")
+  @Option(names = "--host", description = "The name or address at which others reach this node.")
   String host = "127.0.0.1";
 
   @Option(names = "--port", description = "The port of the HTTP API.")
   int port = 7100;
 
-  @Option(names = "--peer-port", description = "The port for other nodes. Default: the next one.")
+  @Option(names = "--peer-port", description = "The port for other nodes. Default: --port + 1.")
   @Nullable Integer peerPort;
 
   @Option(
@@ -99,7 +99,7 @@ final class Options {
       description = {
         "After a reboot, count an undamaged disk once this long has passed without proof that it"
             + " is current. If it is an old copy, acknowledged commits can be lost.",
-        "Give all nodes the same. Default: wait for proof."
+        "Give all nodes the same value. Default: wait for proof."
       })
   @Nullable Duration trustDiskAfter;
 
@@ -114,7 +114,8 @@ final class Options {
       names = "--outcome-retention",
       paramLabel = "TIME",
       converter = Times.class,
-      description = "How long its outcome is kept. After that, its id starts a new workflow.")
+      description =
+          "How long a finished workflow's outcome is kept. After that, its id starts a new workflow.")
   Duration outcomeRetention = HomePolicy.DEFAULT.outcomeRetention();
 
   @Option(
@@ -128,14 +129,15 @@ final class Options {
       paramLabel = "SIZE",
       converter = Sizes.class,
       description =
-          "The most that each shard keeps of those journals, such as 500M or 20G. 0 is no limit.")
+          "The size limit on each shard's finished journals, such as 500M or 20G. 0 is no limit.")
   long maxJournalBytes;
 
   @Option(
       names = "--outcome-retention-bytes",
       paramLabel = "SIZE",
       converter = Sizes.class,
-      description = "The same for outcomes, which it keeps for at least two minutes.")
+      description =
+          "The size limit on each shard's outcomes. Each is kept for at least two minutes.")
   long maxOutcomeBytes;
 
   @Option(
@@ -149,7 +151,7 @@ final class Options {
       names = "--change-retention-bytes",
       paramLabel = "SIZE",
       converter = Sizes.class,
-      description = "The most that each shard keeps of older changes. 0 is no limit.")
+      description = "The size limit on each shard's older changes. 0 is no limit.")
   long maxChangeBytes = Shard.Settings.DEFAULT_CHANGES.getMaxBytes();
 
   @Option(
@@ -171,7 +173,8 @@ final class Options {
   @Option(
       names = "--neighbours",
       paramLabel = "N",
-      description = "How many other nodes share these cores, for the defaults that count them.")
+      description =
+          "How many other nodes share these cores. Defaults then use only this node's share.")
   int neighbours;
 
   @Option(
@@ -181,7 +184,7 @@ final class Options {
       defaultValue = "${env:FERMATA_JIT_WARMUP:-${env:FERMATA_PRELUDE}}",
       showDefaultValue = Visibility.NEVER,
       description = {
-        "At the start, play through failures in memory, so that real ones meet compiled code.",
+        "At the start, simulate failures in memory, so that real ones run JIT-compiled code.",
         "Default: FERMATA_JIT_WARMUP, or else on with 3 cores or more."
       })
   @Nullable Boolean jitWarmup;
@@ -198,7 +201,7 @@ final class Options {
       names = "--sandbox-heap",
       paramLabel = "MIB",
       description =
-          "The heap of such a process. Default: a quarter of the node's, from 256 to 1024.")
+          "The heap of a sandbox process. Default: a quarter of the node's, from 256 to 1024.")
   @Nullable Integer sandboxHeap;
 
   @Mixin SecurityOptions securityOptions = new SecurityOptions();
@@ -210,7 +213,7 @@ final class Options {
   @Option(names = "--log-json", description = "Log one JSON object a line.")
   boolean logJson;
 
-  @Option(names = "--verbose", description = "Log what happens when all is well, too.")
+  @Option(names = "--verbose", description = "Log debug messages too.")
   boolean verbose;
 
   String url() {

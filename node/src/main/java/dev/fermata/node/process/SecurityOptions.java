@@ -15,7 +15,7 @@ final class SecurityOptions {
   @Option(
       names = "--security",
       paramLabel = "DIR",
-      description = "Its host's folder from 'fermata certify'. Turns on TLS and tokens.")
+      description = "This host's folder from 'fermata certify'. Turns on TLS and tokens.")
   private @Nullable Path folder;
 
   @Option(

@@ -16,16 +16,16 @@ import org.slf4j.Marker;
 final class WarmupThread extends TurboFilter {
   private static final Logger LOG = LoggerFactory.getLogger(WarmupThread.class);
 
-  private final Thread player = Thread.currentThread();
+  private final Thread warmupThread = Thread.currentThread();
 
   private WarmupThread() {}
 
   /** Starts the thread. Unlike a failure on any other thread, one here does not halt the node. */
-  static Thread play(Runnable warmup) {
+  static Thread start(Runnable warmup) {
     return Thread.ofPlatform()
         .name("jit-warmup")
         .daemon()
-        .uncaughtExceptionHandler(WarmupThread::excuse)
+        .uncaughtExceptionHandler(WarmupThread::logFailure)
         .start(() -> perform(warmup));
   }
 
@@ -42,10 +42,10 @@ final class WarmupThread extends TurboFilter {
     LOG.info("The warm-up is over, after {} ms of CPU", NANOSECONDS.toMillis(cpuNanos));
   }
 
-  private static void excuse(Thread player, Throwable failure) {
+  private static void logFailure(Thread thread, Throwable failure) {
     LOG.warn(
-        "The warm-up has failed. It touches nothing real, so this node goes on, and may only be"
-            + " slower in its first trouble. Please report this.",
+        "The warm-up has failed. It uses no real data, so this node keeps running, and may only be"
+            + " slower in its first failover. Please report this.",
         failure);
   }
 
@@ -57,6 +57,6 @@ final class WarmupThread extends TurboFilter {
       @Nullable String format,
       Object[] arguments,
       @Nullable Throwable thrown) {
-    return Thread.currentThread().equals(player) ? FilterReply.DENY : FilterReply.NEUTRAL;
+    return Thread.currentThread().equals(warmupThread) ? FilterReply.DENY : FilterReply.NEUTRAL;
   }
 }

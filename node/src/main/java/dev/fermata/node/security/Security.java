@@ -139,7 +139,7 @@ public final class Security {
   }
 
   /** Returns TLS for an incoming peer connection, which must present a node's certificate. */
-  public SslHandler answering() {
+  public SslHandler forIncomingPeer() {
     var contexts = tls;
     var engine = contexts.peers().createSSLEngine();
     engine.setUseClientMode(false);
@@ -149,7 +149,7 @@ public final class Security {
   }
 
   /** Returns TLS for an outgoing peer connection. The peer's certificate must name the host. */
-  public SslHandler calling(String host, int port) {
+  public SslHandler forOutgoingPeer(String host, int port) {
     var contexts = tls;
     var engine = contexts.peers().createSSLEngine(host, port);
     engine.setUseClientMode(true);
@@ -161,7 +161,7 @@ public final class Security {
   }
 
   /** TLS for the HTTP port, which offers HTTP/2 and asks for no certificate. */
-  public Supplier<SslHandler> serving() {
+  public Supplier<SslHandler> forClients() {
     return () -> {
       var engine = tls.clients().createSSLEngine();
       engine.setUseClientMode(false);

@@ -59,7 +59,7 @@ public final class Tokens {
           "A token needs a role, and a holder's name of 1 to 64 letters, digits, _ and -.");
     }
     var claims = role + "." + holder + "." + expiry.getEpochSecond();
-    return claims + "." + TEXT.encodeToString(seal(claims));
+    return claims + "." + TEXT.encodeToString(sign(claims));
   }
 
   public Verdict check(String token, Instant now) {
@@ -89,10 +89,10 @@ public final class Tokens {
     int dot = token.lastIndexOf('.');
     var claims = token.substring(0, Math.max(0, dot));
     var seal = token.substring(dot + 1).getBytes(UTF_8);
-    return MessageDigest.isEqual(TEXT.encode(seal(claims)), seal) ? claims.split("\\.", -1) : null;
+    return MessageDigest.isEqual(TEXT.encode(sign(claims)), seal) ? claims.split("\\.", -1) : null;
   }
 
-  private byte[] seal(String claims) {
+  private byte[] sign(String claims) {
     return macs.get().doFinal(claims.getBytes(UTF_8));
   }
 

@@ -22,13 +22,17 @@ final class DiskThread<T> implements AutoCloseable {
   private final Thread thread;
   private volatile boolean closing;
 
-  DiskThread(String name, Path folder, Consumer<List<T>> operation, LongConsumer rest) {
-    this(name, folder, () -> {}, operation, rest);
+  DiskThread(String name, Path folder, Consumer<List<T>> operation, LongConsumer afterBatch) {
+    this(name, folder, () -> {}, operation, afterBatch);
   }
 
   /** {@code first} runs on the new thread before it serves. */
   DiskThread(
-      String name, Path folder, Runnable first, Consumer<List<T>> operation, LongConsumer rest) {
+      String name,
+      Path folder,
+      Runnable first,
+      Consumer<List<T>> operation,
+      LongConsumer afterBatch) {
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -40,7 +44,7 @@ final class DiskThread<T> implements AutoCloseable {
             .unstarted(
                 () -> {
                   first.run();
-                  serve(operation, rest);
+                  serve(operation, afterBatch);
                 });
     thread.start();
   }
@@ -49,7 +53,7 @@ final class DiskThread<T> implements AutoCloseable {
     queue.add(new Request<>(items, loop, done));
   }
 
-  private void serve(Consumer<List<T>> operation, LongConsumer rest) {
+  private void serve(Consumer<List<T>> operation, LongConsumer afterBatch) {
     var requests = new ArrayList<Request<T>>();
     var items = new ArrayList<T>();
     while (!closing) {
@@ -65,7 +69,7 @@ final class DiskThread<T> implements AutoCloseable {
       requests.forEach(DiskThread::answer);
       requests.clear();
       items.clear();
-      rest.accept(began);
+      afterBatch.accept(began);
     }
   }
 

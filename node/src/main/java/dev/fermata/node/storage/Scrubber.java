@@ -68,7 +68,7 @@ final class Scrubber implements AutoCloseable {
     for (Database database : databases) {
       complete &= scrub(database);
     }
-    log.scrub(this::pace, () -> closing);
+    log.scrub(this::throttle, () -> closing);
     if (complete) {
       passEndedAtNanos = System.nanoTime();
     }
@@ -118,7 +118,7 @@ final class Scrubber implements AutoCloseable {
   }
 
   private @Nullable String faultIn(LiveFile file) throws IOException {
-    try (var in = new UncachedInput(file.path(), buffer, this::pace)) {
+    try (var in = new UncachedInput(file.path(), buffer, this::throttle)) {
       return file.verify(in) ? null : "fails its checksum";
     } catch (NoSuchFileException _) {
       return "is missing";
@@ -132,7 +132,7 @@ final class Scrubber implements AutoCloseable {
     }
   }
 
-  private void pace(int bytes) {
+  private void throttle(int bytes) {
     bytesRead.addAndGet(bytes);
     if (!closing) {
       // A small read costs a disk about as much as one of 64 KiB.

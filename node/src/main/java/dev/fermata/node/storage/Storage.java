@@ -46,7 +46,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
   private final DiskThread<Change> stateWrites;
   private final DiskThread<Integer> stateFlushes;
 
-  private Storage(Path folder, FileChannel lock, LongConsumer rest) throws IOException {
+  private Storage(Path folder, FileChannel lock, LongConsumer afterSync) throws IOException {
     this.folder = folder;
     this.lock = lock;
     NativeLibrary.load();
@@ -61,7 +61,8 @@ public final class Storage implements NodeRecords, AutoCloseable {
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
     logSyncs =
-        new DiskThread<>("log-sync", folder, SchedulerHint::raiseForThisThread, log::write, rest);
+        new DiskThread<>(
+            "log-sync", folder, SchedulerHint::raiseForThisThread, log::write, afterSync);
     stateWrites = new DiskThread<>("state-write", folder, state::write, _ -> {});
     stateFlushes = new DiskThread<>("state-flush", folder, this::flush, _ -> {});
   }
@@ -82,9 +83,9 @@ public final class Storage implements NodeRecords, AutoCloseable {
   /**
    * Opens a folder whose syncs may be spaced out, so that each carries more.
    *
-   * @param rest called after each sync with the time at which the sync began; it may block
+   * @param afterSync called after each sync with the time at which the sync began; it may block
    */
-  public static Storage open(Path dataFolder, LongConsumer rest) {
+  public static Storage open(Path dataFolder, LongConsumer afterSync) {
     try {
       Path folder = PrivateFolders.createOrRestrict(dataFolder).toRealPath();
       FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
@@ -92,7 +93,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
         if (lock.tryLock() == null) {
           throw new OverlappingFileLockException();
         }
-        return new Storage(folder, lock, rest);
+        return new Storage(folder, lock, afterSync);
       } catch (IOException | RuntimeException e) {
         lock.close();
         throw e;

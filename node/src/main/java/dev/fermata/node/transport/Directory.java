@@ -124,7 +124,7 @@ public final class Directory {
   }
 
   /** Whether the sender is another node of this cluster. Any other sender may only gossip. */
-  boolean isFellow(Hello hello) {
+  boolean isClusterPeer(Hello hello) {
     // A node connects to itself only as a seed, and packets in its own name are not validated.
     return !cluster.isEmpty()
         && cluster.equals(hello.getCluster())

@@ -24,7 +24,7 @@ record Frame(Kind kind, byte[] body) {
     HELLO,
     PACKET,
     /** A keep-alive, sent in reply to packets when there is nothing else to send. */
-    NOD,
+    KEEP_ALIVE,
     /** The sender will send no more, and nothing was lost. */
     BYE
   }

@@ -20,7 +20,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
 
   /** Takes over the connection of a node that has been admitted under a name. */
   interface Listener {
-    void showIn(Channel channel, String name, Hello hello);
+    void admitted(Channel channel, String name, Hello hello);
   }
 
   private final Directory directory;
@@ -57,9 +57,9 @@ final class InboundHandshake extends ByteToMessageDecoder {
       var hello = Hello.parseFrom(frame.body());
       var name = directory.admit(hello);
       context.pipeline().remove(this);
-      listener.showIn(context.channel(), name, hello);
+      listener.admitted(context.channel(), name, hello);
     } catch (IOException refusal) {
-      sockets.complainOf(context.channel().remoteAddress(), refusal);
+      sockets.warnOf(context.channel().remoteAddress(), refusal);
       in.skipBytes(in.readableBytes());
       context.close();
     }
@@ -73,7 +73,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
           refusal instanceof NotSslRecordException
               ? new SSLException("it does not speak TLS")
               : refusal;
-      sockets.complainOf(context.channel().remoteAddress(), why);
+      sockets.warnOf(context.channel().remoteAddress(), why);
     }
     context.close();
   }

@@ -19,7 +19,7 @@ final class LaneMailbox {
 
   private final LaneLoop to;
   private final Supplier<Receiver> receiver;
-  private List<Delivery> bag = new ArrayList<>();
+  private List<Delivery> queue = new ArrayList<>();
 
   LaneMailbox(LaneLoop to, Supplier<Receiver> receiver) {
     this.to = to;
@@ -28,24 +28,24 @@ final class LaneMailbox {
 
   /** Takes a packet that came from the given node, which may be this one. */
   void carry(String node, Packet packet) {
-    if (isFirstInBag(new Delivery(node, packet))) {
+    if (addAndIsFirst(new Delivery(node, packet))) {
       to.execute(this::deliver);
     }
   }
 
-  private synchronized boolean isFirstInBag(Delivery delivery) {
-    return bag.size() < MAX_UNDELIVERED && bag.add(delivery) && bag.size() == 1;
+  private synchronized boolean addAndIsFirst(Delivery delivery) {
+    return queue.size() < MAX_UNDELIVERED && queue.add(delivery) && queue.size() == 1;
   }
 
-  private synchronized List<Delivery> emptyBag() {
-    var deliveries = bag;
-    bag = new ArrayList<>();
+  private synchronized List<Delivery> drain() {
+    var deliveries = queue;
+    queue = new ArrayList<>();
     return deliveries;
   }
 
   private void deliver() {
     var lane = receiver.get();
-    for (var delivery : emptyBag()) {
+    for (var delivery : drain()) {
       lane.receive(delivery.node(), delivery.packet());
     }
   }

@@ -59,7 +59,7 @@ final class Link extends ByteToMessageDecoder {
 
   private @Nullable Channel channel;
   private @Nullable ByteBuf unsent;
-  private Loop.@Nullable Timer leisure;
+  private Loop.@Nullable Timer delayedFlush;
   private boolean flushIsDue;
   private Hello ours;
   private Hello theirs = Hello.getDefaultInstance();
@@ -67,8 +67,8 @@ final class Link extends ByteToMessageDecoder {
   private boolean dialled = true;
   private boolean greeted;
   private boolean closed;
-  private boolean owesNod;
-  private boolean awaitsWord = true;
+  private boolean owesKeepAlive;
+  private boolean awaitsReply = true;
   private int silentTicks;
   private int idleTicks;
   private int ageTicks;
@@ -108,7 +108,7 @@ final class Link extends ByteToMessageDecoder {
     var greeting = connected.alloc().heapBuffer();
     Frame.write(greeting, Kind.HELLO, ours);
     connected.writeAndFlush(greeting, connected.voidPromise());
-    awaitsWord = dialled;
+    awaitsReply = dialled;
     silentTicks = 0;
   }
 
@@ -118,8 +118,8 @@ final class Link extends ByteToMessageDecoder {
 
   void send(Packet packet) {
     idleTicks = 0;
-    awaitsWord = true;
-    var buffer = outgoing(packet.getBatched() ? loop.leisureMillis() : 0);
+    awaitsReply = true;
+    var buffer = outgoing(packet.getBatched() ? loop.writeDelayMillis() : 0);
     if (!ours.getCluster().equals(directory.cluster())) {
       ours = ours.toBuilder().setCluster(directory.cluster()).build();
       Frame.write(buffer, Kind.HELLO, ours);
@@ -155,7 +155,7 @@ final class Link extends ByteToMessageDecoder {
     if (withinMillis == 0) {
       flushSoon();
     } else if (unsent == null) {
-      leisure = loop.after(withinMillis, this::flushSoon);
+      delayedFlush = loop.after(withinMillis, this::flushSoon);
     }
     if (unsent == null) {
       unsent = ByteBufAllocator.DEFAULT.heapBuffer(4 << 10);
@@ -164,9 +164,9 @@ final class Link extends ByteToMessageDecoder {
   }
 
   private void flushSoon() {
-    if (leisure != null) {
-      leisure.cancel();
-      leisure = null;
+    if (delayedFlush != null) {
+      delayedFlush.cancel();
+      delayedFlush = null;
     }
     if (!flushIsDue) {
       flushIsDue = true;
@@ -179,7 +179,7 @@ final class Link extends ByteToMessageDecoder {
     if (greeted && channel != null && unsent != null) {
       var bytes = unsent;
       unsent = null;
-      owesNod = false;
+      owesKeepAlive = false;
       writes++;
       owner.wrote(bytes.readableBytes());
       channel.writeAndFlush(bytes, channel.voidPromise());
@@ -190,37 +190,37 @@ final class Link extends ByteToMessageDecoder {
    * Whether the peer is known by its address because another machine of this cluster has its id.
    */
   boolean isFromTwin() {
-    return Directory.isAddress(sender) && directory.isFellow(theirs);
+    return Directory.isAddress(sender) && directory.isClusterPeer(theirs);
   }
 
   void tick() {
     ageTicks++;
     if (greeted && isFromTwin() != directory.isTwin(theirs)) {
       close(new IOException("the cluster has since chosen another machine for its id"));
-    } else if (awaitsWord && ++silentTicks > TICKS_UNTIL_SILENT) {
-      close(new IOException("it has gone silent"));
+    } else if (awaitsReply && ++silentTicks > TICKS_UNTIL_SILENT) {
+      close(new IOException("it timed out"));
     } else if (++idleTicks == TICKS_UNTIL_IDLE) {
       owner.retired(this);
-      awaitsWord = true;
+      awaitsReply = true;
       Frame.write(outgoing(0), Kind.BYE);
     } else if (idleTicks > TICKS_UNTIL_IDLE + TICKS_UNTIL_SILENT) {
-      close(new IOException("it did not hang up"));
-    } else if (owesNod) {
-      Frame.write(outgoing(0), Kind.NOD);
+      close(new IOException("it did not close the idle link"));
+    } else if (owesKeepAlive) {
+      Frame.write(outgoing(0), Kind.KEEP_ALIVE);
     }
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
       throws IOException {
-    awaitsWord = !greeted;
+    awaitsReply = !greeted;
     silentTicks = 0;
     while (!closed) {
       var frame = Frame.read(in, greeted ? Frame.MAX_PACKET_BYTES : Frame.MAX_HELLO_BYTES);
       if (frame == null) {
         // Send keep-alives while a long frame arrives, or the sender would time out on a slow
         // network.
-        owesNod |= greeted && in.isReadable();
+        owesKeepAlive |= greeted && in.isReadable();
         return;
       }
       receive(frame);
@@ -236,18 +236,19 @@ final class Link extends ByteToMessageDecoder {
       case HELLO -> greet(Hello.parseFrom(frame.body()));
       case PACKET -> {
         idleTicks = 0;
-        owesNod = true;
+        owesKeepAlive = true;
         var packet = frame.packet();
         // Gossip is how a node joins, or learns that it has come to the wrong cluster.
-        if ((directory.isFellow(theirs) && !Directory.isAddress(sender)) || packet.hasGossip()) {
+        if ((directory.isClusterPeer(theirs) && !Directory.isAddress(sender))
+            || packet.hasGossip()) {
           owner.received(sender, packet);
         }
       }
-      case NOD -> {}
+      case KEEP_ALIVE -> {}
       case BYE -> {
         owner.retired(this);
         flush();
-        close(new IOException("it said goodbye"));
+        close(new IOException("it closed the idle link"));
       }
     }
   }

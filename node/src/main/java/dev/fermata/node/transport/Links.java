@@ -141,7 +141,7 @@ final class Links implements Link.Owner {
     link.accept(channel, hello);
     if (link.isFromTwin()) {
       counters.twins().increment();
-      sockets.complainOf(
+      sockets.warnOf(
           node,
           new ProtocolException(
               "node %s is up at %s, so this second one is ignored. Stop one of them"
@@ -191,7 +191,7 @@ final class Links implements Link.Owner {
   public void closed(Link link, Throwable why) {
     open.remove(link);
     if (why instanceof ProtocolException || why instanceof SSLHandshakeException) {
-      sockets.complainOf(link.node, why);
+      sockets.warnOf(link.node, why);
     }
     // Only an ordinary link's loss suggests a dead node. Bulk transfers detect their own losses.
     if (current(link.bulk).remove(link.node, link)

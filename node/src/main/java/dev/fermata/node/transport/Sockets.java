@@ -27,19 +27,19 @@ final class Sockets {
   /** The connect timeout. TCP would resend its SYN after this long, and back off from there. */
   private static final int CONNECT_MILLIS = 1_000;
 
-  private static final long NANOS_BETWEEN_COMPLAINTS = 10_000_000_000L;
+  private static final long NANOS_BETWEEN_WARNINGS = 10_000_000_000L;
   private static final WriteBufferWaterMark COUNT_EVERY_BYTE = new WriteBufferWaterMark(1, 1);
 
   private final InetAddress own;
   private final @Nullable Security security;
-  private final AtomicLong nextComplaintNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
   Sockets(InetAddress own, @Nullable Security security) {
     this.own = own;
     this.security = security;
   }
 
-  void listen(LaneLoop loop, int port, Supplier<ChannelHandler> reception) throws IOException {
+  void listen(LaneLoop loop, int port, Supplier<ChannelHandler> handshake) throws IOException {
     var bound =
         new ServerBootstrap()
             .group(loop.thread())
@@ -52,9 +52,9 @@ final class Sockets {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (security != null) {
-                      channel.pipeline().addLast(security.answering());
+                      channel.pipeline().addLast(security.forIncomingPeer());
                     }
-                    channel.pipeline().addLast(reception.get());
+                    channel.pipeline().addLast(handshake.get());
                   }
                 })
             .bind(own, port)
@@ -73,7 +73,7 @@ final class Sockets {
             .handler(
                 security == null
                     ? new ChannelInboundHandlerAdapter()
-                    : security.calling(to.host(), to.port()))
+                    : security.forOutgoingPeer(to.host(), to.port()))
             .connect(
                 InetSocketAddress.createUnresolved(to.host(), to.port()),
                 own.isAnyLocalAddress() ? null : new InetSocketAddress(own, 0));
@@ -90,10 +90,10 @@ final class Sockets {
   }
 
   /** Logs a peer's protocol violation, at most once every ten seconds. */
-  void complainOf(Object peer, Throwable why) {
+  void warnOf(Object peer, Throwable why) {
     long now = System.nanoTime();
-    long next = nextComplaintNanos.get();
-    if (now - next >= 0 && nextComplaintNanos.compareAndSet(next, now + NANOS_BETWEEN_COMPLAINTS)) {
+    long next = nextWarningNanos.get();
+    if (now - next >= 0 && nextWarningNanos.compareAndSet(next, now + NANOS_BETWEEN_WARNINGS)) {
       LOG.warn("Refused {} at the peer port: {}", peer, why.getMessage());
     }
   }

@@ -61,11 +61,11 @@ public final class Transport {
 
   public void listen(int port) throws IOException {
     sockets.listen(
-        endpoint(0).loop, port, () -> new InboundHandshake(directory, sockets, this::showIn));
+        endpoint(0).loop, port, () -> new InboundHandshake(directory, sockets, this::moveToLane));
   }
 
   /** Moves a connection to the thread of the lane that matches the caller's. */
-  private void showIn(Channel channel, String name, Hello hello) {
+  private void moveToLane(Channel channel, String name, Hello hello) {
     var endpoint = endpoint(Math.floorMod(hello.getLane(), lanes.count()));
     Runnable accept =
         () -> {
@@ -89,7 +89,7 @@ public final class Transport {
     private final int lane;
     private final LaneLoop loop;
     private final Links links;
-    private final List<LaneMailbox> mailboxs = new ArrayList<>();
+    private final List<LaneMailbox> mailboxes = new ArrayList<>();
     private Receiver receiver = NOBODY;
 
     private Endpoint(int lane, List<LaneLoop> loops) {
@@ -105,8 +105,8 @@ public final class Transport {
               Transport.this::tellAllOfLoss,
               counters);
       for (var other : loops) {
-        int index = mailboxs.size();
-        mailboxs.add(new LaneMailbox(other, () -> endpoint(index).receiver));
+        int index = mailboxes.size();
+        mailboxes.add(new LaneMailbox(other, () -> endpoint(index).receiver));
       }
     }
 
@@ -138,7 +138,7 @@ public final class Transport {
 
     private void route(String node, Packet packet, boolean bulk) {
       if (node.equals(directory.self())) {
-        mailboxs.get(lanes.of(packet)).carry(node, packet);
+        mailboxes.get(lanes.of(packet)).carry(node, packet);
       } else {
         links.send(node, packet, bulk);
       }
@@ -149,7 +149,7 @@ public final class Transport {
       if (to == lane) {
         loop.run(() -> receiver.receive(node, packet));
       } else {
-        mailboxs.get(to).carry(node, packet);
+        mailboxes.get(to).carry(node, packet);
       }
     }
   }

@@ -85,8 +85,9 @@ class HttpCallTransportTest {
     service.close().await();
   }
 
-  private CompletableFuture<Result> call(String name, String url, String operation, long patience) {
-    var post = new Post(name, url, operation, "pö-1", "key", "token", "", BODY, patience);
+  private CompletableFuture<Result> call(
+      String name, String url, String operation, long timeoutMillis) {
+    var post = new Post(name, url, operation, "pö-1", "key", "token", "", BODY, timeoutMillis);
     var result = new CompletableFuture<Result>();
     loop.execute(() -> outside.send(post, once -> assertThat(result.complete(once)).isTrue()));
     return result;
@@ -247,7 +248,7 @@ class HttpCallTransportTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"http", "h2c"})
-  void patienceRunsOut(String scheme) {
+  void aCallTimesOut(String scheme) {
     assertThat(call("service", url(scheme), "hang", 50).join()).isInstanceOf(Broken.class);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
   }

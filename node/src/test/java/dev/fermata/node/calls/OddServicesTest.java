@@ -42,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Calls to servers that are stingy, curt or wrong, within or beyond what HTTP allows. */
+/** Tests calls to servers that have low limits, close early or break the rules of HTTP. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OddServicesTest {
   private static final ByteString BODY = ByteString.copyFromUtf8("{}");
@@ -68,7 +68,7 @@ class OddServicesTest {
     return "h2c://127.0.0.1:" + server.listen(0, "127.0.0.1").await().actualPort();
   }
 
-  /** A server that says this to whatever comes, and hangs up. */
+  /** Starts a server that sends these bytes in reply to anything, and closes the connection. */
   private String parrot(String scheme, String words) {
     var server = service.createNetServer();
     server.connectHandler(
@@ -88,8 +88,8 @@ class OddServicesTest {
   }
 
   private CompletableFuture<Result> call(
-      String url, String operation, ByteString body, long patience) {
-    var post = new Post("odd", url, operation, "po-1", "key", "token", "", body, patience);
+      String url, String operation, ByteString body, long timeoutMillis) {
+    var post = new Post("odd", url, operation, "po-1", "key", "token", "", body, timeoutMillis);
     var result = new CompletableFuture<Result>();
     loop.execute(() -> outside.send(post, once -> assertThat(result.complete(once)).isTrue()));
     return result;
@@ -275,7 +275,7 @@ class OddServicesTest {
     }
   }
 
-  /** As after a cut, when the server's TCP waits ever longer before it sends again. */
+  /** Like the time after a partition, when the server's TCP is still backing off. */
   @Test
   void aConnectionThatDeliversCallsButNoAnswersIsLeftAndThenClosed() throws InterruptedException {
     var pinged = new CountDownLatch(1);

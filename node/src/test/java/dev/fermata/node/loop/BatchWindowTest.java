@@ -9,19 +9,19 @@ class BatchWindowTest {
 
   private long after(int looks, double use) {
     for (int look = 0; look < looks; look++) {
-      batchWindow.see(use);
+      batchWindow.addSample(use);
     }
     return batchWindow.turnNanos();
   }
 
   @Test
-  void aNodeWithTimeToSpareNeverRestsNotEvenAfterOneBurst() {
+  void aLightlyLoadedNodeHasNoWindowEvenAfterOneBurst() {
     assertThat(after(50, 0.05)).isZero();
     assertThat(after(13, 0.8)).isZero();
   }
 
   @Test
-  void restsGrowWithTheLoadUpToALimitAndEndWithIt() {
+  void theWindowGrowsWithTheLoadUpToALimitAndEndsWithIt() {
     long some = after(50, 0.43);
     long most = after(50, 0.6);
     assertThat(some).isPositive().isLessThan(most);
@@ -30,13 +30,13 @@ class BatchWindowTest {
   }
 
   @Test
-  void spareCoresShortenTheRestsButNotTheLeisure() {
+  void spareCoresShortenTheWindowButNotTheWriteDelay() {
     var roomy = new BatchWindow(4);
     for (int look = 0; look < 50; look++) {
-      roomy.see(1);
+      roomy.addSample(1);
     }
 
     assertThat(roomy.turnNanos()).isEqualTo(after(50, 1) / 2);
-    assertThat(roomy.leisureMillis()).isEqualTo(batchWindow.leisureMillis()).isPositive();
+    assertThat(roomy.writeDelayMillis()).isEqualTo(batchWindow.writeDelayMillis()).isPositive();
   }
 }

@@ -14,7 +14,7 @@ class OptionsTest {
     "--no-jit-warmup,              false",
     "--no-prelude,                 false",
   })
-  void aNodeThatIsShortOfCoresPlaysTheWarmupOnlyIfItIsToldTo(String flags, boolean plays) {
+  void aNodeThatIsShortOfCoresRunsTheWarmupOnlyIfItIsToldTo(String flags, boolean plays) {
     var options =
         CommandLine.populateCommand(new Options(), ("--id n --data d " + flags).split(" "));
     assertThat(options.runsWarmup()).isEqualTo(plays);

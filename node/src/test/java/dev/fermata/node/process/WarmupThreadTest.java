@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 class WarmupThreadTest {
   @Test
-  void theWarmupIsNotHeardButTheNodeIsAndSoIsItsFailure() throws InterruptedException {
+  void theWarmupsLogsAreMutedButNotTheNodesOrItsOwnFailure() throws InterruptedException {
     var log = (Logger) LoggerFactory.getLogger(WarmupThread.class);
     var heard = new ListAppender<ILoggingEvent>();
     heard.start();
@@ -20,7 +20,7 @@ class WarmupThreadTest {
     var mayFail = new CompletableFuture<Boolean>();
 
     var player =
-        WarmupThread.play(
+        WarmupThread.start(
             () -> {
               log.error("n2 has lost its leader");
               playing.complete(true);

@@ -29,18 +29,18 @@ final class SingleReplica implements StateMachine<BytesValue, Boolean>, AutoClos
       String name,
       Path folder,
       Map<String, SingleReplica> group,
-      List<String> founders,
-      boolean founds) {
+      List<String> initialMembers,
+      boolean bootstraps) {
     this.name = name;
     this.group = group;
     storage = Storage.open(folder);
-    storage.claim(founders + " " + name + " " + folder.getParent());
+    storage.claim(initialMembers + " " + name + " " + folder.getParent());
     replicas = new Replicas(name, loop, storage.diskFor(loop), Settings.TINY);
     log =
         loop.call(
             () -> {
               replicas.connect((to, _, message, _) -> send(to, message));
-              return replicas.open(0, founders, founds, BytesValue.parser(), this::on);
+              return replicas.open(0, initialMembers, bootstraps, BytesValue.parser(), this::on);
             });
     storage.scrub(1L << 30, Duration.ofMillis(100));
     group.put(name, this);
@@ -58,7 +58,7 @@ final class SingleReplica implements StateMachine<BytesValue, Boolean>, AutoClos
     }
   }
 
-  /** Stays open if this replica does not lead. */
+  /** The future never completes if this replica does not lead. */
   CompletableFuture<Boolean> add(String key) {
     var added = new CompletableFuture<Boolean>();
     loop.execute(

@@ -112,8 +112,8 @@ class StorageTest {
     }
   }
 
-  private SingleReplica start(String name, List<String> founders, boolean founds) {
-    return new SingleReplica(name, root.resolve(name), group, founders, founds);
+  private SingleReplica start(String name, List<String> initialMembers, boolean bootstraps) {
+    return new SingleReplica(name, root.resolve(name), group, initialMembers, bootstraps);
   }
 
   private SingleReplica startAlone(String name) throws InterruptedException {

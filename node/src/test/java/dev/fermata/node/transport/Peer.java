@@ -87,8 +87,8 @@ final class Peer implements AutoCloseable {
     threads.loops().get(lane).execute(() -> action.accept(transport.endpoint(lane)));
   }
 
-  /** Keeps both lanes from sleeping for this long, so that the node takes itself for busy. */
-  void toil(Duration time) {
+  /** Keeps both lanes busy for this long, so that the batch window opens. */
+  void keepBusy(Duration time) {
     long end = System.nanoTime() + time.toNanos();
     for (var loop : threads.loops()) {
       loop.execute(() -> spin(loop, end));

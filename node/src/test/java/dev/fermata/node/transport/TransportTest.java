@@ -73,13 +73,13 @@ class TransportTest {
   }
 
   @Test
-  void unhurriedPacketsOfABusyNodeKeepTheirOrderAndNeedNoOtherToFollow() throws Exception {
+  void batchedPacketsOfABusyNodeKeepTheirOrderAndNeedNoOtherToFollow() throws Exception {
     a.send("b", packet(0, 0));
     b.arrivals.take();
-    a.toil(Duration.ofSeconds(2));
+    a.keepBusy(Duration.ofSeconds(2));
 
     for (int round = 0; round < 100; round++) {
-      var packets = List.of(unhurried(packet(0, 1)), packet(0, 2), unhurried(packet(0, 3)));
+      var packets = List.of(batched(packet(0, 1)), packet(0, 2), batched(packet(0, 3)));
       packets.forEach(packet -> a.send("b", packet));
       for (var packet : packets) {
         assertThat(b.arrivals.take().packet()).isEqualTo(packet);
@@ -88,7 +88,7 @@ class TransportTest {
     }
   }
 
-  private static Packet unhurried(Packet packet) {
+  private static Packet batched(Packet packet) {
     return packet.toBuilder().setBatched(true).build();
   }
 
@@ -238,7 +238,7 @@ class TransportTest {
         socket.getOutputStream().write(garbage);
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
       } catch (SocketException _) {
-        // A reset is hanging up too.
+        // A reset also counts as closing.
       }
     }
     b.send("a", packet(0, 1));

@@ -57,7 +57,8 @@ final class UnfriendlySuppliers implements Scenario {
     try (var scratch = new ScratchFolder(terms.setup().scratch(), false)) {
       var authority = new Authority(scratch.cluster());
       var tls =
-          Security.load(authority.certify(terms.setup().stubsHost(), Duration.ofDays(1))).serving();
+          Security.load(authority.certify(terms.setup().stubsHost(), Duration.ofDays(1)))
+              .forClients();
       var flags = trusting(authority.certificate(), scratch.cluster().resolve("trust.p12"));
       scratch.proven(true); // It holds only certificates, which explain no failure.
       var setup =

@@ -45,7 +45,7 @@ public final class FramesTarget implements Target, Link.Owner {
     var bytes = Unpooled.buffer();
     Frame.write(bytes, Kind.HELLO, hello);
     Frame.write(bytes, Kind.PACKET, packet);
-    Frame.write(bytes, Kind.NOD);
+    Frame.write(bytes, Kind.KEEP_ALIVE);
     Frame.write(bytes, Kind.HELLO, hello);
     Frame.write(bytes, Kind.BYE);
     return ByteBufUtil.getBytes(bytes);

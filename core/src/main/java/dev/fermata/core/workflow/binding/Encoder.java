@@ -73,15 +73,16 @@ public final class Encoder {
 
   /** Also refuses a tuple that would not be equal to itself when it is taken. */
   public static ByteString encodeTuple(Record tuple, Encoding encoding) {
-    return new Encoder(encoding, encoding != Encoding.V0).apart(tuple, JsonType.UNKNOWN, 0);
+    return new Encoder(encoding, encoding != Encoding.V0)
+        .encodeSeparately(tuple, JsonType.UNKNOWN, 0);
   }
 
   static ByteString encode(@Nullable Object value, JsonType declared, Encoding encoding) {
-    return new Encoder(encoding, false).apart(value, declared, 0);
+    return new Encoder(encoding, false).encodeSeparately(value, declared, 0);
   }
 
   /** Encodes a value into a buffer of its own, rather than into the enclosing JSON. */
-  private ByteString apart(@Nullable Object value, JsonType declared, int depth) {
+  private ByteString encodeSeparately(@Nullable Object value, JsonType declared, int depth) {
     var around = out;
     out = depth == 0 ? out : new JsonWriter();
     value(value, declared, depth);
@@ -191,7 +192,7 @@ public final class Encoder {
     var items = new ArrayList<Item>();
     long bytes = 0;
     for (var item : set) {
-      var spelled = apart(item, declared, depth);
+      var spelled = encodeSeparately(item, declared, depth);
       bytes += spelled.size();
       JsonWriter.checkSize(bytes);
       var json = Json.parse(spelled);
@@ -229,7 +230,7 @@ public final class Encoder {
       throw new IllegalArgumentException(
           "To become JSON, a map needs strings, numbers, enums or times as keys.");
     }
-    var json = apart(key, JsonType.UNKNOWN, depth);
+    var json = encodeSeparately(key, JsonType.UNKNOWN, depth);
     return Json.parse(json) instanceof Json.Text(var text) ? text : json.toStringUtf8();
   }
 }

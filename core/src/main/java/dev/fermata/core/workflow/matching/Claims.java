@@ -28,7 +28,7 @@ public final class Claims {
     return all;
   }
 
-  public boolean haveNews() {
+  public boolean hasUnchecked() {
     return unchecked;
   }
 

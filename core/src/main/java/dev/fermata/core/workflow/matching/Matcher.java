@@ -83,7 +83,7 @@ final class Matcher {
       }
     }
     for (var rivals : byChannel.values()) {
-      if (!(rivals.size() == 1 ? pick(rivals.getFirst()) : shareOut(rivals))) {
+      if (!(rivals.size() == 1 ? pick(rivals.getFirst()) : assignAmong(rivals))) {
         return false;
       }
     }
@@ -106,7 +106,7 @@ final class Matcher {
     return true;
   }
 
-  private boolean shareOut(List<Integer> rivals) throws PageWanted {
+  private boolean assignAmong(List<Integer> rivals) throws PageWanted {
     // A want with enough candidates for all rivals can never be short, so that many suffice.
     long together = copiesFor(rivals);
     var candidates = new LinkedHashMap<Integer, Candidates>();
@@ -125,11 +125,11 @@ final class Matcher {
         return tooFewForAll(crowd, candidates);
       }
     }
-    candidates.forEach((index, among) -> pickAllotted(index, among, assignment));
+    candidates.forEach((index, among) -> pickAssigned(index, among, assignment));
     return true;
   }
 
-  private void pickAllotted(int index, Candidates among, CopyAssignment assignment) {
+  private void pickAssigned(int index, Candidates among, CopyAssignment assignment) {
     for (var candidate : among.counts().entrySet()) {
       long copies = assignment.held(index, candidate.getKey());
       if (copies > 0) {

@@ -56,7 +56,7 @@ public final class OwnChannels {
     return pageCache;
   }
 
-  public long weightBytes() {
+  public long sizeBytes() {
     return sizeEstimate.bytes();
   }
 

@@ -25,7 +25,7 @@ import org.objectweb.asm.tree.MethodNode;
  * wait <em>whatever the receiver</em> can be refused at load time; the others are checked at run
  * time.
  */
-final class WaysToWait {
+final class WaitAnalysis {
   private final KnownClasses known;
   private final Map<MethodNode, List<MethodInsnNode>> calls = new LinkedHashMap<>();
   private final Map<String, List<MethodNode>> overridable = new HashMap<>();
@@ -34,7 +34,7 @@ final class WaysToWait {
   private final Set<MethodNode> mayWait = new HashSet<>();
   private final Set<MethodNode> doWait = new HashSet<>();
 
-  WaysToWait(KnownClasses known) {
+  WaitAnalysis(KnownClasses known) {
     this.known = known;
     for (ClassNode owner : known.own.values()) {
       owner.methods.forEach(this::index);

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The commands that look inside a cluster, and those that change tuples and workflows. */
+/** Tests the commands that inspect a cluster, and those that change tuples and workflows. */
 @ExtendWith(Rig.Shared.class)
-class LookingIT {
+class InspectionIT {
   private final Rig rig;
 
-  LookingIT(Rig rig) {
+  InspectionIT(Rig rig) {
     this.rig = rig;
   }
 
@@ -33,7 +33,7 @@ class LookingIT {
   private String awaitingApproval(String order) {
     rig.stock(order);
     rig.http.put("/v1/workflows/" + order, Rig.purchase(order)).is(202);
-    return rig.partners.approvalPath(order);
+    return rig.services.approvalPath(order);
   }
 
   @Test
@@ -62,23 +62,24 @@ class LookingIT {
         .containsPattern("-2 .+ on stock/shown");
     rig.http.post(approval, "{'ref': 'boss', 'approved': true}").is(200);
     var result = rig.http.ending("shown").path("result").toString();
-    int calls = rig.partners.calls("shown").size();
+    int calls = rig.services.calls("shown").size();
 
     var journal = folder.resolve("shown.journal");
     assertThat(run("replay", "shown", "--save", journal).succeeds())
-        .contains("As recorded", result);
+        .contains("As recorded", result)
+        .containsPattern("after \\d+ events");
     assertThat(
             run("replay", "--from", journal, "--jar", "../examples/classics/target/classics.jar")
                 .fails())
         .contains("IT DIFFERS", "no workflow \"purchase\"");
-    assertThat(rig.partners.calls("shown")).hasSize(calls);
+    assertThat(rig.services.calls("shown")).hasSize(calls);
     assertThat(run("show", "nobody").fails()).contains("There is no workflow 'nobody'");
   }
 
   @Test
   void anInspectionHoldsNothingThatMakesAReplyToken() {
     awaitingApproval("discreet");
-    var call = rig.partners.calls("discreet").getLast();
+    var call = rig.services.calls("discreet").getLast();
     var secret = Replay.parse(export("discreet")).getHistory().getStart().getSecret().toByteArray();
 
     var token = call.header("Fermata-Reply-Token");
@@ -94,7 +95,7 @@ class LookingIT {
               Base64.getUrlEncoder().withoutPadding().encodeToString(hidden));
     }
 
-    // The idempotency key is shown, to find the call in its service's logs. It answers nothing.
+    // The idempotency key is shown, to find the call in its service's logs. It is no reply token.
     var key = call.header("Idempotency-Key");
     var forged =
         new ReplyToken("discreet", ByteString.copyFrom(Base64.getUrlDecoder().decode(key)));
@@ -129,7 +130,7 @@ class LookingIT {
   }
 
   @Test
-  void vouchingNeedsAYesAndDrainingAKnownNode() {
+  void trustingADiskNeedsAYesAndDrainingAKnownNode() {
     assertThat(run("vouch", "n2").fails()).contains("Nothing was done");
     assertThat(run("vouch", "n2", "--yes").succeeds()).contains("5 replicas on n2");
     assertThat(run("drain", "n9").fails()).contains("n9");

@@ -35,7 +35,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Checks one class for code that is nondeterministic, or whose state could not be saved. */
-final class Vetter {
+final class RuleChecker {
   private static final Set<String> BOOTSTRAPS =
       Set.of(
           "java/lang/invoke/StringConcatFactory",
@@ -65,7 +65,7 @@ final class Vetter {
   private final Consumer<Problem> problems;
   private Supplier<Location> location;
 
-  Vetter(KnownClasses known, ClassNode owner, Consumer<Problem> problems) {
+  RuleChecker(KnownClasses known, ClassNode owner, Consumer<Problem> problems) {
     this.known = known;
     this.owner = owner;
     this.problems = problems;
@@ -221,7 +221,7 @@ final class Vetter {
     return Stream.concat(
             Arrays.stream(Type.getArgumentTypes(descriptor)),
             Stream.of(Type.getReturnType(descriptor)))
-        .map(Vetter::elementOf)
+        .map(RuleChecker::elementOf)
         .filter(Code::isReference)
         .flatMap(type -> known.jdk(type.getInternalName()).flatMap(Allowlist::against).stream())
         .findFirst();

@@ -1,7 +1,7 @@
 package toy.host;
 
 /** All that the tests' host offers to a program. */
-public interface Desk {
+public interface ToyHost {
   /** Waits for the next number. */
   long take();
 
