@@ -109,3 +109,5 @@ give that outcome to a long poll for a later workflow of the same id.
 | A replica whose state was damaged, and whose log was so old that every voter it knew had left, asked only those voters for a copy, for ever. That also kept it from taking the copy that its leader offered. | Seeds 3030171 and 3094738 | The last leader that offered a copy is among its sources (`StateRepairTest`). |
 | One settle could carry 1,000 commits of any size, which the shard applied in one task. | Seed 3014031, `BOUNDS` | A batch is closed after 256 changed tuples. |
 | After an upgrade every replica was reported as damaged and copied again. The scrubber accepted only its own build's compression in a blob file's header. | The audit's rolling upgrade from `0800ced` | It accepts each kind that a build has written (`LiveFileTest`). A change of storage settings is a change of format too. |
+| A node that was down or cut off during a deploy went on starting workflows on the old program. | The audit, 26 times in one run | A node starts from its own view only within 2 s of sending a heartbeat that was answered, since a deploy waits 2.5 s for a silent node. Otherwise it asks the control group first (`DeployTest`). |
+| **Still open.** A resharding never ends if a founder of a new shard is lost for good before that shard's first election, and another founder has restarted. Blank replicas start a group only when all of them agree. | Seeds 3040018, 3041887 and 3061229 | None yet. All keys are served meanwhile. A blank node under the lost id ends the wait. |

@@ -126,7 +126,8 @@ public final class Membership {
       return;
     }
     heartbeatInFlight = true;
-    send(this::onHeartbeatAnswer);
+    long sentAtMillis = loop.millis();
+    send(response -> onHeartbeatAnswer(response, sentAtMillis));
   }
 
   /**
@@ -167,7 +168,7 @@ public final class Membership {
     ControlRequests.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
   }
 
-  private void onHeartbeatAnswer(ControlResponse response) {
+  private void onHeartbeatAnswer(ControlResponse response, long sentAtMillis) {
     if (response.hasRefusal()) {
       LOG.warn("The cluster does not admit this node yet: {}", response.getRefusal());
       loop.after(REFUSED_PAUSE_MILLIS, () -> heartbeatInFlight = false);
@@ -177,6 +178,7 @@ public final class Membership {
     silentTicks = 0;
     nodeState.setInTouch(true);
     offer(response.getView());
+    nodeState.renewViewLease(sentAtMillis);
     sendHeartbeat();
   }
 

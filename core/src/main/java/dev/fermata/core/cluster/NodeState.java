@@ -51,6 +51,7 @@ public final class NodeState {
   private final Router.Shared routing;
   private volatile NodeRecord saved;
   private volatile View unsaved = View.getDefaultInstance();
+  private volatile long viewLeaseEndMillis = Long.MIN_VALUE;
   private volatile boolean inTouch;
   private volatile boolean viewCurrent;
   private volatile boolean stopping;
@@ -181,6 +182,16 @@ public final class NodeState {
   /** Whether the control group's leader has lately answered a heartbeat. */
   boolean isInTouch() {
     return inTouch;
+  }
+
+  /** Whether every deploy that has returned is in {@link #newestView}. */
+  public boolean hasViewLease(long nowMillis) {
+    return nowMillis < viewLeaseEndMillis;
+  }
+
+  /** The control leader has answered a heartbeat that was sent at this time. */
+  void renewViewLease(long sentAtMillis) {
+    viewLeaseEndMillis = sentAtMillis + Views.LEASE_MILLIS;
   }
 
   void setInTouch(boolean inTouch) {

@@ -23,7 +23,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
   static final long HOLD_MILLIS = 500;
 
   private static final int TICKS_OF_HOLD = (int) (HOLD_MILLIS / TICK_MILLIS);
-  private static final int TICKS_UNTIL_DOWN = 25;
+  static final int TICKS_UNTIL_DOWN = 25;
   private static final int TICKS_BETWEEN_ARRIVALS = 30;
 
   private static final class Entry {

@@ -34,6 +34,7 @@ import dev.fermata.core.workflow.binding.Encoding;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,9 @@ public final class ClientService {
   private final ChangeFeed feed;
   private final Consumer<Runnable> refreshView;
 
+  /** False if this node may have missed a deploy, since it was down, frozen or cut off. */
+  private final BooleanSupplier hasAllDeploys;
+
   public ClientService(
       Router router,
       Loop loop,
@@ -73,7 +77,8 @@ public final class ClientService {
       Supervisor supervisor,
       Snapshots snapshots,
       ChangeFeed feed,
-      Consumer<Runnable> refreshView) {
+      Consumer<Runnable> refreshView,
+      BooleanSupplier hasAllDeploys) {
     this.router = router;
     this.loop = loop;
     this.scheduler = scheduler;
@@ -83,6 +88,7 @@ public final class ClientService {
     this.snapshots = snapshots;
     this.feed = feed;
     this.refreshView = refreshView;
+    this.hasAllDeploys = hasAllDeploys;
   }
 
   /**
@@ -314,8 +320,8 @@ public final class ClientService {
   }
 
   /**
-   * Loads the program of a workflow type. If the type is unknown, the view is refreshed before a
-   * refusal, since the type may just have been deployed.
+   * Loads the program of a workflow type. The view is refreshed first if this node may have missed
+   * a deploy, or does not know the type.
    */
   private void load(String type, ClientRequest<?> clientRequest, Consumer<Program> then) {
     Runnable load =
@@ -331,7 +337,7 @@ public final class ClientService {
               "No deployed program has the workflow type '%s'. The types are %s."
                   .formatted(type, types));
         };
-    if (router.view().containsTypes(type)) {
+    if (hasAllDeploys.getAsBoolean() && router.view().containsTypes(type)) {
       load.run();
     } else {
       refreshView.accept(load);

@@ -126,7 +126,8 @@ public final class Lane implements Network.Receiver {
             supervisor,
             snapshots,
             new ChangeFeed(router, loop, scheduler, positions),
-            new ViewRefresher(router)::refresh);
+            new ViewRefresher(router)::refresh,
+            this::hasAllDeploys);
     this.triggers = new Triggers(router, clientService, loop);
     var _ = new ControllerHost(router, clientService, loop);
     this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
@@ -305,17 +306,27 @@ public final class Lane implements Network.Receiver {
     }
   }
 
+  private boolean hasAllDeploys() {
+    boolean leased = nodeState.hasViewLease(loop.millis());
+    seeNewestView();
+    return leased;
+  }
+
   private void tick() {
     followView();
     localReplicas.tick();
     counter.enrolIfNeeded();
   }
 
-  private void followView() {
+  private void seeNewestView() {
     var newest = nodeState.newestView();
     if (newest.getVersion() > router.view().getVersion()) {
       router.see(newest);
     }
+  }
+
+  private void followView() {
+    seeNewestView();
     var view = nodeState.view();
     if (view.getVersion() == followedVersion) {
       return;

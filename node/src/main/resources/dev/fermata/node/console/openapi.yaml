@@ -161,7 +161,7 @@ paths:
           schema: { type: string }
         - name: limit
           in: query
-          description: The page ends with the commit that brings it to this many changes.
+          description: The page ends with the commit that brings it to this many changes, or with later ones if their positions follow it without a gap.
           schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
         - name: wait
           in: query

@@ -45,6 +45,21 @@ class DeployTest {
   }
 
   @Test
+  void aNodeThatWasDownDuringADeployStartsNothingOnTheOldProgram() {
+    var fleet = Fleet.founded(1, 5, 4, 3);
+    deploy(fleet, Program.pack(List.of(Greeter.class)));
+    var input = ByteString.copyFromUtf8("{\"name\":\"Ada\"}");
+    fleet.kill("n5");
+    deploy(fleet, Program.pack(List.of(NewGreeter.class)));
+    fleet.start("n5");
+
+    var clientService = fleet.node("n5").lane(1).clientService();
+    fleet.<Outcome<Status>>await(then -> clientService.start("late", "greet", input, "", then));
+    Outcome<Status> ended = fleet.await(then -> clientService.status("late", 30_000, then));
+    assertThat(ended.toString()).contains("Welcome back");
+  }
+
+  @Test
   void aBadJarIsRefusedAndChangesNothing() {
     var fleet = Fleet.founded(1, 3, 2, 3);
     var before = fleet.view();
