@@ -45,7 +45,8 @@ from 10,001 passed at 047456c6.
 
 A broken invariant stops the node, and one that breaks while the log is applied stops every replica. So an invariant must not rest on
 what a packet says. We left out two for that reason: that a commit finds its hold, and that a freshly fetched position is above
-the shards' timestamp caches, which hold the positions that readers name. We did not measure the cost of the checks.
+the shards' timestamp caches, which hold the positions that readers name. The check of claims at first counted each pattern in the store,
+which `StoreWorkTest` caught: 900 operations where it allows 800. It now uses only counts that are in memory. We did not measure the CPU time of the checks.
 
 ## The states of a run
 

@@ -107,11 +107,13 @@ public final class Escrow {
         channel);
   }
 
-  /** The promise of a hold: its claims are true of the committed tuples when it commits. */
+  /**
+   * Checks that a hold's claim is true when it commits. It uses only a count that is already in
+   * memory, as it is once another hold has been judged against the claim.
+   */
   private void checkStillTrue(Pattern pattern, Bounds claimed) {
-    long count = sums(pattern).count(channels);
     invariant(
-        claimed.min() <= count && count <= claimed.max(),
+        !sums(pattern).contradicts(claimed),
         "a hold on %s commits although its claim of %s is false",
         channel,
         claimed);

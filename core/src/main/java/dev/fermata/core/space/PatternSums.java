@@ -37,15 +37,15 @@ public final class PatternSums {
 
   /** The range of counts that are possible, depending on which holds commit. */
   Bounds possible(Channels channels) {
-    return swing().plus(count(channels));
-  }
-
-  /** How many committed tuples match. */
-  long count(Channels channels) {
     if (count == UNCOUNTED) {
       count = channels.count(pattern);
     }
-    return count;
+    return swing().plus(count);
+  }
+
+  /** Whether the committed count is known to be outside these bounds. It reads nothing. */
+  boolean contradicts(Bounds claimed) {
+    return count != UNCOUNTED && (count < claimed.min() || count > claimed.max());
   }
 
   /** Whether the existing claims stay true if one more hold changes the count by {@code net}. */
