@@ -12,9 +12,11 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's activity in the last five to ten seconds, as the shards' leaders report it.
+ * The cluster's activity in the last five to ten seconds. Each shard's leader reports its own
+ * counts in a {@link Pulse}, and this adds them up.
  *
- * @param answerToAckMillis null if no commit followed an answer
+ * @param answerToAckMillis the time from a service's answer to the acknowledgement of the commit
+ *     that followed it; null if there was no such commit
  * @param silent the shards that did not answer, and are left out
  */
 public record Activity(
@@ -28,7 +30,7 @@ public record Activity(
 
   private static final int HOTTEST = 10;
 
-  /** Rates are computed over at least this long, since a new leader has seen too little. */
+  /** A new leader's counts are divided by at least this time, or a few would give a huge rate. */
   private static final long MIN_SPAN_MILLIS = 1_000;
 
   public record Latency(long p50, long p99, long max) {}

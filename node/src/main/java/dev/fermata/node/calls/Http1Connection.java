@@ -25,7 +25,7 @@ final class Http1Connection extends ServiceConnection {
 
   private @Nullable PendingCall pendingCall;
   private int status;
-  private long trustedIdleMillis = -1;
+  private long idleMillis = -1;
   private boolean spent;
 
   Http1Connection(Channel channel, LaneLoop loop, Owner owner) {
@@ -46,7 +46,7 @@ final class Http1Connection extends ServiceConnection {
           }
         };
     context.pipeline().addBefore(context.name(), null, decoder);
-    trustFor(TRUSTED_IDLE_MILLIS);
+    restartIdleTimeout(DEFAULT_IDLE_MILLIS);
   }
 
   @Override
@@ -100,7 +100,7 @@ final class Http1Connection extends ServiceConnection {
     } else if (part instanceof LastHttpContent) {
       pendingCall = null;
       current.answered();
-      trustFor(trustedIdleMillis);
+      restartIdleTimeout(idleMillis);
     }
   }
 
@@ -108,12 +108,12 @@ final class Http1Connection extends ServiceConnection {
   private void readKeepAlive(HttpResponse response) {
     spent |=
         response.protocolVersion().equals(HttpVersion.HTTP_1_0) || !HttpUtil.isKeepAlive(response);
-    if (trustedIdleMillis < 0) {
+    if (idleMillis < 0) {
       var timeout = TIMEOUT.matcher(response.headers().get("keep-alive", ""));
-      trustedIdleMillis =
+      idleMillis =
           timeout.find()
               ? Math.min(Long.parseLong(timeout.group(1)) * 1000 / 2, MAX_IDLE_MILLIS)
-              : TRUSTED_IDLE_MILLIS;
+              : DEFAULT_IDLE_MILLIS;
     }
   }
 

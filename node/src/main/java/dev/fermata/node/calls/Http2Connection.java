@@ -72,7 +72,7 @@ final class Http2Connection extends ServiceConnection {
 
   /** Allows the longest idle time, since an HTTP/2 server sends GOAWAY before it closes. */
   private void heardFromServer() {
-    trustFor(MAX_IDLE_MILLIS);
+    restartIdleTimeout(MAX_IDLE_MILLIS);
   }
 
   @Override

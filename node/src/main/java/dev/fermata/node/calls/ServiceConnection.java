@@ -14,7 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
     permits Http1Connection, Http2Connection {
   /** The idle timeout if the server names none. Gunicorn's 2 s is the shortest common default. */
-  static final long TRUSTED_IDLE_MILLIS = 1_500;
+  static final long DEFAULT_IDLE_MILLIS = 1_500;
 
   static final long MAX_IDLE_MILLIS = 30_000;
 
@@ -25,19 +25,20 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
     void closed(ServiceConnection connection, String why);
 
+    /** Takes back a call that the server did not process, to assign it again. */
     void offerAgain(PendingCall pendingCall);
   }
 
   final WriteBuffer writeBuffer;
   final Owner owner;
   private final LaneLoop loop;
-  private long trustedUntilMillis;
+  private long idleDeadlineMillis;
 
   ServiceConnection(Channel channel, LaneLoop loop, Owner owner) {
     this.writeBuffer = new WriteBuffer(channel, loop);
     this.loop = loop;
     this.owner = owner;
-    this.trustedUntilMillis = loop.millis() + Connector.CONNECT_MILLIS;
+    this.idleDeadlineMillis = loop.millis() + Connector.CONNECT_MILLIS;
   }
 
   abstract boolean hasRoom();
@@ -55,12 +56,12 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   abstract void hangUp();
 
   final boolean isDone(long nowMillis) {
-    return isIdle() && (isSpent() || nowMillis > trustedUntilMillis);
+    return isIdle() && (isSpent() || nowMillis > idleDeadlineMillis);
   }
 
   /** Restarts the idle timeout, after something was received from the server. */
-  final void trustFor(long millis) {
-    trustedUntilMillis = loop.millis() + millis;
+  final void restartIdleTimeout(long millis) {
+    idleDeadlineMillis = loop.millis() + millis;
     changed();
   }
 

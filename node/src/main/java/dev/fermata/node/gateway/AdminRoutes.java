@@ -27,7 +27,7 @@ import java.util.function.Function;
 /** The routes for operators and health probes. */
 final class AdminRoutes {
   private static final int MAX_JAR_BYTES = 32 << 20;
-  private static final int MAX_PIECE_BYTES = 16 << 20;
+  private static final int MAX_BACKUP_REQUEST_BYTES = 16 << 20;
   private static final int MAX_REPLICAS = 5;
 
   private final Admin admin;
@@ -43,7 +43,7 @@ final class AdminRoutes {
         new Route(ANYONE, GET, "/health/ready", this::ready),
         new Route(ADMIN, POST, "/v1/admin/founding", this::bootstrap),
         new Route(ADMIN, POST, "/v1/admin/programs", MAX_JAR_BYTES, this::deploy),
-        new Route(ADMIN, POST, "/v1/admin/backups", MAX_PIECE_BYTES, this::backup),
+        new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
         new Route(ADMIN, PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
         new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
@@ -71,6 +71,7 @@ final class AdminRoutes {
     return Documents.object(json -> json.writeStringField("status", "ok"));
   }
 
+  /** Creates a cluster. With an "origin", it serves nothing until that backup is loaded. */
   private void bootstrap(Exchange exchange) {
     var form = JsonBody.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
     var peers =
@@ -145,6 +146,7 @@ final class AdminRoutes {
         answering(exchange, serving -> json -> json.writeNumberField("serving", serving)));
   }
 
+  /** An operator declares that this node's disk holds all that the node ever acknowledged. */
   private void trustDisk(Exchange exchange) {
     admin.trustDisk(answering(exchange, AdminRoutes::trustedGroups));
   }

@@ -55,17 +55,17 @@ final class RequestAuthorizer {
       return true;
     }
     var host = authority.group(1);
-    return !host.equalsIgnoreCase(ownHost) && couldBeASite(host);
+    return !host.equalsIgnoreCase(ownHost) && couldBePublicDomain(host);
   }
 
-  private static boolean couldBeASite(String host) {
+  private static boolean couldBePublicDomain(String host) {
     return host.contains(".")
         && !host.toLowerCase(Locale.ROOT).endsWith(".localhost")
         && !NetUtil.isValidIpV4Address(host)
         && !NetUtil.isValidIpV6Address(host);
   }
 
-  /** Returns the holder of the request's token, or null if it has no token of this cluster. */
+  /** Returns the name that the request's token was issued to, or null if it has no token of this cluster. */
   static @Nullable String holder(AccessMode accessMode, Request request) {
     var token = tokenOf(request);
     return token != null && accessMode instanceof AccessMode.Locked(var security)

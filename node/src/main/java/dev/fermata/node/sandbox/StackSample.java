@@ -2,9 +2,12 @@ package dev.fermata.node.sandbox;
 
 import dev.fermata.continuations.runtime.Location;
 
-/** What a guarded thread is doing, judged by its stack, from safest to least safe to stop. */
+/**
+ * Whether it is safe to stop a thread that has run a user's program for too long, judged by its
+ * stack. The values go from safest to least safe. See {@link ThreadGuard}.
+ */
 enum StackSample {
-  /** The thread touches only state of the call, which is discarded if the call is stopped. */
+  /** The thread touches only the program's own state, which is discarded if it is stopped. */
   STOPPABLE,
 
   /** The thread may be changing shared state, such as a cache. This lasts only briefly. */
@@ -53,10 +56,10 @@ enum StackSample {
       if (type.equals(ThreadGuard.class.getName())) {
         break;
       }
-      boolean programs = Location.LOADER_NAME.equals(frame.getClassLoaderName());
+      boolean inProgram = Location.LOADER_NAME.equals(frame.getClassLoaderName());
       if (frame.getMethodName().equals("<clinit>")) {
         // A program that is stopped while it initializes is discarded with its class loader.
-        return programs ? verdict : LOADING;
+        return inProgram ? verdict : LOADING;
       } else if (startsWithAny(type, LOADING_CLASSES)) {
         return LOADING;
       } else if (startsWithAny(type, SHARED_CLASSES)) {

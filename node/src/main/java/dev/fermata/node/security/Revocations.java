@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What a file {@code revoked} says. Each line is a holder's name, or {@code certificate SERIAL}.
+ * The contents of the file named {@code revoked}. Each line is the name of a person or program whose
+ * tokens are revoked (a holder), or {@code certificate SERIAL}.
  *
  * @param unclear the lines that are neither
  */

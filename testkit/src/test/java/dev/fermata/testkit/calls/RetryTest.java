@@ -94,7 +94,7 @@ class RetryTest {
       cluster.start("late" + n, "ask", 0);
     }
     cluster.pass(ofSeconds(5));
-    assertThat(cluster.arrivals).as("probes").hasSizeBetween(15, 30);
+    assertThat(cluster.arrivals).as("probes").hasSizeBetween(15, 25);
 
     cluster.service = _ -> status(200);
     cluster.pass(ofSeconds(1));
@@ -136,6 +136,21 @@ class RetryTest {
         .containsExactly("ask", "withdraw", "withdraw");
     assertThat(cluster.arrivals.stream().map(it -> it.post().idempotencyKey()).distinct())
         .hasSize(1);
+  }
+
+  @Test
+  void aNoticeIsRetriedUntilItIsAccepted() {
+    int failures = 30;
+    cluster.service =
+        post ->
+            status(
+                post.operation().equals("ask") ? 202 : cluster.arrivals.size() <= 1 + failures ? 503 : 200);
+    cluster.start("w", "askBriefly", 0);
+    assertThat(cluster.result("w")).isEqualTo("TIMED_OUT 0");
+    cluster.pass(ofMinutes(30));
+    assertThat(cluster.arrivals)
+        .filteredOn(it -> it.post().operation().equals("withdraw"))
+        .hasSize(failures + 1);
   }
 
   @Test

@@ -128,6 +128,14 @@ class ArchiveTest {
     assertThat(store.size()).isLessThan(20);
   }
 
+  @Test
+  void aBurstOfCommitsIsCutIntoSegmentsOfOneMebibyte() {
+    var name = "n".repeat(4_000);
+    IntStream.rangeClosed(1, 1_000).forEach(number -> commit(number, name));
+    space.save();
+    assertThat(store.largestValueBytes()).isBetween(1 << 20, (1 << 20) + 2 * name.length());
+  }
+
   /** Most commits come a little out of order, and a few very late. The replica often restarts. */
   private void fill(Random random) {
     var order = new ArrayList<>(IntStream.rangeClosed(1, COMMITS).boxed().toList());

@@ -41,6 +41,10 @@ public final class CountingStore implements Store {
     return gets + writes + steps;
   }
 
+  int largestValueBytes() {
+    return entries.values().stream().mapToInt(value -> value.length).max().orElse(0);
+  }
+
   long size() {
     return entries.values().stream().filter(value -> value != TOMBSTONE).count();
   }

@@ -1,8 +1,12 @@
 package dev.fermata.verification.chaos.nemesis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Layout.Group;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +46,7 @@ final class Disks {
     var folder = testbed.folder(node);
     testbed.cluster.kill(node);
     folder.moveToSmallDisk();
+    long earlierFailures = diskFailures(testbed, node);
     testbed.cluster.restart(node);
     // The load alone may fill the small disk before the node has warmed up.
     testbed.require(
@@ -50,12 +55,21 @@ final class Disks {
       testbed.cluster.pause(node);
       folder.fill();
       testbed.cluster.resume(node);
+    } else if (diskFailures(testbed, node) == earlierFailures) {
+      throw new IllegalStateException(node + " has ended without reporting that its disk failed.");
     }
     boolean stopped = Await.until(TO_RUN_OUT, () -> !testbed.cluster.isRunning(node));
     testbed.cluster.kill(node);
     folder.moveToLargeDisk();
     testbed.cluster.restart(node);
     return "fill the disk of " + node + (stopped ? ", which stops itself" : ", which runs on");
+  }
+
+  /** How many lines of the node's log say that it stops because its disk has failed. */
+  private static long diskFailures(Testbed testbed, String node) throws IOException {
+    try (var lines = Files.lines(Path.of(testbed.cluster.member(node).log()), ISO_8859_1)) {
+      return lines.filter(line -> line.contains("The disk failed at")).count();
+    }
   }
 
   private static boolean hasRunOutOfSpace(Testbed testbed, String node) {
