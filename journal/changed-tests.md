@@ -57,30 +57,37 @@ version was never committed, the one that stands was judged against the design a
 | `bench death-at-peak` and `bench soak` | One also reports each death's waits; the other keeps the flags that it is given. | **The same.** The targets are judged over the same purchases, with the same limits and retentions. |
 | The checker's `MAJORITY` | No test had failed. It also counts the shards that a commit only observed. | **Stricter**, and only gained a condition. The same 300 seeds pass. |
 | `WarmupTest.itsNodesAndItsProgramAreCollected`, which failed in three runs of four | It allows up to 50 more collections for the class loader. It was seen to go after four. | **Right, and as strict.** What is really kept survives any number of collections, so a leak still fails, and the same three classes must be gone. The first version also demanded that no compiler be at work. |
-| `TestClusterTest.aProgramThatDragsInLibrariesIsRefusedBriefly` | It expected a refusal of JUnit's old class files. Code that no workflow reaches is now ignored, so it expects the workflow to run. | Not yet checked |
-| `RefusalTest`, static arrays and collections | Three samples only declared one, which is now a lookup table. They now change it, and four more samples leak or change one. | Not yet checked |
-| `HttpCallTransportTest`, an oversized answer | It expected a made-up 502, which was then retried. It now expects the real status, marked as truncated; `AwkwardServicesTest` checks what the program is told. | Not yet checked |
-| `OddServicesTest`, headers that are too large | They have 70,000 bytes, not 9,000, since the limit rose from 8 to 64 KiB. A new test sends 20,000. | Not yet checked |
-| `WireMockIT`, the payment | One 401 now earns a keyed call another attempt. The authorization gets one and succeeds; the capture gets two, and is kept as failed as before. | Not yet checked |
-| `RetryTest.newCallsWaitWhileTheirServiceIsDown` | It allows 30 probes in 5 s, not 25, since new calls now probe as well as those that wait. | Not yet checked |
-| `HomesTest` (no test had failed) | The map of homes moved from the stubs to the client. It gives URLs in place of indexes, takes parsed JSON, and is also compared with `ShardMap` at every step of resharding. | Not yet checked |
-| The simulation's `MeteredStore` | It passes `freeze` on to the replica's store. Before, it used the default for memory, which copies the whole store in one task and so broke the bound on reads (seed 101) where a real node does not. Backups in the simulation now use the real image. | Not yet checked |
-| The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | Not yet checked |
-| The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | Not yet checked |
-| `InspectionIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | Not yet checked |
-| Chaos, the full disk, after `ChaosIT` gave up waiting (seed 178936249713482) | The node may run out of space by itself, before the cluster is calm. A node is now ready only after its warm-up, and the load filled the small disk in 8 s. The node stopped as it should, and the test waited for it for ever. | Not yet checked. |
-| `WritingAheadTest` | A save has 4 puts, not 2: it also writes the index of due times and the count of workflows. | Not yet checked. |
-| The story `wake.txt` and `StoryRunner` | They follow the subscriptions that replaced single watches ([takeover.md](takeover.md)). | Not yet checked. |
-| `PositionsTest`, `WitnessesTest`, and the planted `unconfirmed-sequencer` and `unconfirmed-fallback` | The sequencer is gone. The first was rewritten for the counter, the second deleted, and `counter-*` replace the planted bugs. | Not yet checked. |
-| The simulation's `Placement` events, and `PacketValidator` | No placement is recorded for a key that resharding has moved. A packet for an unknown shard is dropped without an error. | Not yet checked. |
-| `bench reshard`, with deaths | It waits for every shard to have a leader before it kills the next node. | Not yet checked. |
-| `FullDiskTest`, `StorageTest` (`NO_CURRENT`), `DamageTest`; the simulation's `Models.judgeAnswer` | They follow the log's own files, and the new kind of failed call (`REJECTED`). | Not yet checked. |
-| `RunawayIT`, `ProgramLinterTest`, `ReplayTest` | They expect the new names of the source files that their messages cite. | Not yet checked. |
-| `SpaceModelTest` | It asks for a counter on every indexed channel, where it used to ask for one if a pattern had over one candidate. | Not yet checked. |
-| `ReplicasTest`, where most disks are lost | It expects the message to name the command `unsafe-trust-disk`, in place of the word "vouch". | Not yet checked. |
-| Simulation, the service that takes cancellation notices (seeds 3048767 and 3086394 at `f5c4bf8`, `NOTHING_LEFT`) | It fails at most 15 times for one key. It used to fail two times in three for ever, and in those seeds did so 22 times running, while the node retried as it should. | Not yet checked. |
-| Simulation, "the same code is never refused" (seed 3046356 at `f5c4bf8`) | A migration may be refused if the code fails at a recorded failed call, as the guide says. The workflow must then really end as `failed` or `cancelled`. | Not yet checked. |
-| `FoundBugsTest.aSeedThatOnceFailedPasses` | Deleted. Its 16 seeds no longer draw the runs that failed: those that were tried passed with their bugs put back. [Each of their bugs has a direct test](timings-and-invariants.md#the-regression-seeds). | Not yet checked. |
-| `SimulationTest`, `fermata simulate` | Half of the seeds now run with other protocol timings. The checks and their limits are the same. | Not yet checked. |
-| `RunawayIT.aTransactionWhoseTakesAllCompete…`, which got a 503 on a busy machine | It sends the transaction again after a 503, as the contract says. Using up 15 s of CPU time took longer than the request's 20 s. The outcome must still be `too-costly`, and no node may exit. | Not yet checked. |
-| The space's stories on reservations | The answer that was printed as `no turn` is printed as `no reservation`. The cases and their answers are the same. | Not yet checked. |
+| `TestClusterTest.aProgramThatDragsInLibrariesIsRefusedBriefly` | It expected a refusal of JUnit's old class files. Code that no workflow reaches is now ignored, so it expects the workflow to run. | **Right.** The behaviour was changed on purpose, and the test now checks a result. No test pins the brevity of that refusal any more. |
+| `RefusalTest`, static arrays and collections | Three samples only declared one, which is now a lookup table. They now change it, and four more samples leak or change one. | **Right.** Each old sample is still refused once it changes its value, and there are more samples than before. |
+| `HttpCallTransportTest`, an oversized answer | It expected a made-up 502, which was then retried. It now expects the real status, marked as truncated; `AwkwardServicesTest` checks what the program is told. | **Right, and as strict.** It also checks the size of the body, and the next call must still work. |
+| `OddServicesTest`, headers that are too large | They have 70,000 bytes, not 9,000, since the limit rose from 8 to 64 KiB. A new test sends 20,000. | **Right.** The sample is just beyond the new limit, as it was just beyond the old one, and the same outcome is demanded. |
+| `WireMockIT`, the payment | One 401 now earns a keyed call another attempt. The authorization gets one and succeeds; the capture gets two, and is kept as failed as before. | **Right, and stricter.** It still counts the attempts exactly and checks `Retry-After`, and it now demands four token requests, not two. |
+| `RetryTest.newCallsWaitWhileTheirServiceIsDown` | It allows 30 probes in 5 s, not 25, since new calls now probe as well as those that wait. | **Was weaker; undone.** Today's code passes with 25, so that is the limit again. |
+| `HomesTest` (no test had failed) | The map of homes moved from the stubs to the client. It gives URLs in place of indexes, takes parsed JSON, and is also compared with `ShardMap` at every step of resharding. | **Stricter,** but for one case: bodies that are not JSON are no longer tried here, since the class takes parsed JSON. |
+| The simulation's `MeteredStore` | It passes `freeze` on to the replica's store. Before, it used the default for memory, which copies the whole store in one task and so broke the bound on reads (seed 101) where a real node does not. Backups in the simulation now use the real image. | **Right.** The wrapper replaced the code under test with a default that no node runs. The bound is unchanged. Reads through the frozen image are not counted against it. |
+| The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | **Right, but it left a gap; mended.** The code never claimed to cut segments by a lane's budget. But the limit for those two tables is now far above what a run is likely to write, so the check says little about them. `ArchiveTest` now writes 4 MB at one instant and demands that no stored value exceeds 1 MiB by more than one commit. |
+| The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | **Right.** `plead` makes one call and touches no tuple, like the others in that list. It is a new program, so no older check was lost. |
+| `InspectionIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | **Right, and stricter on the harm.** What must stay hidden is whatever can answer a call. The token and the secret are still forbidden, and the call's id now is too. |
+| Chaos, the full disk, after `ChaosIT` gave up waiting (seed 178936249713482) | The node may run out of space by itself, before the cluster is calm. A node is now ready only after its warm-up, and the load filled the small disk in 8 s. The node stopped as it should, and the test waited for it for ever. | **Right, but it was weaker; mended.** The test waited for a node that had rightly stopped. But the new version accepted any exit on a nearly full disk, also a crash. The node must now have logged the disk's failure. Three full disks with that seed kept every promise; whether any of them filled early is not known. |
+| `WritingAheadTest` | A save has 4 puts, not 2: it also writes the index of due times and the count of workflows. | **Right.** The count is still exact, names each put, and does not grow with the workflows. It has since become 5, for the list entry. |
+| The story `wake.txt` and `StoryRunner` | They follow the subscriptions that replaced single watches ([takeover.md](takeover.md)). | **Right.** A watch no longer times out at the shard, so the story now demands silence after the same 5 s, and a notice after a failover. The runner only translates the same words into the new requests. |
+| `PositionsTest`, `WitnessesTest`, and the planted `unconfirmed-sequencer` and `unconfirmed-fallback` | The sequencer is gone. The first was rewritten for the counter, the second deleted, and `counter-*` replace the planted bugs. | **Right,** judged by the names of the cases. They tested a protocol that is gone. The counter has its own for a silent replica, a changed membership and a replaced machine, and two planted bugs. |
+| The simulation's `Placement` events, and `PacketValidator` | No placement is recorded for a key that resharding has moved. A packet for an unknown shard is dropped without an error. | **Right, but it narrows two checks.** A fixed placement would be false for a key that moves, so `MAJORITY` does not see those keys' shards in runs that reshard. A packet may rightly name a shard that its receiver has not yet heard of. So a bug that names a wrong shard below the maximum shows only as a request that never ends. |
+| `bench reshard`, with deaths | It waits for every shard to have a leader before it kills the next node. | **Right, but easier.** Killing the next node earlier could take a majority, which is outside the promise. Its figures are for one death at a time, with recovery between. |
+| `FullDiskTest`, `StorageTest` (`NO_CURRENT`), `DamageTest`; the simulation's `Models.judgeAnswer` | They follow the log's own files, and the new kind of failed call (`REJECTED`). | **As strict.** `StorageTest` gained two kinds of damage to the log, and `FullDiskTest` needs bytes that do not compress to fill the disk at all. The model accepts a failed call only if the service refused or dropped it. |
+| `RunawayIT`, `ProgramLinterTest`, `ReplayTest` | They expect the new names of the source files that their messages cite. | **The same.** Only the file names differ. |
+| `SpaceModelTest` | It asks for a counter on every indexed channel, where it used to ask for one if a pattern had over one candidate. | **The same.** It follows a changed signature, and no assertion changed. |
+| `ReplicasTest`, where most disks are lost | It expects the message to name the command `unsafe-trust-disk`, in place of the word "vouch". | **The same.** The wait and its limit are unchanged. |
+| Simulation, the service that takes cancellation notices (seeds 3048767 and 3086394 at `f5c4bf8`, `NOTHING_LEFT`) | It fails at most 15 times for one key. It used to fail two times in three for ever, and in those seeds did so 22 times running, while the node retried as it should. | **Right, but it left a gap; mended.** It does change the workload after a failure. But no system can deliver in bounded time to a service that may fail for ever, and the random draws, limits and checks are unchanged. The simulation can no longer see a node that gives up after 16 attempts, so `RetryTest` now demands delivery after 30 failures. |
+| Simulation, "the same code is never refused" (seed 3046356 at `f5c4bf8`) | A migration may be refused if the code fails at a recorded failed call, as the guide says. The workflow must then really end as `failed` or `cancelled`. | **Right, and nearly as strict.** Rule 3 of [the guide](../docs/repairing-workflows.md) demands that refusal. Only that one message is excused, and the workflow must then not commit. If it has been purged before it is asked about, the refusal goes unjudged. |
+| `FoundBugsTest.aSeedThatOnceFailedPasses` | Deleted. Its 16 seeds no longer draw the runs that failed: those that were tried passed with their bugs put back. [Each of their bugs has a direct test](timings-and-invariants.md#the-regression-seeds). | **Right, and it hid no failure.** All 16 seeds pass at `b79e42d`. That they no longer find their bugs was shown for nine, and is assumed for seven. |
+| `SimulationTest`, `fermata simulate` | Half of the seeds now run with other protocol timings. The checks and their limits are the same. | **Right.** No test had failed, and the timings have their own generator. A given number of seeds now tries the default timings half as often. |
+| `RunawayIT.aTransactionWhoseTakesAllCompete…`, which got a 503 on a busy machine | It sends the transaction again after a 503, as the contract says. Using up 15 s of CPU time took longer than the request's 20 s. The outcome must still be `too-costly`, and no node may exit. | **Right on the outcome, weaker on time.** The contract allows the 503, and the outcome and the nodes' survival are demanded as before. But the answer may now take 3 minutes, not 20 s. The old limit cannot come back: it compared CPU time with the clock, and so tested how busy the machine was. |
+| The space's stories on reservations | The answer that was printed as `no turn` is printed as `no reservation`. The cases and their answers are the same. | **The same.** Only that word and comments differ. |
+| Simulation, `ReadOnlyPeriod` | A workflow of a type that may change no tuple may take its position while the cluster is read-only, if it is confirmed only afterwards. The first version was never committed. | **Right, but wider than it need be.** Without the exception seed 111 fails, on a `plead` that changed nothing and was confirmed after the period, which breaks no promise. The exception goes by type, so it also covers a run of such a type that did change tuples. |
+| `CrowdsTest`, `RationTest`, `AdmissionTest`, `PreludeTest.itsCrowdsArePaced` (3b816ca) | Deleted with the three mechanisms that [one scheduler](scheduler.md) replaced. | **Right,** judged by the names of the cases. `LaneSchedulerTest` has the same concerns in 8 cases where there were 21: crowds and bystanders, bursts, floods and stuck work. |
+| `ImageTest` (2470149), `DiffsTest.followersPractise…` (83d348c) | Deleted with the code that they tested. | **Right,** judged by the names of the cases. `BackupCutTest` demands that an image outlasts any amount of change. Followers no longer practise. |
+| `ReclaimTest`, two cases on broken connections (6e44a24) | They were renamed, and a broken connection is now a failed attempt. | **As strict.** A former owner still gains nothing, and a late copy still hides no call. |
+| The replication simulation (6a36fa5) | In runs that drop absent voters, a replica is deleted only once the move has ended. A superseded replica counts as damaged only in runs that change machines. | **Right,** judged by reading. A real node deletes a replica only when the view no longer lists it, after the move is reported. The first change narrows only the runs that were added in 1f259fb, and the second restores what the older runs did. |
+| `DamageTest`, the size of its values (c997fd6) | They are as large as a blob must be. | **The same.** Without that there would be no blob file to damage. |
+| Audit, when it gained retries and upgrades (4e0ee91) | A repeated call is allowed after a refusal that earns a retry, or if it outlasted a rolling restart's 4 s of grace. | **Right,** judged by reading the rules. Both apply only to events of the new parts. Fetching a recorded answer again still fails, and an election during a rolling restart excuses nothing. |

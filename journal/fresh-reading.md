@@ -78,3 +78,26 @@ Another reader took `http`, the stubs, and all changes since `304630d`, and foun
 | A declined call is offered again | Only if the operator says that the service may be believed, and never once its answer has begun. |
 
 What it found in the tests is in [changed-tests.md](changed-tests.md).
+
+## Ten files at random
+
+After the renaming, a reader who knew Raft and two-phase commit, and had seen only the five promises, drew ten files of `core`,
+`replication` and `node` with `shuf`, once. Each was read alone, and the account was then checked against the code around it.
+
+| File | What it does, as first read | Not understood at first reading |
+| --- | --- | --- |
+| `DiskFailure` | Halts the process after a disk error | Nothing |
+| `Digests` | SHA-256, with one digest for each thread | Nothing |
+| `Role` | Four ordered levels of access | Nothing |
+| `AdminRoutes` | Maps operators' HTTP routes to `Admin` | `vouch`, `found`, "origin", and what a "piece" is a piece of |
+| `Term` | Stamps, batches and proposes one leader's commands | "Shard time"; "A split can end this object while the Raft term continues" |
+| `RequestAuthorizer` | Checks origin, host and token | `couldBeASite`; a token's "holder" |
+| `ServiceConnection` | Closes an idle connection before its server does | `keeper` for the `Owner`, `trustFor` for a timeout, `offerAgain` |
+| `Activity` | Adds up the shards' recent rates | `Pulse`; whose "answer"; "a new leader has seen too little" |
+| `Revocations` | Parses the list of revoked tokens and certificates | "What a file revoked says"; "holder" |
+| `StackSample` | Tells whether a thread can safely be stopped | "Guarded thread", "the call", and a boolean named `programs` |
+
+**The purpose of all ten was understood. Only three had no name or sentence that needed a second reading or another file.**
+Those of the other seven are now renamed or explained, but for the paths `/v1/admin/vouch` and `/v1/admin/founding`, which clients use.
+The draw had no file of `replication` and none of the commit protocol, and its files are short, so it says little about the hardest code.
+If it is typical, most files that were not drawn still have such a name or sentence.

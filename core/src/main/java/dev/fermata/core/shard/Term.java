@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Proposes one leader's commands to the shard's log. It stamps each with shard time (the
- * clock that the shard's leaders carry through the log), and batches those that are not urgent.
+ * Proposes one leader's commands to the shard's log. It stamps each with shard time (the clock that
+ * the shard's leaders carry through the log), and batches those that are not urgent.
  */
 final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
@@ -115,7 +115,8 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
       return;
     }
     lastStamp = now();
-    // A shard split calls end() although this node stays the Raft leader. Proposals made before that
+    // A shard split calls end() although this node stays the Raft leader. Proposals made before
+    // that
     // are still applied, but their callbacks must not run.
     log.propose(
         command.setTime(lastStamp).build(),

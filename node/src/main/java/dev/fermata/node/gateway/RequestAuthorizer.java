@@ -65,7 +65,10 @@ final class RequestAuthorizer {
         && !NetUtil.isValidIpV6Address(host);
   }
 
-  /** Returns the name that the request's token was issued to, or null if it has no token of this cluster. */
+  /**
+   * Returns the name that the request's token was issued to, or null if it has no token of this
+   * cluster.
+   */
   static @Nullable String holder(AccessMode accessMode, Request request) {
     var token = tokenOf(request);
     return token != null && accessMode instanceof AccessMode.Locked(var security)

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The contents of the file named {@code revoked}. Each line is the name of a person or program whose
- * tokens are revoked (a holder), or {@code certificate SERIAL}.
+ * The contents of the file named {@code revoked}. Each line is the name of a person or program
+ * whose tokens are revoked (a holder), or {@code certificate SERIAL}.
  *
  * @param unclear the lines that are neither
  */

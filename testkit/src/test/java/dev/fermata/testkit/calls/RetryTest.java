@@ -144,7 +144,9 @@ class RetryTest {
     cluster.service =
         post ->
             status(
-                post.operation().equals("ask") ? 202 : cluster.arrivals.size() <= 1 + failures ? 503 : 200);
+                post.operation().equals("ask")
+                    ? 202
+                    : cluster.arrivals.size() <= 1 + failures ? 503 : 200);
     cluster.start("w", "askBriefly", 0);
     assertThat(cluster.result("w")).isEqualTo("TIMED_OUT 0");
     cluster.pass(ofMinutes(30));
