@@ -37,21 +37,52 @@ The turns of one setting differ more than the settings do, so nothing was change
 
 ## Placement by load, on a real cluster
 
-- **Weights appear.** At the peak on 12 nodes, one shard got the weight 2, and had a lane to itself. That is no test of moving leads, since each lane led one shard anyway.
+- **Weights appear.** At the peak on 12 nodes, one shard got the weight 2, and had a lane to itself. Among 27 nodes, a shard of weight 3 shared a lane when its weight was set, and had it alone 13 s later.
 - **New nodes take their share in 21 s.** 24 were started beside 3 under load. After 12 s all had joined, and after 21 s no node had more than one of the 24 replicas or led more than one shard.
 - **A hand-over inflates a weight for half a minute.** With 50,000 long polls asked again at the new leaders, four of eight shards got weights of 3 or 4, which fell back within 40 s.
 - **After a failure a hot shard may share a lane** until the failed node has its leads back. We saw that for over 40 s after a zone was frozen.
+
+## A leader that had been idle
+
+On 300 nodes and 64 shards (`8587ca9`), freezing the hottest shard's leader cost its purchases up to 9.6 s. On 12 nodes the same fault cost 0.9 s.
+
+| After the freeze | The new leader |
+| --- | --- |
+| Before it | Its machine was 16% busy, and its lanes 7%. It led nothing. |
+| 0.5 s | It was elected. |
+| 1 to 3 s | It logged hundreds of links as silent and then as direct again, and relayed their packets meanwhile. |
+| 2 to 10 s | Its machine was 84 to 94% busy. The process used 1.4 cores, of which the two lanes had 0.5 to 0.6. It refused 1,448 starts. |
+| 14 s | The lanes did more, 0.7 cores, and the process needed only 1.1. |
+
+So most of a core went to something that was not a lane, and then stopped. We think that it was the JIT compiling the leader's code, but we took no profile. New connections to hundreds of
+peers, and relaying for them, came on top. **Not fixed.** The options are to keep a shard's replicas on nodes that lead other shards, or to let a follower's links to the busiest askers stay open.
+
+The earlier build lost 2 s here, with one lane. We did not run the two side by side, so we cannot say whether this is a regression. The same holds for the peak on 300 nodes, whose p99 was 38 ms then and is 82 now.
+
+## The ceiling is at the nodes with the most peers
+
+We expected the hottest item's lane to be the limit. At 25,000 a second that shard's purchases did wait 1.5 s at the median, but its lane was half idle, and its machine was not.
+Our explanation is that its requests come from 300 peers, so few share a write, and the kernel and the tunnels pay for each. We did not count packets.
+Batching the hot item's prepares in its lane would then not help. The control voters are in the same position, and placement still gave each of them a shard to lead. That should change first.
+Fewer and busier shards might have gone further: 27 nodes of 4 cores, on the other set of machines, carried 18,000 a second at a p99 of 86 ms. We ran only 300 shards.
+
+## Machines or code?
+
+On the second set of machines the peak's median was 55 ms, and not 21. The code had changed in between, so three spare nodes ran both builds in turn, at 1,700 a second. `fdc610b` had a p50 of 53 ms and a p99
+of 183, and `8587ca9` 54 and 112. On the first set, `fdc610b` had had a median of 17 to 20 ms at 4,000 a second on 12 nodes. So it was the machines.
+
+`fdc610b` and `f5c4bf8` had a bug that took the priority from resumed workflows. That may have lengthened the waits of every run made with them.
 
 ## Mistakes of the rig
 
 - **Stalls of 1 to 6 s that were the stubs'.** In the first scaling pass, 9 and 27 nodes had steps with a p99 of seconds, between steps that were fine. No node's lag, sync or round trip
   showed them. The stubs' heaps had grown from 5 to 8 GB in that minute, and touching fresh memory is slow on these machines. A second pass, on the grown heaps, had none over 0.6 s. The heaps are now fixed.
-- **Shares out of step.** A load process that started seconds late held each rate at another time than the others, which split the measured windows. `load --start-at` now aligns them.
+- **Shares out of step.** A load process that started seconds late held each rate at another time than the others, which split the measured windows. `load --start-at` aligns them, if its time is late enough. With 13 s it was not always, so some rows of [steps.csv](../docs/scale/steps.csv) lie between two rates.
 - **The first growing run could not be checked.** Our script began to keep one stubs' history 40 s late, so the checker saw answers that nobody had sent, and only 45,687 were parked. The run was repeated.
 
 ## 100,000 seeds
 
-The same machines then ran the simulation's seeds 3,000,000 to 3,100,019: the first 10,000 at `fdc610b`, and the rest at `f5c4bf8`. None gave a wrong commit or read.
+The same machines then ran the simulation's seeds 3,000,000 to 3,100,019: the first 10,000 at `fdc610b`, and the rest at `f5c4bf8`. None gave a wrong commit or read. [Bugs](bugs.md) says what became of the failures.
 
 | Seeds | What happened |
 | --- | --- |
