@@ -86,7 +86,7 @@ The same machines then ran the simulation's seeds 3,000,000 to 3,100,019: the fi
 
 | Seeds | What happened |
 | --- | --- |
-| 136 | On a single node with tiny queues, a page of the change feed crowded out its own requests. Fixed in `1e32035`. |
+| 136 | On a single node with tiny queues, a page of the change feed crowded out its own requests. `1e32035` fixes that cause. These seeds were not run again. |
 | 8 | The seed never returned, since two runs of one workflow [displaced each other in a queue](bugs.md). Fixed. |
 | 6 | A migration to the same code was refused, after a call had failed with 400. |
 | 5 | One after-commit call stayed pending. |
