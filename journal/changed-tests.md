@@ -91,3 +91,31 @@ version was never committed, the one that stands was judged against the design a
 | The replication simulation (6a36fa5) | In runs that drop absent voters, a replica is deleted only once the move has ended. A superseded replica counts as damaged only in runs that change machines. | **Right,** judged by reading. A real node deletes a replica only when the view no longer lists it, after the move is reported. The first change narrows only the runs that were added in 1f259fb, and the second restores what the older runs did. |
 | `DamageTest`, the size of its values (c997fd6) | They are as large as a blob must be. | **The same.** Without that there would be no blob file to damage. |
 | Audit, when it gained retries and upgrades (4e0ee91) | A repeated call is allowed after a refusal that earns a retry, or if it outlasted a rolling restart's 4 s of grace. | **Right,** judged by reading the rules. Both apply only to events of the new parts. Fetching a recorded answer again still fails, and an election during a rolling restart excuses nothing. |
+| `TestClusterTest.aProgramThatDragsInLibrariesIsRefusedBriefly` | It expected a refusal of JUnit's old class files. Code that no workflow reaches is now ignored, so it expects the workflow to run. | Not yet checked |
+| `RefusalTest`, static arrays and collections | Three samples only declared one, which is now a lookup table. They now change it, and four more samples leak or change one. | Not yet checked |
+| `HttpCallTransportTest`, an oversized answer | It expected a made-up 502, which was then retried. It now expects the real status, marked as truncated; `AwkwardServicesTest` checks what the program is told. | Not yet checked |
+| `OddServicesTest`, headers that are too large | They have 70,000 bytes, not 9,000, since the limit rose from 8 to 64 KiB. A new test sends 20,000. | Not yet checked |
+| `WireMockIT`, the payment | One 401 now earns a keyed call another attempt. The authorization gets one and succeeds; the capture gets two, and is kept as failed as before. | Not yet checked |
+| `RetryTest.newCallsWaitWhileTheirServiceIsDown` | It allows 30 probes in 5 s, not 25, since new calls now probe as well as those that wait. | Not yet checked |
+| `HomesTest` (no test had failed) | The map of homes moved from the stubs to the client. It gives URLs in place of indexes, takes parsed JSON, and is also compared with `ShardMap` at every step of resharding. | Not yet checked |
+| The simulation's `MeteredStore` | It passes `freeze` on to the replica's store. Before, it used the default for memory, which copies the whole store in one task and so broke the bound on reads (seed 101) where a real node does not. Backups in the simulation now use the real image. | Not yet checked |
+| The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | Not yet checked |
+| The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | Not yet checked |
+| `InspectionIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | Not yet checked |
+| Chaos, the full disk, after `ChaosIT` gave up waiting (seed 178936249713482) | The node may run out of space by itself, before the cluster is calm. A node is now ready only after its warm-up, and the load filled the small disk in 8 s. The node stopped as it should, and the test waited for it for ever. | Not yet checked. |
+| `WritingAheadTest` | A save has 4 puts, not 2: it also writes the index of due times and the count of workflows. | Not yet checked. |
+| The story `wake.txt` and `StoryRunner` | They follow the subscriptions that replaced single watches ([takeover.md](takeover.md)). | Not yet checked. |
+| `PositionsTest`, `WitnessesTest`, and the planted `unconfirmed-sequencer` and `unconfirmed-fallback` | The sequencer is gone. The first was rewritten for the counter, the second deleted, and `counter-*` replace the planted bugs. | Not yet checked. |
+| The simulation's `Placement` events, and `PacketValidator` | No placement is recorded for a key that resharding has moved. A packet for an unknown shard is dropped without an error. | Not yet checked. |
+| `bench reshard`, with deaths | It waits for every shard to have a leader before it kills the next node. | Not yet checked. |
+| `FullDiskTest`, `StorageTest` (`NO_CURRENT`), `DamageTest`; the simulation's `Models.judgeAnswer` | They follow the log's own files, and the new kind of failed call (`REJECTED`). | Not yet checked. |
+| `RunawayIT`, `ProgramLinterTest`, `ReplayTest` | They expect the new names of the source files that their messages cite. | Not yet checked. |
+| `SpaceModelTest` | It asks for a counter on every indexed channel, where it used to ask for one if a pattern had over one candidate. | Not yet checked. |
+| `ReplicasTest`, where most disks are lost | It expects the message to name the command `unsafe-trust-disk`, in place of the word "vouch". | Not yet checked. |
+| Simulation, the service that takes cancellation notices (seeds 3048767 and 3086394 at `f5c4bf8`, `NOTHING_LEFT`) | It fails at most 15 times for one key. It used to fail two times in three for ever, and in those seeds did so 22 times running, while the node retried as it should. | Not yet checked. |
+| Simulation, "the same code is never refused" (seed 3046356 at `f5c4bf8`) | A migration may be refused if the code fails at a recorded failed call, as the guide says. The workflow must then really end as `failed` or `cancelled`. | Not yet checked. |
+| `FoundBugsTest.aSeedThatOnceFailedPasses` | Deleted. Its 16 seeds no longer draw the runs that failed: those that were tried passed with their bugs put back. [Each of their bugs has a direct test](timings-and-invariants.md#the-regression-seeds). | Not yet checked. |
+| `SimulationTest`, `fermata simulate` | Half of the seeds now run with other protocol timings. The checks and their limits are the same. | Not yet checked. |
+| `RunawayIT.aTransactionWhoseTakesAllCompete…`, which got a 503 on a busy machine | It sends the transaction again after a 503, as the contract says. Using up 15 s of CPU time took longer than the request's 20 s. The outcome must still be `too-costly`, and no node may exit. | Not yet checked. |
+| The space's stories on reservations | The answer that was printed as `no turn` is printed as `no reservation`. The cases and their answers are the same. | Not yet checked. |
+| The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | Not yet checked. |

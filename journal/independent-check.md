@@ -262,3 +262,29 @@ All 80,491 workflows ended, the slowest in 47 s, and the judge caught its 15 for
 The plan was rebuilt from the first run's list of faults and its logs, with the same times to about a second. The deaf node was again n2, for 15 s. Those notes did not say which link was broken,
 which way the one-way cut between nodes went, or which disk was slowed and until when, so these may differ. The first run had only three late repeats in 212,219 calls,
 so one pass is weak evidence of a cure by itself. The other six records were not repeated.
+
+## After retries, migration, resharding and upgrades
+
+A fifth checker, who read no Java source or test, listed what the documents promise now, and extended the audit. The five promises read as before, and
+the old parts keep their load, faults and limits.
+
+### The new promises, and how they are judged
+
+| Promise | The record must show |
+| --- | --- |
+| Retries | A keyed call comes again after 408, 429 or 5xx with the same key, token and bytes, and no more often than its `attempts`. It is not given up sooner, whatever the faults. |
+| `Retry-After` | No retry comes sooner. A fault excuses an early one only until an inspection has shown the failed attempt. |
+| Migration | A result names the version that made it. That is at least the latest deploy before the start, and each version that it was migrated to. It is no other than its first or one that it was moved to. Only code that asks differently or fails is refused. No call is repeated, and no random number changes. |
+| After the commit | A call or a start happens if and only if its workflow commits. Each call gets a 2xx in the end, and the status shows it until then. One that got a 400 comes again only after a resend. |
+| The change feed | Each page has exactly the acknowledged changes between its two positions, in order and within its limit. An empty page withholds no acknowledged change. Two channels are read again from the start at the end. |
+| Consumers | At every position, each copy of a job is waiting, done or dead, and in only one of these. Only jobs that fail are dead. None waits at the end. |
+| Read-only workflows | What one counted over up to 10 s equals the replay at its position, and it never rewinds. |
+| Resharding | It ends by itself through a kill, a cut and a wipe. All other rules hold across it. |
+| A rolling upgrade | The format stays while one node has the old build, and rises afterwards. A node can go back until then, and afterwards the old build exits with 1. A change of leader during a restart excuses no lost or repeated call. |
+| A reboot beside a dead node | Every shard commits again with no operator: after a clean stop, and after a power cut 31 s after the death. An old disk whose token was used does not count for a majority. |
+| A replaced machine | Its old disk, with its marks, does not count for a majority. A hung one that wakes beside its replacement gives no wrong answer. |
+| A slow node | No rule is eased for it. |
+
+The new load adds, each second, 6 purchases with `attempts`, 8 shipments, 5 jobs and one read-only workflow, and four readers follow the feed. About every 12 s an operator deploys a new
+version of the shipments and migrates four fifths of those that run. Every fourth version words its calls differently, and 15% of shipments pause until a later version comes.
+Every second time, running purchases are migrated to a repacked Tidewell. The judge has 25 new forgeries, of which 22 apply to every such record.
