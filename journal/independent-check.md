@@ -287,4 +287,4 @@ the old parts keep their load, faults and limits.
 
 The new load adds, each second, 6 purchases with `attempts`, 8 shipments, 5 jobs and one read-only workflow, and four readers follow the feed. About every 12 s an operator deploys a new
 version of the shipments and migrates four fifths of those that run. Every fourth version words its calls differently, and 15% of shipments pause until a later version comes.
-Every second time, running purchases are migrated to a repacked Tidewell. The judge has 25 new forgeries, of which 22 apply to every such record.
+Every second time, running purchases are migrated to a repacked Tidewell. The judge has 26 new forgeries, of which 23 apply to every such record.

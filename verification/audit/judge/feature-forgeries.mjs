@@ -76,6 +76,8 @@ export const FEATURE_FORGERIES = {
     amend(record, fullPage(history), { changes: fullPage(history).answer.changes.slice(1) })],
   'the feed is out of order': ['feed', feed, (record, history) =>
     amend(record, fullPage(history), { changes: fullPage(history).answer.changes.toReversed() })],
+  'a page of the feed ignores its limit': ['feed', feed, (record, { feedPages }) =>
+    swap(record, feedPages.find(({ answer }) => answer.changes.length > 100), { limit: 1 })],
   'the feed withholds what was acknowledged': ['feed', feed, (record, { feedPages }) => {
     const page = feedPages.findLast(({ answer, sent, ended }) => answer.changes.length > 100 && ended - sent < 10_000);
     return amend(record, page, { changes: [], next: page.after });

@@ -18,8 +18,9 @@ export function* feed(history) {
       }
       const ranks = answer.changes.map(({ position, count }) => `${position}${count < 0 ? 0 : 1}`);
       if (answer.next < after || !equal(ranks, ranks.toSorted())) yield ['feed', `out of order: ${cite(page)}`];
-      const last = answer.changes.at(-1)?.position;
-      if (answer.changes.filter(({ position }) => position !== last).length >= limit) yield ['feed', `over the limit: ${cite(page)}`];
+      // Past its limit, a page may go on only with commits at the very next positions.
+      const beyond = answer.changes.slice(limit - 1).map(({ position }) => BigInt(`0x${position.replace('-', '')}`));
+      if (beyond.some((position, index) => index > 0 && position - beyond[index - 1] > 1n)) yield ['feed', `over the limit: ${cite(page)}`];
       const withheld = given.length === 0 && ended - sent < 10_000 && changes.slice(below(after)).find(({ acked }) => acked < sent);
       if (withheld) yield ['feed', `empty, although ${withheld.workflow} had been acknowledged: ${cite(page)}`];
     }
