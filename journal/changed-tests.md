@@ -120,3 +120,4 @@ version was never committed, the one that stands was judged against the design a
 | The space's stories on reservations | The answer that was printed as `no turn` is printed as `no reservation`. The cases and their answers are the same. | Not yet checked. |
 | The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | Not yet checked. |
 | The audit's rule for the feed's `limit` | A page may pass its limit with commits at the very next positions, and with no others. The rule was right when it failed: the documents were changed to say this (e90ceee3), and the code was not. | Not yet checked. |
+| The audit's check of `/health/ready`, which got a 503 at a load average of 80 | It first waits up to 25 s, and only while a node says that it is warming up. `operating.md` allows that, and `up` promises only leaders. | Not yet checked. |

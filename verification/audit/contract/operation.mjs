@@ -7,6 +7,7 @@ import http2 from 'node:http2';
 import { json } from 'node:stream/consumers';
 import { now, range, until } from '../rig/basics.mjs';
 import { fermata, hostOf, isAlive } from '../rig/cluster.mjs';
+import { exchange } from '../rig/http.mjs';
 import { answerOf } from './desk.mjs';
 
 export const OBSERVING = {
@@ -42,6 +43,9 @@ export const OBSERVING = {
       assert.ok(shards.size === 1 && range(8).includes([...shards][0]));
     }
     assert.match(answerOf(await desk.ask('GET', '/metrics')), /^# TYPE fermata_/m);
+    // A new node is not ready during its warm-up, which the documents limit to 25 s.
+    const isWarmingUp = async ({ http }) => /warming up/.test((await exchange(http, 'GET', '/health/ready')).answer?.detail);
+    await until(now() + 25_000, async () => !(await Promise.all(desk.cluster.nodes.map(isWarmingUp))).includes(true));
     for (const probe of ['live', 'ready']) answerOf(await desk.ask('GET', `/health/${probe}`));
   },
 
