@@ -42,6 +42,7 @@ that was busy with other work; the pages say which.
 | [Placement by load](placement-by-load.md) | Why leads are balanced over lanes, by measured weights |
 | [Triggers](triggers.md) | Schedules, consumers and expiry as one reconciliation loop |
 | [Renaming](renaming.md) | Replacing a private language with the field's words |
+| [Earlier scenario runs](earlier-scenario-runs.md) | The scenarios before this design |
 | [Resharding](resharding.md) | Splitting a shard while it serves |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |
 | [Runaway programs](runaway-programs.md) | Stopping a user's code: a pool, hand-off, or the JVM's tool interface |
