@@ -105,7 +105,7 @@ The last two runs are of `35821a4`, which made reads of a busy channel cheaper.
 
 A home [spreads a crowd over 1.2 s](crowds.md), so that others can pass. The calm p99 was 8 to 23 ms. That of the rush is the seventh worst of some 625
 purchases, so one stall of 30 ms decides it. The scarce variant misses as a rule. We think that is because, when the stock runs out, 2,000 purchases are rewound within half a second, through a
-part of the user's program that has never run, and which [the prelude](jvm.md#the-prelude) cannot reach.
+part of the user's program that has never run, and which [the prelude](jvm.md#the-warm-up) cannot reach.
 
 Since `087a63d` the stubs let an approval that falls due [pass the crowd's posts](crowds.md#three-humps). That spares the first
 bystanders a wait in the stubs, and is no gain of Fermata's, so runs from before and after it do not compare. Those before also had only 12 cores, on a busy machine, and missed in 16 of 18.

@@ -83,7 +83,7 @@ is idle, and found nothing. Then we saw that the driver's own heap had grown to 
 [the comparison](../docs/performance.md#results) still ended at 2,837. So the harness now touches the machine's memory first, which the peers had always had done for them. The
 next two machines gave 5,335 and 4,473. **That is not proof**: the slow one had also waited 48 s for its host's processors, and these 2 and 4.
 
-## The prelude
+## The warm-up
 
 **Problem.** The code for trouble first runs when the trouble comes. Classes load, lambdas link and compiled code is thrown away, on
 the lanes, at the worst moment. We saw it in `bench hot-item --variant scarce`: other purchases were quick while the crowd was being
