@@ -36,6 +36,10 @@ These were compared on paper. Only the last was built.
   future goes on from now, and a retry that is further off than its backoff is due at once.
 - **Skipping needs evidence.** After a failover the last run's end is not yet known. A time is skipped only once that run has
   been seen running.
+- **The cron library drops a time that the clocks skip.** On a real cluster, `30 2 28 3 *` in Oslo gave 2028 as its next time, not 2027, so a
+  nightly job would have lost a night each spring. `Timetable` now asks the library only at fixed offsets, and applies Vixie cron's rule.
+- **Tuples can be written by anybody.** A plain transaction could put a definition, which needs no administrator, and one malformed state made
+  the list of triggers answer 503. The gateway now refuses such transactions. Workflows are not checked, since an administrator deploys them.
 
 A quarter of the simulation's plain and resharding runs have one trigger of each kind (`TriggerLoad`). In every snapshot each
 tuple must be in exactly one place, and no time may run twice. The limit is checked by `TriggersTest`, through 60 failovers.

@@ -67,6 +67,16 @@ class BadInputIT {
     one.post("/v1/reads", read).is(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fermata.triggers", "fermata.triggers.state"})
+  void aChangeToTheChannelsThatHoldTriggers(String channel) {
+    var where = "'channel': '" + channel + "', 'key': ''";
+    http.put("/v1/transactions/bad", "{'put': [{" + where + ", 'tuple': {}}]}").isProblem(400);
+    http.put("/v1/transactions/bad", "{'take': [{" + where + "}]}").isProblem(400);
+    var asWorkflow = "{'type': 'transaction', 'input': {'take': [{" + where + "}]}}";
+    http.put("/v1/workflows/bad", asWorkflow).isProblem(400);
+  }
+
   @Test
   void anUnknownType() {
     var detail = http.put("/v1/workflows/bad", "{'type': 'barter', 'input': {}}").isProblem(400);

@@ -1,15 +1,10 @@
 package dev.fermata.core.trigger;
 
-import com.cronutils.model.CronType;
-import com.cronutils.model.definition.CronDefinitionBuilder;
-import com.cronutils.model.time.ExecutionTime;
-import com.cronutils.parser.CronParser;
 import dev.fermata.core.trigger.TriggerState.Run;
 import dev.fermata.core.tuple.Json;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 record Schedule(
     String type,
     Json input,
-    ExecutionTime cron,
-    ZoneId zone,
+    Timetable times,
     Overlap overlap,
     Missed missed,
     @Nullable String timeField)
@@ -45,35 +39,20 @@ record Schedule(
   /** A time is missed once it is this far in the past. It is well above a failover. */
   static final long MISSED_AFTER_MILLIS = 60_000;
 
-  private static final long NEVER = Long.MAX_VALUE;
-
   static Schedule parse(JsonObject spec) {
     spec.allowOnly("kind", "type", "input", "cron", "zone", "overlap", "missed", "timeField");
     var schedule =
         new Schedule(
             spec.text("type"),
             spec.object("input").json(),
-            cron(spec.text("cron")),
-            zone(spec.has("zone") ? spec.text("zone") : "UTC"),
+            Timetable.parse(spec.text("cron"), zone(spec.has("zone") ? spec.text("zone") : "UTC")),
             spec.choice("overlap", Overlap.SKIP),
             spec.choice("missed", Missed.LATEST),
             spec.optionalText("timeField"));
-    if (schedule.timeAfter(0) == NEVER) {
+    if (schedule.times.after(0) == Timetable.NEVER) {
       throw new IllegalArgumentException("No date fits the cron expression.");
     }
     return schedule;
-  }
-
-  private static ExecutionTime cron(String text) {
-    // Both forms are standard: five fields as in crontab, or seconds first as in Spring.
-    var dialect = text.strip().split("\\s+").length == 5 ? CronType.UNIX : CronType.SPRING53;
-    try {
-      var parser = new CronParser(CronDefinitionBuilder.instanceDefinitionFor(dialect));
-      return ExecutionTime.forCron(parser.parse(text).validate());
-    } catch (RuntimeException e) {
-      throw new IllegalArgumentException(
-          "'cron' must have five fields, or six with the seconds first. " + e.getMessage(), e);
-    }
   }
 
   private static ZoneId zone(String name) {
@@ -116,18 +95,18 @@ record Schedule(
 
   /** The first time that is neither handled nor dropped by the rule for missed times. */
   private long firstDue(Round round) {
-    long due = timeAfter(round.state.handledMillis);
+    long due = times.after(round.state.handledMillis);
     long oldestPrompt = round.nowMillis - MISSED_AFTER_MILLIS;
     if (due >= oldestPrompt || missed == Missed.ALL) {
       return due;
     }
     return missed == Missed.NONE
-        ? timeAfter(oldestPrompt)
-        : Math.max(due, cron.lastExecution(at(round.nowMillis)).map(Schedule::millis).orElse(due));
+        ? times.after(oldestPrompt)
+        : times.lastBefore(round.nowMillis, due);
   }
 
   long next(Definition definition, TriggerState state, long nowMillis) {
-    return timeAfter(handled(definition, state, nowMillis));
+    return times.after(handled(definition, state, nowMillis));
   }
 
   /**
@@ -141,18 +120,6 @@ record Schedule(
             : Math.min(definition.sinceMillis(), nowMillis);
     long handled = Math.max(since, state.handledMillis);
     return handled > nowMillis + MISSED_AFTER_MILLIS ? nowMillis : handled;
-  }
-
-  private long timeAfter(long millis) {
-    return cron.nextExecution(at(millis)).map(Schedule::millis).orElse(NEVER);
-  }
-
-  private ZonedDateTime at(long millis) {
-    return Instant.ofEpochSecond(millis / 1_000).atZone(zone);
-  }
-
-  private static long millis(ZonedDateTime time) {
-    return time.toEpochSecond() * 1_000;
   }
 
   Json inputAt(long millis) {

@@ -46,6 +46,30 @@ public final class Triggers {
     this.loop = loop;
   }
 
+  /**
+   * Refuses a client's transaction that would change the tuples in which triggers are stored. It
+   * could otherwise define or delete a trigger without being an administrator, or stop them all.
+   */
+  public static void checkLeftAlone(Json transaction) {
+    if (!(transaction instanceof Json.Fields)) {
+      return;
+    }
+    var verbs = JsonObject.of(transaction).fields();
+    for (var verb : List.of("put", "take")) {
+      if (verbs.get(verb) instanceof Json.Items(var operations)
+          && operations.stream().anyMatch(Triggers::namesTheirChannel)) {
+        throw new IllegalArgumentException(
+            "The channels that hold triggers are changed only through /v1/admin/triggers.");
+      }
+    }
+  }
+
+  private static boolean namesTheirChannel(Json operation) {
+    return operation instanceof Json.Fields
+        && JsonObject.of(operation).fields().get("channel") instanceof Json.Text(var name)
+        && name.startsWith(Definition.CHANNEL);
+  }
+
   static boolean isName(String name) {
     return NAME.matcher(name).matches();
   }

@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.Retries;
+import dev.fermata.core.trigger.Triggers;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -92,8 +93,9 @@ final class ClientRoutes {
   }
 
   private void transact(Exchange exchange) {
-    clientService.transact(
-        exchange.subject(), Json.parse(exchange.body()).withScale(), withStatus(exchange, 200));
+    var body = Json.parse(exchange.body());
+    Triggers.checkLeftAlone(body);
+    clientService.transact(exchange.subject(), body.withScale(), withStatus(exchange, 200));
   }
 
   static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
