@@ -111,3 +111,10 @@ give that outcome to a long poll for a later workflow of the same id.
 | After an upgrade every replica was reported as damaged and copied again. The scrubber accepted only its own build's compression in a blob file's header. | The audit's rolling upgrade from `0800ced` | It accepts each kind that a build has written (`LiveFileTest`). A change of storage settings is a change of format too. |
 | A node that was down or cut off during a deploy went on starting workflows on the old program. | The audit, 26 times in one run | A node starts from its own view only within 2 s of sending a heartbeat that was answered, since a deploy waits 2.5 s for a silent node. Otherwise it asks the control group first (`DeployTest`). |
 | **Still open.** A resharding never ends if a founder of a new shard is lost for good before that shard's first election, and another founder has restarted. Blank replicas start a group only when all of them agree. | Seeds 3040018, 3041887 and 3061229 | None yet. All keys are served meanwhile. A blank node under the lost id ends the wait. |
+
+## Found by the last check, at `6fb4eb9`
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A migration that began before a deploy, on a node that then froze, moved a workflow of the new program back to the old one. | Seed 5194859 | The view is refreshed after each workflow is read, and no longer once before the batch. It has no test of its own. |
+| Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked. It has no test of its own. |

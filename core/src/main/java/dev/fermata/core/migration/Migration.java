@@ -73,7 +73,8 @@ final class Migration {
 
   private void onExtracted(Outcome<Extracted> outcome) {
     switch (outcome) {
-      case Outcome.Done<Extracted>(var found) -> choose(found);
+      // A view from before the read could predate the workflow's own program, and move it back.
+      case Outcome.Done<Extracted>(var found) -> migrator.refresher.refresh(() -> choose(found));
       case Outcome.Refused<Extracted>(var why, var detail) ->
           end(
               switch (why) {
@@ -87,6 +88,9 @@ final class Migration {
   }
 
   private void choose(Extracted found) {
+    if (abandoned) {
+      return;
+    }
     var start = found.getHistory().getStart();
     var latest = migrator.router.view().getTypesMap().get(start.getType());
     if (found.getStatus().hasEnding()) {

@@ -42,7 +42,7 @@ public final class Migrator {
   final Supervisor supervisor;
   final LaneScheduler scheduler;
   final Monitor monitor;
-  private final ViewRefresher refresher;
+  final ViewRefresher refresher;
   private int batches;
 
   public Migrator(
@@ -72,8 +72,7 @@ public final class Migrator {
       then.accept(new Outcome.Refused<>(Why.OVERLOADED, "Too many migrations are under way."));
     } else {
       batches++;
-      // "The latest deploy" includes any that had returned before this request began.
-      refresher.refresh(new Batch(ids, options, then)::begin);
+      new Batch(ids, options, then).begin();
     }
   }
 
