@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,13 +92,11 @@ public final class Watchdog implements AutoCloseable {
   private static void stopOneThread(Jvmti jvmti) {
     var handle = new CompletableFuture<Long>();
     var stopped = new CompletableFuture<Boolean>();
-    var ready = new AtomicBoolean();
     Runnable victim =
         () -> {
           try {
             handle.complete(jvmti.currentThread());
             while (true) {
-              ready.set(true);
               LockSupport.park();
             }
           } catch (RuntimeException e) {
@@ -110,7 +107,8 @@ public final class Watchdog implements AutoCloseable {
         };
     var thread = Thread.ofPlatform().daemon().start(victim);
     long target = handle.join();
-    while (!ready.get()) {
+    // Before it has parked it may be initializing a class, which a stop would break for good.
+    while (thread.getState() != Thread.State.WAITING) {
       LockSupport.parkNanos(ALERT_TICK_NANOS);
     }
     if (!jvmti.suspend(target)) {
