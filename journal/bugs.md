@@ -118,3 +118,10 @@ give that outcome to a long poll for a later workflow of the same id.
 | --- | --- | --- |
 | A migration that began before a deploy, on a node that then froze, moved a workflow of the new program back to the old one. | Seed 5194859 | The view is refreshed after each workflow is read, and no longer once before the batch. It has no test of its own. |
 | Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked. It has no test of its own. |
+| **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. A scripted test did not reach the bug, so it has no test of its own. |
+| **Still open.** Clients' starts wait for ever after a machine is replaced. In the first seed the control group was changing its members, with one lost and one on an old disk. The second was not examined. | Seeds 5096813 and 5049775 | None yet. |
+| **Still open.** A consumer's read of every key is refused for ever, with many shards on one lane and the simulation's shrunken queues. | Seed 5008295 | None yet. |
+| **Still open.** A retry came 2 ms before its `Retry-After` was over. One step of a split read more than its bound. | Seeds 5057792 and 5035878 | Not examined. |
+| **Still open.** A migration answered `ended` for a workflow that it had moved. | The audit, once | None yet. |
+
+Of these 200,000 seeds 23 failed. The other 11 are the resharding that never ends, above.

@@ -111,6 +111,7 @@ public final class Engine {
 
   public void append(Entry.Builder entry) {
     expectAccepted(node.replicate(wrap(entry)));
+    tasks.requestFlush();
   }
 
   public void changeMembers(String member, MembershipChangeMode mode) {

@@ -36,6 +36,7 @@ final class EngineTasks implements RaftNodeExecutor {
   private final List<Timer> timers = new ArrayList<>();
   private @Nullable Timer election;
   private @Nullable Runnable flush;
+  private @Nullable Runnable lastFlush;
   private int attempts;
   private int termOfLastLeader;
   private long skippedMillis;
@@ -58,6 +59,15 @@ final class EngineTasks implements RaftNodeExecutor {
   @Override
   public void submit(Runnable task) {
     flush = task;
+    lastFlush = task;
+  }
+
+  /**
+   * Has the flush run again. MicroRaft asks for it only when it sends entries itself. An entry that
+   * reaches the only live follower by pipelining would otherwise never count on the leader.
+   */
+  void requestFlush() {
+    flush = lastFlush;
   }
 
   void runFlushIfDurable() {
