@@ -121,3 +121,5 @@ version was never committed, the one that stands was judged against the design a
 | The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | Not yet checked. |
 | The audit's rule for the feed's `limit` | A page may pass its limit with commits at the very next positions, and with no others. The rule was right when it failed: the documents were changed to say this (e90ceee3), and the code was not. | Not yet checked. |
 | The audit's check of `/health/ready`, which got a 503 at a load average of 80 | It first waits up to 25 s, and only while a node says that it is warming up. `operating.md` allows that, and `up` promises only leaders. | Not yet checked. |
+| The audit's evidence that a `Retry-After` was recorded | An inspection must show that very response as `lastError`. The rule had counted `failedAttempts`, which includes broken connections, and so flagged a call whose node was killed 1 ms after the response. | Not yet checked. |
+| The audit's rule that no after-commit call is pending at the end | It applies only if every status was asked for again. In a run that had no time for that, it cited statuses from minutes earlier. Such a run still fails. | Not yet checked. |

@@ -21,8 +21,7 @@ export function* waits(history) {
       for (const [index, refusal] of sends.entries()) {
         const repeat = sends[index + 1];
         if (!refusal.retryAfter || !repeat) continue;
-        const refused = sends.slice(0, index + 1).filter(({ manner }) => manner === 'refuse').length;
-        const shows = ({ key, failedAttempts }) => key === refusal.key && failedAttempts >= refused;
+        const shows = ({ key, lastError }) => key === refusal.key && lastError?.includes(`"${refusal.answer.ref}"`);
         const isRecorded = inspections.some(({ ended, answer }) => ended < repeat.arrived && answer.calls?.some(shows));
         yield { workflow, refusal, repeat, isRecorded };
       }

@@ -84,6 +84,7 @@ export function* deliveries(history) {
     const isSilent = ({ status, answer, ended }) => status < 300 && answer?.state === 'committed' && !answer.afterCommit && ended < delivered;
     const silent = statuses.find(isSilent);
     if (silent) yield ['delivery', `${id} was delivered at ${clock(delivered)}, but showed nothing pending in ${cite(silent)}`];
-    if (statuses.at(-1).answer?.afterCommit) yield ['delivery', `${id} still has calls in ${cite(statuses.at(-1))}`];
+    // If time ran out before every status was asked for again, the run has failed for that.
+    if (history.all('end')[0].complete && statuses.at(-1).answer?.afterCommit) yield ['delivery', `${id} still has calls in ${cite(statuses.at(-1))}`];
   }
 }
