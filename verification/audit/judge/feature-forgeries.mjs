@@ -49,7 +49,10 @@ export const FEATURE_FORGERIES = {
   'a refused workflow ends on the new code': ['migration', migrations, (record, history) => {
     const tried = migrationsOf(history);
     const deployed = (release) => history.requests.find((request) => request.op === 'deploy' && request.release === release).sent;
-    const isRefused = ({ id, began }) => tried.get(id)?.every(({ outcome, request }) => outcome === 'refused' && began + 5000 < deployed(request.release));
+    // One that was accepted only after the deploy began may rightly run the new code.
+    const wasThere = ({ statuses }, release) => statuses.some(({ status, ended }) => status === 202 && ended < deployed(release));
+    const isRefused = (shipment) =>
+      tried.get(shipment.id)?.every(({ outcome, request }) => outcome === 'refused' && wasThere(shipment, request.release));
     const kept = shipped(history, isRefused);
     return reship(record, kept, { version: tried.get(kept.id).at(-1).request.release });
   }],
