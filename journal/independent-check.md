@@ -3,7 +3,7 @@
 The project's own checker was written by people who knew the code, and may share its blind spots. So someone who had not
 written or read any of it listed the promises from the documents, and built [`verification/audit/`](../verification/audit) to test them through
 `./fermata` and HTTP alone. `verification/audit/run` repeats the check in two rounds of at most four minutes.
-[The latest check](#the-final-code) is at the end.
+[The latest check](#the-frozen-code-6fb4eb99) is at the end.
 
 ## What is promised, and how it is judged
 
@@ -288,3 +288,91 @@ the old parts keep their load, faults and limits.
 The new load adds, each second, 6 purchases with `attempts`, 8 shipments, 5 jobs and one read-only workflow, and four readers follow the feed. About every 12 s an operator deploys a new
 version of the shipments and migrates four fifths of those that run. Every fourth version words its calls differently, and 15% of shipments pause until a later version comes.
 Every second time, running purchases are migrated to a repacked Tidewell. The judge has 26 new forgeries, of which 23 apply to every such record.
+
+### Runs before the freeze
+
+On a shared machine of 32 cores, at a load average of 30 to 80, but for the last two. The upgrade was from 0800ced, which has format 4.
+
+| Commit | Part | Seed | Faults | Commits | Reads | Calls | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 24262ba | 3-replicas, contract | 29631 | 11 | 6,803 | 4,325 | 39,528 | Kept, and 48 checks |
+| 24262ba | upgrade | 7108 | 6 | 10,632 | 3,790 | 65,361 | **Failed: findings 1, 2 (5 cases) and 3 (3 cases)** |
+| 24262ba | reboots | 3354 | 10 | 14,718 | 4,730 | 87,514 | **Failed: findings 2 (26) and 3 (12)** |
+| 047456c6 | 3-operated | 30501 | 16 | 14,256 | 7,365 | 81,963 | **Failed: findings 2 (1) and 3 (3)** |
+| 047456c6 | 5-operated | 30791 | 16 | 14,907 | 6,970 | 87,090 | **Failed: findings 2 (4) and 3 (9)** |
+| ad8fcc09 | 3-rushed | 9965 | 11 | 22,495 | 18,298 | 87,567 | Kept |
+| e90ceee3 | 5-rushed | 26051 | 11 | 26,180 | 18,833 | 104,614 | **Failed: no time to ask for every outcome again** |
+| e90ceee3 | contract | | | | | | **47 of 48: a node was still warming up** |
+| e90ceee3 | reboots | 3354 | 8 of 10 | 19,525 | 5,492 | 119,622 | **Failed: no time to ask for every outcome again.** No case of finding 2 |
+| 3ff279c6 | Real machines, 3 of 3 | 4100 | 8 | 29,625 | 22,176 | 119,889 | Kept; finding 4 |
+| 3ff279c6 | Real machines, 3 of 5 | 4101 | 8 | 31,514 | 24,976 | 126,187 | Kept |
+
+The three runs at e90ceee3 met a load average of 80. In the two with faults, every workflow had ended and the last reads were right. The first run of `reboots` broke off on a mistake of the audit's,
+and was begun again with the same seed. The judge of 5-operated and 5-rushed ran out of time, so their records were judged afterwards.
+
+1. **An upgrade reported damage where there was none.** At its first start on the other build, a node found that all eight shards failed their checksums, and copied them from its peers. The builds
+   compress large values differently. The new build was fixed; the developers say that a step back to 0800ced can still report it.
+2. **A workflow that was started after a deploy had returned could run an older program**, up to four versions old. In the cases that were traced, its start went through a node that had been down or cut off during the deploy.
+   Fixed in e90ceee3, and not seen since.
+3. **A page of the feed could go one commit past its limit**, when that commit had the very next position. The documents now say so, and the rule allows only that.
+4. **One sandbox process broke at its start**, during a deploy: its watchdog's test of stopping a thread left `LockSupport` unable to initialize. It was seen once, and no answer was wrong. It is not fixed in 6fb4eb99.
+
+Three of the new rules, one forgery and one old check were themselves wrong. [changed-tests.md](changed-tests.md) says how each was changed.
+
+### The frozen code: 6fb4eb99
+
+**Ten of eleven runs passed, and 23 of 200,000 simulation seeds failed.** No run of the audit broke one of the five promises. Nothing was repeated.
+
+On real machines, each node had a virtual machine of 4 cores and its default flags (but `--insecure`). For 290 s the clients sent about 150 workflows and transactions and 80 reads a second, with the new load.
+The faults were:
+
+- A power loss of one node, 1.5 s into a resharding from 12 shards to 24.
+- A cut-off, 50 to 70 ms of delay with 5% loss, a pause, and a one-way cut.
+- A power loss of two nodes, and one of all while a disk was held to 100 operations a second.
+- Of three nodes, a machine that was destroyed and replaced by an empty one. Of five, one that lost power for 43 s.
+- A clean reboot 3 s after another node's power loss, which had to serve without that node.
+
+Every return was without the marks, as after a reboot. The parts of `verification/audit/run` each had an idle virtual machine of 8 cores; `contract` shared that of 3-replicas.
+
+| Run | Seed | Faults | Commits | Reads | Calls | Migrated | Forgeries caught | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Real machines, 3 of 3 | 6200 | 9 | 32,545 | 22,647 | 131,780 | 1,177 | 39 | Kept |
+| Real machines, 3 of 5 | 6201 | 9 | 34,988 | 27,133 | 137,672 | 1,576 | 39 | Kept |
+| contract | | | | | | | | All 48 checks |
+| 3-replicas | 5717 | 11 | 3,576 | 2,223 | 20,521 | | 15 | Kept |
+| 5-replicas | 23848 | 11 | 5,650 | 3,594 | 34,025 | | 15 | Kept |
+| 3-rushed | 5056 | 11 | 12,064 | 10,791 | 47,586 | | 15 | Kept |
+| 5-rushed | 14199 | 11 | 13,639 | 9,629 | 54,735 | | 15 | Kept |
+| 3-operated | 19746 | 16 | 15,259 | 8,082 | 87,986 | 1,553 | 38 | Kept |
+| 5-operated | 22368 | 16 | 16,214 | 7,854 | 94,879 | 1,609 | 38 | **Failed: one migration was misreported.** The rest kept |
+| reboots | 10978 | 10 | 13,611 | 4,726 | 79,915 | 1,439 | 39 | Kept |
+| upgrade | 20996 | 6, and 6 restarts | 5,812 | 1,977 | 35,325 | 896 | 40 | Kept |
+
+**The misreported migration.** A request to migrate was sent just as a shard got its majority back, took 5 s, and answered `ended` for one workflow. But that workflow committed on the new code,
+and no other request had named it since the deploy. So it was moved, and then ended before the answer was made. Its calls and effects were right. An operator who reads `ended` would
+think that it had finished on the old code. The rule was not eased.
+
+No node stopped by itself. The logs of the replaced machine were lost with it. A node that had been set aside several times stayed unready for 40 s after it was well, as the documents say.
+
+#### 200,000 new seeds
+
+Seeds 5,000,000 to 5,199,999 made 17.1 million commits. The checker ran them, and did not trace the failures. None is a failure of `SERIAL_ORDER`, `REAL_TIME` or `MAJORITY`.
+
+| Failure | Seeds |
+| --- | --- |
+| `FINISHES`: a resharding never ends after a machine was replaced. [Operating](../docs/operating.md#adding-shards) lists this as a limit | 5004169, 5006978, 5018181, 5024514, 5044890, 5092048, 5096282, 5098228, 5127495, 5146973, 5169132 |
+| `FINISHES`: **clients' starts never end** after a machine was replaced. In 5096813 the control group has no leader | 5049775, 5066982, 5089815, 5096813, 5118598, 5128474, 5143181, 5195810 |
+| `FINISHES`: the triggers' work never ends | 5008295 |
+| `HONEST_ANSWERS`: **a workflow was migrated, yet committed on its old code** | 5194859 |
+| `RETRY_AFTER`: a retry came 0.998 s after its refusal, too soon | 5057792 |
+| `BOUNDS`: one step of a copy read more than 380 records | 5035878 |
+
+### What this check cannot see
+
+- Faults that hit once in 10,000 runs. The seeds found stuck shards that no run of the audit met.
+- On real machines: five replicas, an upgrade, and a replaced machine's return. Those ran only as processes on one machine, which lose no unsynced writes.
+- An early retry whose refusal no inspection had shown, if a fault was within 3 s. About two thirds of the waits were both shown and during a fault.
+- A call that comes again without cause within 3 s of a fault or an election, which is still most of a run.
+- Upgrades from format 3, `--max-format`, draining and adding nodes, backups and read-only mode, `--trust-disk-after`, TLS, clocks, and full or damaged disks.
+- Schedules and expiry, cancellation notices, `--limit`, OAuth, discarding calls, `--allow-repeats`, and anything that needs a retention to pass, such as the feed's 410.
+- Rates near the peak, and more than five nodes.
