@@ -315,7 +315,7 @@ and was begun again with the same seed. The judge of 5-operated and 5-rushed ran
 2. **A workflow that was started after a deploy had returned could run an older program**, up to four versions old. In the cases that were traced, its start went through a node that had been down or cut off during the deploy.
    Fixed in e90ceee3, and not seen since.
 3. **A page of the feed could go one commit past its limit**, when that commit had the very next position. The documents now say so, and the rule allows only that.
-4. **One sandbox process broke at its start**, during a deploy: its watchdog's test of stopping a thread left `LockSupport` unable to initialize. It was seen once, and no answer was wrong. It is not fixed in 6fb4eb99.
+4. **One sandbox process broke at its start**, during a deploy: its watchdog's test of stopping a thread left `LockSupport` unable to initialize. It was seen once, and no answer was wrong. A fix followed the freeze, in 53ed3730.
 
 Three of the new rules, one forgery and one old check were themselves wrong. [changed-tests.md](changed-tests.md) says how each was changed.
 
@@ -366,6 +366,15 @@ Seeds 5,000,000 to 5,199,999 made 17.1 million commits. The checker ran them, an
 | `HONEST_ANSWERS`: **a workflow was migrated, yet committed on its old code** | 5194859 |
 | `RETRY_AFTER`: a retry came 0.998 s after its refusal, too soon | 5057792 |
 | `BOUNDS`: one step of a copy read more than 380 records | 5035878 |
+
+### After two more fixes: 53ed3730
+
+There was time for two parts only, on the shared machine, with their earlier seeds and 6 minutes in place of 9. **Both failed.** The other runs and the seeds were not repeated.
+
+| Part | Faults | Commits | Reads | Calls | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| upgrade | 6 | 9,795 | 3,500 | 59,336 | Two workflows started on an older program. Both went through the node that had just stepped back to 0800ced, which lacks the fix of finding 2. The rest kept |
+| 5-operated | 11 of 16 | 11,703 | 5,550 | 68,786 | No time to ask for every outcome again. One after-commit call was undelivered: the record ended during its `Retry-After`. The rest kept, migrations too |
 
 ### What this check cannot see
 
