@@ -124,3 +124,4 @@ version was never committed, the one that stands was judged against the design a
 | The audit's evidence that a `Retry-After` was recorded | An inspection must show that very response as `lastError`. The rule had counted `failedAttempts`, which includes broken connections, and so flagged a call whose node was killed 1 ms after the response. | Not yet checked. |
 | The audit's rule that no after-commit call is pending at the end | It applies only if every status was asked for again. In a run that had no time for that, it cited statuses from minutes earlier. Such a run still fails. | Not yet checked. |
 | The audit's forgery "a refused workflow ends on the new code", which once went uncaught | It picks a workflow that was accepted before the deploy began. It had picked by the first send, and one that is accepted later may rightly run the new code. No rule changed. | Not yet checked. |
+| The audit's four new parts | They get 240 s more for judging, and key placements are asked for at the end of a run. | Not yet checked. |
