@@ -38,7 +38,7 @@ hundreds of replicas has not been measured.
   durable. It may be in a value that is no longer used, and it may be on every replica.
 - A read that fails throws `DamagedStoreException`. The machine is half way through something, so whoever catches it ends the lead at
   once, and nothing that the machine wrote since its last save is kept. The replica goes on as a witness, which votes and acknowledges but
-  never stands. Returning "missing" instead is a planted bug, and falls at seed 25.
+  never stands. Returning "missing" instead is a [planted bug](planted-bugs.md), which the simulation catches.
 - The copy may come from a follower. Otherwise a witness with the only log that holds a commit would block every election.
 - Its replies say that it is repairing, or the preferred leader's rule would offer it the lead twice a second, and each offer holds up the log.
 

@@ -64,7 +64,7 @@ optimistic timestamp ordering, with the holds as the fall-back.
 
 **What we got wrong.** At first a check without a position left no footprint, on the argument that it shows no position. A
 review found that a commit could then slip in below what the check had seen on another channel, so that a call left on a view
-which no position had. Four [planted bugs](planted-bugs.md) now each omit one kind of footprint.
+which no position had. Four [planted bugs](planted-bugs.md) now each omit one kind of entry in the timestamp cache.
 
 ## Measured
 
