@@ -60,6 +60,7 @@ that was busy with other work; the pages say which.
 | [Shorter tails](shorter-tails.md) | What the slowest purchases wait for: a core, the end of a turn, a save, the collector |
 | [The JVM](jvm.md) | Collectors and huge pages, which gained nothing; cold starts, and the prelude |
 | [Peers](peers.md) | Restate and DBOS under our own driver |
+| [Earlier runs of the benchmark](earlier-performance-runs.md) | The peers, the baseline, TLS and other traffic, before the scheduler and the present storage |
 | [Growing on real machines](growing.md) | Homes by a declared key, which gained nothing; the ceiling; mistakes of the rig |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |

@@ -1,10 +1,10 @@
 # The baseline
 
-The tag `baseline` is commit `0c13fd8`, the first on which a purchase ran from end to end and the benchmark passed its
+The baseline is commit `0c13fd8`, the first on which a purchase ran from end to end and the benchmark passed its
 checks. Later versions are measured against it.
 
 ```sh
-git checkout baseline
+git checkout 0c13fd8
 ./fermata bench --rate 500 --duration 20 --reads 0.2 --server-cores 20-25 --driver-cores 26-27
 ```
 
@@ -22,5 +22,5 @@ Three nodes, eight shards, three replicas; calls to the stubs over h2c; 20 s of 
 | Load average of the 32 cores | 17 to 23 | about 41 |
 
 **The machine was busy with builds and other tests, on the pinned cores too**, so the latencies say little, and the JIT
-compiler was still at work in the window. Don't compare new figures with this table: run the tag and the new commit in
+compiler was still at work in the window. Don't compare new figures with this table: run the baseline and the new commit in
 turn, on the same quiet cores.

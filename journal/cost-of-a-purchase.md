@@ -128,8 +128,8 @@ The light loads are from the comparison that found the bug, so `1bf6892` had it,
 | 1,000 a second | 6.23, 6.33, 6.09 | 12.2, 9.6, 9.9 | 5.98, 6.19, 6.03 | 9.4, 12.0, 11.5 |
 | 25 a second | 20.0, 24.8, 19.4 | 6.4, 6.5, 5.6 | 24.1, 30.8, 27.8 | 6.1, 8.1, 8.3 |
 
-The driver and the stubs used at most 3.5 of their 20 cores, so the nodes were the limit. We did not time the steps one by one, run for ten minutes,
-or compare with the baseline again.
+The driver and the stubs used at most 3.5 of their 20 cores, so the nodes were the limit. We did not time the steps one by one,
+or compare with the baseline again. The runs beside the peers and [for ten minutes](../docs/performance.md#ten-minutes) came later.
 
 ## What is left
 

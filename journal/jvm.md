@@ -80,7 +80,7 @@ was another cause, and has been fixed. We did not tell their shares apart.
 
 For long the harness did not touch memory beforehand, and its results swung: 3,354 a second and 1,186 at one commit. We looked for something that decays while a node
 is idle, and found nothing. Then we saw that the driver's own heap had grown to 18 GB, all of it fresh, and gave it a soft limit of 3 GB. With that, and a node that had held 4,500 a second in other runs,
-[the comparison](../docs/performance.md#results) still ended at 2,837. So the harness now touches the machine's memory first, which the peers had always had done for them. The
+[the comparison](earlier-performance-runs.md#results) still ended at 2,837. So the harness now touches the machine's memory first, which the peers had always had done for them. The
 next two machines gave 5,335 and 4,473. **That is not proof**: the slow one had also waited 48 s for its host's processors, and these 2 and 4.
 
 ## The warm-up

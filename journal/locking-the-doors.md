@@ -78,7 +78,7 @@ the driver's requests and the services' replies, and every request of the driver
 stay plain either way.
 
 At `84fe0ec` and 1,000 purchases a second, with three nodes on 12 cores of a quiet 32-vCPU AMD EPYC virtual machine, two
-runs each, in turn ([later figures](../docs/performance.md#with-tls)):
+runs each, in turn ([later figures](earlier-performance-runs.md#with-tls)):
 
 | | CPU ms a purchase | Answer-to-ack p50, ms | p99, ms |
 | --- | --- | --- | --- |

@@ -64,7 +64,7 @@ refused (`experiments/scale/hush.patch`). Switched on and off every 10 s, **it m
 
 ## Late reads
 
-One run with two reads for each purchase [collapsed](../docs/performance.md#other-shapes-of-traffic), with reads that took 8 s at the median. A read undoes the deltas above its
+One run with two reads for each purchase [collapsed](earlier-performance-runs.md#other-shapes-of-traffic), with reads that took 8 s at the median. A read undoes the deltas above its
 position. Past 250 ms those are in the store, and each read parsed them again, and hashed each delta's tuple. So a late read cost more, and made the next one later. A shard now keeps
 up to 4 MB of them parsed, and adds deltas up before it hashes. With 1,000 reads a second of a hot item, other purchases' p99 was 75 to 193 ms in three runs before, and 32 and 16 after.
 

@@ -3,7 +3,7 @@
 **Problem.** The first version that worked cost 6.4 ms of CPU a purchase (at 500 a second on a busy machine: [baseline](baseline.md)), and at 2,000 a
 second on 12 cores its answer-to-ack ran to many seconds. The floor is a tenth of the peers' CPU at ten times their rate.
 Tuning got us about halfway (steps 1 to 4). The rest came from [doing less](#doing-less).
-[docs/performance.md](../docs/performance.md) has the ratios.
+[The earlier runs](earlier-performance-runs.md) have the ratios of that time, and [docs/performance.md](../docs/performance.md) the present ones.
 
 All figures are for three nodes on 12 cores of a quiet 32-vCPU AMD EPYC virtual machine, with every result checked.
 Profiles (async-profiler) were taken on a busy Xeon, so only their proportions count.
