@@ -92,7 +92,7 @@ was held for 10 s, and was 1.1 times the last. Machines that lost most time to t
 | 12 nodes, 12 shards, beside the 120 | 3 | 85, 240; 6.8% refused | 2.5 ms |
 
 - **The smallest cluster that held the peak within 50 ms for five minutes has 120 nodes.** For 10 s at a time, with approvals after 1 s, 27 picked machines did. 48 unpicked ones came close, and rode out the loss of a zone.
-- The tail is that of the worst machine, unless it is slow enough to be [set aside](slow-nodes.md). These runs came before that. Even machines matter more than many.
+- The tail is that of the worst machine, unless it is slow enough to be [set aside](../docs/slow-nodes.md). These runs came before that. Even machines matter more than many.
 - Give a node one shard for each lane, and leave cores for the network. Nodes beyond three for each shard add little but cost.
 - Clients that ask a workflow's home, as `load --direct` does, save a fifth of the packets among 27 nodes.
 - On virtual machines, fix the heap and have it touched at the start: `FERMATA_JVM_FLAGS="-XX:+UseZGC -Xms2g -Xmx2g -XX:+AlwaysPreTouch"`.
