@@ -106,7 +106,7 @@ class FoundBugsTest {
     assertThat(pinger.isGone(SECOND, 0)).isFalse();
   }
 
-  /** The one planted bug that no seed has caught. */
+  /** Seeds reach this mistake only once in some thousands of runs. */
   @Test
   void aDeposedHomeSaysNothingOfItsSuccessorsAttempts() {
     var router = lonelyRouter(new Scheduler(1));
