@@ -45,7 +45,10 @@ public final class Formats {
   /** A start may name a tuple to take, and a transaction may require or exclude tuples. */
   public static final int TRIGGERS = 5;
 
-  public static final int NEWEST = CHANGE_FEED;
+  /** Homes index their waits by channel, and ask shards which channels have changed. */
+  public static final int WAITS_BY_CHANNEL = 6;
+
+  public static final int NEWEST = 6;
 
   private Formats() {}
 

@@ -7,7 +7,9 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.ChangeRetention;
+import dev.fermata.core.schema.ChangedChannels;
 import dev.fermata.core.schema.DeltaSegment;
+import dev.fermata.core.schema.ListChanged;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Query;
@@ -41,6 +43,9 @@ public final class RecentDeltas {
 
   private static final long SEGMENT_MILLIS = 125;
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
+
+  /** Covers the commits whose wakes may have been on their way when a leader failed. */
+  private static final long LATELY_MILLIS = 5_000;
 
   /**
    * The size of the cache of segments that were read back, which covers seconds of a busy shard.
@@ -234,6 +239,45 @@ public final class RecentDeltas {
     return new Walk(position, query);
   }
 
+  /** Lists the channels that the next segment, or the rest of the open one, has changed. */
+  public ChangedChannels changed(ListChanged asked) {
+    long from = asked.hasAfter() ? asked.getAfter().getSegment() : firstOfLately();
+    var page = ChangedChannels.newBuilder();
+    for (var segment : segments) {
+      if (segment.number >= from) {
+        var hashes =
+            segment.hashes != null ? segment.hashes : indexOf(segment, Slice.unlimited()).hashes();
+        Arrays.stream(hashes).forEach(page::addHashes);
+        page.getNextBuilder().setSegment(segment.number + 1);
+        return page.setMore(true).build();
+      }
+    }
+    int seen = from == openNumber() ? asked.getAfter().getCommits() : 0;
+    open.stream()
+        .skip(seen)
+        .flatMap(entry -> entry.commit().getDeltasList().stream())
+        .map(delta -> ChannelHashes.of(delta.getChannel()))
+        .distinct()
+        .forEach(page::addHashes);
+    page.getNextBuilder().setSegment(openNumber()).setCommits(open.size());
+    return page.build();
+  }
+
+  private long firstOfLately() {
+    long first = openNumber();
+    for (var segment : segments.reversed()) {
+      if (segment.summary.getTime() + LATELY_MILLIS < segments.getLast().summary.getTime()) {
+        break;
+      }
+      first = segment.number;
+    }
+    return first;
+  }
+
+  private long openNumber() {
+    return segments.isEmpty() ? archive.end() : segments.getLast().number + 1;
+  }
+
   /**
    * Finds the changes above a position that may be on a channel of this name, outside the archive.
    * Commits that are in memory go to {@code inMemory}, and segments that must be read go to {@code
@@ -377,7 +421,7 @@ public final class RecentDeltas {
   }
 
   private void close() {
-    long number = segments.isEmpty() ? archive.end() : segments.getLast().number + 1;
+    long number = openNumber();
     var segment = openSegment();
     var described = SegmentSummary.newBuilder().setTime(openTime).setHighest(highest);
     if (archive.isOn()) {

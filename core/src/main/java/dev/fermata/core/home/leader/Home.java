@@ -238,7 +238,7 @@ public final class Home {
     boolean changed =
         before == null ? blocked != null : blocked == null || workflow.revision() != revisionBefore;
     if (changed) {
-      workflows.suspendedIndex().setWait(workflow.id(), workflow.revision(), blocked);
+      workflows.suspendedIndex().setWait(workflow.id(), workflow.revision(), before, blocked);
       listener.waitChanged(workflow, before);
     }
   }

@@ -128,7 +128,7 @@ public final class HomeLeader implements Home.Listener {
     switch (request.getKindCase()) {
       case START -> homeLog.propose(command.setStart(request.getStart()).build(), reply);
       case CHILD -> homeLog.propose(command.setStart(request.getChild()).build(), reply);
-      case APPEND -> append(inCurrentFormat(request.getAppend()), reply);
+      case APPEND -> append(withWaitIndexed(inCurrentFormat(request.getAppend())), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
       case RECLAIM -> homeLog.propose(command.setReclaim(request.getReclaim()).build(), reply);
       case CANCEL -> homeLog.propose(command.setCancel(request.getCancel()).build(), reply);
@@ -265,6 +265,14 @@ public final class HomeLeader implements Home.Listener {
       return append;
     }
     return append.toBuilder().setProgress(append.getProgress().toBuilder().clearLog()).build();
+  }
+
+  /** The command says whether its wait is indexed, so that all replicas store the same. */
+  private Append withWaitIndexed(Append append) {
+    if (!append.hasBlocked() || !Formats.isOn(Formats.WAITS_BY_CHANNEL, router.view())) {
+      return append;
+    }
+    return append.toBuilder().setBlocked(append.getBlocked().toBuilder().setIndexed(true)).build();
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {

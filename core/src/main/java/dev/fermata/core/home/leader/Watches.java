@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Registers a watch on the space's shards for each workflow that is blocked there, so that no
  * worker has to wait for it. The waits themselves are in the store, and not in this leader's
- * memory. When either side has a new leader, a background scan sends the watches again.
+ * memory. When either side has a new leader, a background scan sends the watches again. While a
+ * long scan lasts, {@link UrgentWatches} first sends those whose channels change.
  *
  * <p>Invariant: for each stored wait and each shard that it concerns, the watch has been given to
  * that shard's open stream, or the current or the next scan will do so.
@@ -37,6 +39,9 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   /** A stream with this many unsent watches is closed, and a later scan sends its watches again. */
   private static final int MAX_BACKLOG = 64 * WatchStream.BATCH;
+
+  /** A scan of up to this many pages ends before a shard could say which channels have changed. */
+  private static final int SHORT_SCAN_PAGES = 2;
 
   private record RecentWait(Wait it, long since) {}
 
@@ -58,6 +63,11 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   /** The last workflow that the current scan has read; null between scans. */
   private @Nullable String scannedUpTo;
+
+  private int scannedPages;
+
+  /** For each shard that waits for a long scan to end. */
+  private final Map<Integer, UrgentWatches> urgent = new TreeMap<>();
 
   private int knownShards;
 
@@ -119,10 +129,16 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     }
     noteNewShards();
     scanIfNeeded();
+    if (scannedPages > SHORT_SCAN_PAGES && Formats.isOn(Formats.WAITS_BY_CHANNEL, router.view())) {
+      scanning.forEach(shard -> urgent.computeIfAbsent(shard, this::newUrgentWatches));
+      awaitingScan.forEach(shard -> urgent.computeIfAbsent(shard, this::newUrgentWatches));
+    }
+    urgent.values().forEach(UrgentWatches::advance);
   }
 
   @Override
   public void close() {
+    urgent.values().forEach(UrgentWatches::close);
     streams.values().forEach(WatchStream::close);
   }
 
@@ -147,6 +163,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   @Override
   public void lost(int shard) {
     streams.remove(shard);
+    closeUrgent(shard);
     scanning.remove(shard);
     awaitingScan.add(shard);
     scanIfNeeded();
@@ -190,24 +207,61 @@ final class Watches implements LeaderTask, WatchStream.Listener {
             : workflows.suspendedIndex().waits(scannedUpTo, WatchStream.BATCH);
     if (page.isEmpty()) {
       scannedUpTo = null;
+      scannedPages = 0;
+      scanning.forEach(this::closeUrgent);
       scanning.clear();
       return;
     }
-    for (var wait : page) {
-      if (!workflows.isOwn(wait.getWorkflow())) {
-        continue;
-      }
-      var watches = watchesOf(wait, !recent.containsKey(wait.getWorkflow()));
-      watches.keySet().retainAll(scanning);
-      watches.forEach(this::send);
-    }
+    page.forEach(wait -> sendAgain(wait, scanning));
     scannedUpTo = page.getLast().getWorkflow();
+    scannedPages++;
     slices.next(this::scanSlice);
   }
 
-  private boolean isBehind(int shard) {
+  private void sendAgain(Wait wait, Set<Integer> shards) {
+    if (workflows.isOwn(wait.getWorkflow())) {
+      var watches = watchesOf(wait, !recent.containsKey(wait.getWorkflow()));
+      watches.keySet().retainAll(shards);
+      watches.forEach(this::send);
+    }
+  }
+
+  private UrgentWatches newUrgentWatches(int shard) {
+    var sender =
+        new UrgentWatches.Sender() {
+          @Override
+          public String sentUpTo() {
+            return scannedUpTo != null && scanning.contains(shard) ? scannedUpTo : "";
+          }
+
+          @Override
+          public boolean hasRoom() {
+            // The scan alone never queues this many.
+            return backlog(shard) < 2 * WatchStream.BATCH;
+          }
+
+          @Override
+          public void send(Wait wait) {
+            sendAgain(wait, Set.of(shard));
+          }
+        };
+    return new UrgentWatches(shard, workflows.suspendedIndex(), router, slices, sender);
+  }
+
+  private void closeUrgent(int shard) {
+    var closed = urgent.remove(shard);
+    if (closed != null) {
+      closed.close();
+    }
+  }
+
+  private int backlog(int shard) {
     var stream = streams.get(shard);
-    return stream != null && stream.backlog() >= WatchStream.BATCH;
+    return stream == null ? 0 : stream.backlog();
+  }
+
+  private boolean isBehind(int shard) {
+    return backlog(shard) >= WatchStream.BATCH;
   }
 
   private boolean isStalled(int shard) {

@@ -106,7 +106,7 @@ public final class WorkflowTable {
       suspendedIndex.countRunning(-1);
     }
     if (workflow.blocked() != null) {
-      suspendedIndex.setWait(id, 0, null);
+      suspendedIndex.setWait(id, 0, workflow.blocked(), null);
     }
     suspendedIndex.moveDue(id, workflow.storedAgenda, null);
     store.delete(Table.AGENDAS.key(id));
@@ -241,7 +241,7 @@ public final class WorkflowTable {
       suspendedIndex.moveDue(id, null, record.getAgenda());
     }
     if (record.hasBlocked() && record.getAgenda().getActive()) {
-      suspendedIndex.setWait(id, record.getRevision(), record.getBlocked());
+      suspendedIndex.setWait(id, record.getRevision(), null, record.getBlocked());
     }
     if (!record.getStatus().hasEnding()) {
       suspendedIndex.countRestored();

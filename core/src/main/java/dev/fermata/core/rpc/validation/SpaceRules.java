@@ -28,6 +28,8 @@ final class SpaceRules {
       case CHECK -> checkClaims(request.getCheck().getClaimsList());
       case READ -> check(request.getRead().getQuery().getPattern());
       case READ_CHANGES -> {}
+      case LIST_CHANGED ->
+          require(request.getListChanged().getAfter().getCommits() >= 0, "a cursor is negative");
       case AWAIT_CHANGE -> checkWait(request.getAwaitChange().getWaitMillis());
       case SUBSCRIBE -> {
         checkShard(request.getSubscribe().getHome(), shards);

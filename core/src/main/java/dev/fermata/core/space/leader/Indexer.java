@@ -258,7 +258,8 @@ final class Indexer {
           request.getRead().getCountOnly()
               ? List.of(request.getRead().getQuery().getPattern())
               : List.of();
-      case SUBSCRIBE, SETTLE, AWAIT_FIRED, READ_CHANGES, AWAIT_CHANGE, KIND_NOT_SET -> List.of();
+      case SUBSCRIBE, SETTLE, AWAIT_FIRED, READ_CHANGES, AWAIT_CHANGE, LIST_CHANGED, KIND_NOT_SET ->
+          List.of();
     };
   }
 

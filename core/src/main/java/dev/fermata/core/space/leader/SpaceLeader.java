@@ -163,6 +163,9 @@ public final class SpaceLeader {
       case AWAIT_FIRED ->
           subscribers.poll(
               request.getAwaitFired(), it -> reply.accept(response.setSubscription(it).build()));
+      case LIST_CHANGED ->
+          reply.accept(
+              response.setChangedChannels(space.recent.changed(request.getListChanged())).build());
       case RESERVATION ->
           conflictQueue.request(
               request.getReservation(), it -> reply.accept(response.setReservation(it).build()));

@@ -15,6 +15,7 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.space.leader.CountingStore;
 import dev.fermata.core.space.leader.Messages;
 import dev.fermata.core.space.leader.SpaceHarness;
+import dev.fermata.core.tuple.ChannelHashes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,6 +67,39 @@ class SleepersTest {
     pay(500);
     assertThat(woken).contains("w500").hasSize(3);
     assertThat(activated).isEmpty();
+  }
+
+  @Test
+  void aWakeDoesNotWaitForTheScanOfAllWaiters() {
+    sleep(i -> waitFor("payments/p" + i));
+    // These two ids come last in the scan. One is paid before the failover, and one after it.
+    pay(9_998);
+    rig.failOver(0);
+    rig.failOver(1);
+    home.save();
+    long before = store.work();
+    failOverHome();
+    run(10);
+    Objects.requireNonNull(leader).tick();
+    pay(9_999);
+    leader.tick();
+    run(5);
+
+    assertThat(woken).containsExactlyInAnyOrder("w9998", "w9999");
+    assertThat(store.work() - before).isLessThan(SLEEPERS * 3 / 4);
+  }
+
+  @Test
+  void theIndexByChannelHasOnlyCurrentWaits() {
+    sleep(i -> waitFor("payments/p" + i));
+    var index = home.workflows.suspendedIndex();
+    long revision = Objects.requireNonNull(home.workflows.find("w7")).revision();
+    var append = waitFor("payments/p8").setWorkflow("w7").setRevision(revision).setNonce(2);
+    apply(HomeCommand.newBuilder().setAppend(append));
+    home.workflows.discard("w8");
+
+    assertThat(index.waitingOn(hashOf("payments/p7"), "", 10)).isEmpty();
+    assertThat(index.waitingOn(hashOf("payments/p8"), "", 10)).containsExactly("w7");
   }
 
   @Test
@@ -125,7 +159,11 @@ class SleepersTest {
 
   private static Append.Builder waitFor(String channel) {
     var none = Claim.newBuilder().setPattern(Messages.pattern(channel, "*")).setMax(0);
-    return Append.newBuilder().setBlocked(Blocked.newBuilder().addUntil(none));
+    return Append.newBuilder().setBlocked(Blocked.newBuilder().addUntil(none).setIndexed(true));
+  }
+
+  private static int hashOf(String channel) {
+    return ChannelHashes.of(Messages.pattern(channel, "*").getChannel());
   }
 
   private static Append.Builder timer(long millis) {

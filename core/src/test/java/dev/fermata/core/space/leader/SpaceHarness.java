@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.rpc.Groups;
@@ -143,7 +144,7 @@ public final class SpaceHarness {
         new Router(Owner.newBuilder().setNode("n1").build(), Lanes.ONE, 0, loop, new NoPeers());
     scheduler = new LaneScheduler(0, loop, budgets, Monitor.NONE);
     snapshots = new Snapshots(router, loop, scheduler, this::nextPosition);
-    var view = View.newBuilder().setVersion(1);
+    var view = View.newBuilder().setVersion(1).setFormat(Formats.NEWEST);
     for (int group = 0; group <= shards; group++) {
       view.addGroupsBuilder().addReplicas("n1");
     }

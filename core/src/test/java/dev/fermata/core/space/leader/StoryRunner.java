@@ -158,7 +158,7 @@ final class StoryRunner {
       case PAGE -> rows(response.getPage().getRowsList());
       case CHECKED -> response.getChecked().getStaleCount() == 0 ? "true" : "false";
       case RESERVATION -> response.getReservation().getGranted() ? "go" : "no reservation";
-      case VERDICT, SUBSCRIPTION, CHANGES, CHANGED, KIND_NOT_SET ->
+      case VERDICT, SUBSCRIPTION, CHANGES, CHANGED, CHANGED_CHANNELS, KIND_NOT_SET ->
           response.getVerdict().name().toLowerCase(Locale.ROOT);
     };
   }
