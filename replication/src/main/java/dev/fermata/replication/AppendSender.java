@@ -20,9 +20,6 @@ final class AppendSender {
   /** How many entries may be in flight to a follower when the log is pipelined. */
   static final int MAX_AHEAD = 32;
 
-  /** An empty append is skipped this soon after another append, since the commit index can wait. */
-  private static final long HEARTBEAT_GAP_MILLIS = 75;
-
   /** An append counts as large if it exceeds the batch size divided by this number. */
   private static final int LARGE_SHARE = 64;
 
@@ -50,7 +47,8 @@ final class AppendSender {
     if (!request.getLogEntries().isEmpty()) {
       int count = request.getLogEntries().size();
       sendAbove(follower, request.getPreviousLogIndex(), count, flow);
-    } else if (flow != 0 || host.now() - follower.appendSentAt >= HEARTBEAT_GAP_MILLIS) {
+    } else if (flow != 0
+        || host.now() - follower.appendSentAt >= host.timings.raft().emptyAppendGapMillis) {
       send(follower, after(request.getPreviousLogIndex(), request.getPreviousLogTerm(), flow));
     }
   }
@@ -97,7 +95,7 @@ final class AppendSender {
    * Restarts the pipeline's timeout. If it expires without progress, the entries are sent again.
    */
   void restartPipelineTimeout(FollowerProgress follower) {
-    follower.pipelineDeadline = host.now() + host.timings.leaderTimeoutMillis() / 2;
+    follower.pipelineDeadline = host.now() + host.timings.raft().leaderTimeoutMillis / 2;
   }
 
   /**
@@ -105,7 +103,7 @@ final class AppendSender {
    */
   private void sendAbove(FollowerProgress follower, long index, int count, long flow) {
     if (follower.loading
-        || follower.silentMillis(host.now()) >= host.timings.leaderTimeoutMillis()) {
+        || follower.silentMillis(host.now()) >= host.timings.raft().leaderTimeoutMillis) {
       return;
     }
     InFlightAppend inFlightAppend = follower.inFlightAppend;

@@ -173,7 +173,7 @@ final class ElectionGuard {
     int from = request.getTerm() - (request instanceof PreVoteRequest ? 1 : 0);
     if (engine.leader() != null || from != log.term()) {
       campaign = null;
-    } else if (host.now() - askedAt >= host.timings.raftResendMillis() && log.isTermDurable()) {
+    } else if (host.now() - askedAt >= host.timings.raft().resendMillis && log.isTermDurable()) {
       List.copyOf(unanswered).forEach(voter -> ask(voter, request));
     }
   }

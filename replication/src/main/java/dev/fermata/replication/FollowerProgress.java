@@ -83,7 +83,7 @@ final class FollowerProgress {
 
   /** Whether the follower has answered within the timeout. */
   boolean isUp(Host host) {
-    return host.now() - answeredAt < host.timings.leaderTimeoutMillis();
+    return host.now() - answeredAt < host.timings.raft().leaderTimeoutMillis;
   }
 
   long silentMillis(long now) {

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
@@ -25,18 +26,6 @@ import java.util.stream.Stream;
  * may count.
  */
 final class Leadership {
-  /**
-   * A follower is pinged after this much silence, since its answers may be waiting for its disk.
-   */
-  private static final long QUIET_MILLIS = 150;
-
-  private static final long PING_MILLIS = 100;
-
-  /**
-   * A follower is sent something at least this often in real time. Heartbeats are timed in ticks,
-   * which run slow on a busy loop.
-   */
-  private static final long MAX_UNHEARD_MILLIS = 200;
 
   /** A flow control number that matches no append, so MicroRaft keeps waiting for its own. */
   private static final long NO_FLOW = -1;
@@ -129,8 +118,9 @@ final class Leadership {
 
   void pingIfQuiet(FollowerProgress follower) {
     long now = host.now();
-    if ((now - follower.answeredAt >= QUIET_MILLIS && now - follower.pingedAt >= PING_MILLIS)
-        || host.loop.millis() - follower.sentAtRealMillis >= MAX_UNHEARD_MILLIS) {
+    if ((now - follower.answeredAt >= host.timings.raft().pingAfterMillis
+            && now - follower.pingedAt >= RaftTimings.HEARTBEAT_MILLIS)
+        || host.loop.millis() - follower.sentAtRealMillis >= host.timings.raft().maxSendGapMillis) {
       ping(follower);
     }
   }
@@ -145,10 +135,10 @@ final class Leadership {
     guard.wantedAbove = lowestIndexNeeded();
     boolean lostQuorum =
         reachedByMajority(Long.MAX_VALUE, f -> f.countedAt)
-                < host.now() - host.timings.leaderTimeoutMillis()
+                < host.now() - host.timings.raft().leaderTimeoutMillis
             && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
     if (lostQuorum
-        || (log.stalledMillis() > host.timings.diskStallMillis() && !engine.isLoneVoter())) {
+        || (log.stalledMillis() > host.timings.raft().diskStallMillis && !engine.isLoneVoter())) {
       endTerm();
     }
   }

@@ -74,7 +74,7 @@ final class MembershipChanger {
         && isFit(node)) {
       transferTarget = node;
       targetTold = false;
-      handOverUntil = host.now() + host.timings.handOverMillis();
+      handOverUntil = host.now() + host.timings.raft().handOverMillis;
     }
   }
 
@@ -271,10 +271,11 @@ final class MembershipChanger {
 
   private boolean isGone(String node) {
     return leadership.follower(node).silentMillis(host.now())
-        >= 2 * host.timings.leaderTimeoutMillis();
+        >= 2 * host.timings.raft().leaderTimeoutMillis;
   }
 
   private boolean isLongGone(String node) {
-    return leadership.follower(node).silentMillis(host.now()) >= host.timings.dropVoterMillis();
+    return leadership.follower(node).silentMillis(host.now())
+        >= host.timings.raft().dropVoterMillis;
   }
 }

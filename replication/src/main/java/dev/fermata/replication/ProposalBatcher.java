@@ -128,7 +128,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
 
   private void pipeline() {
     long waitMillis =
-        appendedAtMillis + guard.host.timings.pipelineGapMillis() - guard.host.loop.millis();
+        appendedAtMillis + guard.host.timings.raft().pipelineGapMillis - guard.host.loop.millis();
     if (waitMillis <= 0) {
       appendIfAny();
       leadership.sendAhead();
@@ -150,7 +150,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
    */
   private boolean mayPipeline() {
     int inFlight = proposals.entriesInFlight();
-    return commitMillis > 2 * guard.host.timings.pipelineGapMillis()
+    return commitMillis > 2 * guard.host.timings.raft().pipelineGapMillis
         && !awaitingGap
         && inFlight < AppendSender.MAX_AHEAD
         && inFlight == guard.log.last() - applier.index()

@@ -1,6 +1,6 @@
 package dev.fermata.replication;
 
-import dev.fermata.replication.host.Host;
+import dev.fermata.core.port.timing.RaftTimings;
 import java.util.ArrayDeque;
 
 /**
@@ -62,7 +62,7 @@ final class ReadIndexQueue {
   void ask(boolean entryFollows) {
     long now = guard.host.now();
     if (waiters.isEmpty()
-        || (now - pingedAt <= Host.TICK_MILLIS && (entryFollows || !isPingDue()))) {
+        || (now - pingedAt <= RaftTimings.TICK_MILLIS && (entryFollows || !isPingDue()))) {
       return;
     }
     earlierPingAfterRound = pingedAfterRound;

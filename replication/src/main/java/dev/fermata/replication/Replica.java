@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
@@ -86,7 +87,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.appliers = appliers;
     startedAt = host.now();
     campaignsWithoutStateAt =
-        startedAt + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.leaderTimeoutMillis();
+        startedAt + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.raft().leaderTimeoutMillis;
     sender = new CopySender(host, group);
     repair = new StateRepair(host, group);
     flushes = new FlushSchedule(host);
@@ -98,7 +99,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
     if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {
-      guard.elections.holdBack(host.timings.headStartMillis());
+      guard.elections.holdBack(host.timings.raft().headStartMillis);
       givesHeadStart = true;
     }
   }
@@ -208,10 +209,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     repair.check(applier.store);
     if (leader() != null || canLead()) {
       campaignsWithoutStateAt =
-          host.now() + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.leaderTimeoutMillis();
+          host.now()
+              + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.raft().leaderTimeoutMillis;
     }
     if (!canLead() && host.now() < campaignsWithoutStateAt) {
-      guard.elections.holdBack(2 * Host.TICK_MILLIS);
+      guard.elections.holdBack(2 * RaftTimings.TICK_MILLIS);
     }
     if (!repair.isNeeded()) {
       return;

@@ -10,6 +10,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
@@ -58,7 +59,7 @@ public final class Replicas implements Logs {
   @Override
   public void connect(Wire wire) {
     host.connect(wire);
-    host.loop.every(Host.TICK_MILLIS, this::tick);
+    host.loop.every(RaftTimings.TICK_MILLIS, this::tick);
   }
 
   @Override

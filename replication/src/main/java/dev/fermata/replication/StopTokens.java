@@ -91,7 +91,7 @@ final class StopTokens {
   }
 
   void tick() {
-    if (host.now() - sentAt < host.timings.raftResendMillis()) {
+    if (host.now() - sentAt < host.timings.raft().resendMillis) {
       return;
     }
     sentAt = host.now();
@@ -105,10 +105,10 @@ final class StopTokens {
 
   private void continueStop(Stop current) {
     long millis = host.now() - current.since;
-    if (millis < host.timings.leaderTimeoutMillis()) {
+    if (millis < host.timings.raft().leaderTimeoutMillis) {
       current.silent.forEach(voter -> send(voter, Kind.PROBE, 0));
     } else if (current.candidate == null
-        || millis >= MAX_TIMEOUTS * host.timings.leaderTimeoutMillis()) {
+        || millis >= MAX_TIMEOUTS * host.timings.raft().leaderTimeoutMillis) {
       stop = null;
       current.done.run();
     } else {

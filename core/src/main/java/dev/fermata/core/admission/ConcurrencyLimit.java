@@ -1,5 +1,7 @@
 package dev.fermata.core.admission;
 
+import dev.fermata.core.port.timing.AdmissionTimings;
+
 /**
  * An adaptive limit on a lane's work in progress. At each step it shrinks by a tenth if the event
  * loop's lag is over its target. It grows by a tenth if it has delayed work while the lag was under
@@ -10,10 +12,6 @@ package dev.fermata.core.admission;
  * so delay new starts.
  */
 final class ConcurrencyLimit {
-  static final long STEP_MILLIS = 25;
-
-  /** A commit waits for some twenty turns of the event loop, so each must be short. */
-  private static final long TARGET_LAG_MILLIS = 8;
 
   private static final double CHANGE = 1.1;
 
@@ -21,11 +19,13 @@ final class ConcurrencyLimit {
   private static final double RELAXATION = 0.02;
 
   private final Budgets budgets;
+  private final AdmissionTimings timings;
   private double limit;
   private long steppedAt;
   private boolean heldWorkBack;
 
-  ConcurrencyLimit(Budgets budgets, long now) {
+  ConcurrencyLimit(Budgets budgets, AdmissionTimings timings, long now) {
+    this.timings = timings;
     this.budgets = budgets;
     this.limit = budgets.restingLimit();
     this.steppedAt = now;
@@ -41,15 +41,17 @@ final class ConcurrencyLimit {
 
   /** Adjusts the limit if a step is due, and returns whether one was. */
   boolean step(long now, long lagMillis) {
-    long steps = (now - steppedAt) / STEP_MILLIS;
+    long steps = (now - steppedAt) / timings.limitStepMillis;
     if (steps == 0) {
       return false;
     }
-    if (lagMillis > TARGET_LAG_MILLIS) {
+    if (lagMillis > timings.targetLagMillis) {
       limit = Math.max(limit / CHANGE, budgets.minLimit());
     } else if (heldWorkBack) {
       limit =
-          lagMillis < TARGET_LAG_MILLIS / 2 ? Math.min(limit * CHANGE, budgets.maxLimit()) : limit;
+          lagMillis < timings.targetLagMillis / 2
+              ? Math.min(limit * CHANGE, budgets.maxLimit())
+              : limit;
     } else {
       double kept = StrictMath.pow(1 - RELAXATION, (double) steps);
       limit = budgets.restingLimit() + (limit - budgets.restingLimit()) * kept;

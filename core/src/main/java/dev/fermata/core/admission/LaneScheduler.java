@@ -3,6 +3,7 @@ package dev.fermata.core.admission;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.timing.AdmissionTimings;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -25,26 +26,12 @@ import java.util.stream.Stream;
  * <p>Invariant: each task is either started or refused, exactly once. See journal/scheduler.md.
  */
 public final class LaneScheduler {
-  /** How long queued work may run before the loop returns to its sockets, and so to replication. */
-  private static final long TIME_SLICE_MICROS = 1_000;
 
   /**
    * How many tasks start together. Their follow-up work runs before the next batch, in the same
    * time slice.
    */
   private static final int TASKS_IN_A_BATCH = 8;
-
-  /**
-   * How long a permit lasts. Work that takes longer is waiting for something outside this lane,
-   * such as a shard without a leader, and must not keep other work out.
-   */
-  private static final long PERMIT_MILLIS = 250;
-
-  /** New work is held back while accepted work has waited for this long. */
-  private static final long BACKLOG_MILLIS = 1_000;
-
-  /** The longest that a start waits in a queue that does not drain. */
-  private static final long FLOODED_WAIT_MILLIS = 100;
 
   /** The approximate memory of a waiting request, besides its message. */
   private static final int TASK_BYTES = 1_024;
@@ -70,6 +57,7 @@ public final class LaneScheduler {
   }
 
   private final Loop loop;
+  private final AdmissionTimings timings;
   private final Budgets budgets;
   private final ConcurrencyLimit limit;
   private final Refusals refusals;
@@ -86,10 +74,11 @@ public final class LaneScheduler {
 
   public LaneScheduler(int lane, Loop loop, Budgets budgets, Monitor monitor) {
     this.loop = loop;
+    this.timings = loop.timings().admission();
     this.budgets = budgets;
-    this.limit = new ConcurrencyLimit(budgets, loop.millis());
+    this.limit = new ConcurrencyLimit(budgets, timings, loop.millis());
     this.lastRefusedStartAt = loop.millis() - 2 * Priority.START.maxWaitMillis;
-    this.lastLapseAt = loop.millis() - PERMIT_MILLIS;
+    this.lastLapseAt = loop.millis() - timings.permitMillis;
     this.refusals = new Refusals(lane, loop, monitor);
   }
 
@@ -191,7 +180,7 @@ public final class LaneScheduler {
     followLimit(now);
     for (int i = 0; i < TASKS_IN_A_BATCH; i++) {
       long usedMicros = loop.micros() - beganAtMicros;
-      boolean extended = usedMicros >= TIME_SLICE_MICROS;
+      boolean extended = usedMicros >= timings.timeSliceMicros;
       if (waiting == 0) {
         serving = false;
         return;
@@ -227,7 +216,7 @@ public final class LaneScheduler {
     if (!timerIsSet) {
       timerIsSet = true;
       loop.after(
-          ConcurrencyLimit.STEP_MILLIS,
+          timings.limitStepMillis,
           () -> {
             timerIsSet = false;
             serveSoon();
@@ -261,7 +250,8 @@ public final class LaneScheduler {
       if (!mustWait && start(queue, now)) {
         return true;
       }
-      backlogged |= priority.isAcceptedWork() && queue.hasTaskFromBefore(now - BACKLOG_MILLIS);
+      backlogged |=
+          priority.isAcceptedWork() && queue.hasTaskFromBefore(now - timings.backlogMillis);
     }
     return false;
   }
@@ -293,14 +283,14 @@ public final class LaneScheduler {
    */
   private boolean mayRaiseLimit(FairQueue queue, long now) {
     boolean slow =
-        !inProgress.isEmpty() && inProgress.getFirst().lapsesAt - now < PERMIT_MILLIS / 2;
-    boolean lapsedLately = now - lastLapseAt < PERMIT_MILLIS;
+        !inProgress.isEmpty() && inProgress.getFirst().lapsesAt - now < timings.permitMillis / 2;
+    boolean lapsedLately = now - lastLapseAt < timings.permitMillis;
     return queue.size() > queue.waitingIn(Flows.LARGE)
         && !(queue.priority == Priority.READ && (slow || lapsedLately));
   }
 
   private Lease lease(FairQueue queue, Task task, long now) {
-    var lease = new Lease(queue, task.flow, now + PERMIT_MILLIS);
+    var lease = new Lease(queue, task.flow, now + timings.permitMillis);
     inProgress.add(lease);
     return lease;
   }
@@ -348,7 +338,8 @@ public final class LaneScheduler {
    */
   private long maxWaitMillis(Priority priority, long now) {
     return priority == Priority.START
-        ? Math.clamp((now - lastRefusedStartAt) / 2, FLOODED_WAIT_MILLIS, priority.maxWaitMillis)
+        ? Math.clamp(
+            (now - lastRefusedStartAt) / 2, timings.floodedWaitMillis, priority.maxWaitMillis)
         : priority.maxWaitMillis;
   }
 }

@@ -1,6 +1,7 @@
 package dev.fermata.core.admission;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.AdmissionTimings;
 
 /**
  * The permit of a large request. It measures for how long the event loop is blocked while it is
@@ -11,12 +12,9 @@ import dev.fermata.core.port.Loop;
  * large but cheap, such as one long string, blocks nothing and gets no pause.
  */
 final class LargePermit implements Permit {
-  private static final long PROBE_MILLIS = 5;
-
-  /** A request that takes longer waits for something else, such as a shard without a leader. */
-  private static final long LAPSE_MILLIS = 2_000;
 
   private final Loop loop;
+  private final AdmissionTimings timings;
   private final Runnable finished;
   private final long lapsesAt;
   private Loop.Timer probe;
@@ -26,10 +24,11 @@ final class LargePermit implements Permit {
 
   LargePermit(Loop loop, Runnable finished) {
     this.loop = loop;
+    this.timings = loop.timings().admission();
     this.finished = finished;
-    this.lapsesAt = loop.millis() + LAPSE_MILLIS;
-    this.probeDueAt = loop.millis() + PROBE_MILLIS;
-    this.probe = loop.after(PROBE_MILLIS, this::onProbe);
+    this.lapsesAt = loop.millis() + timings.largePermitMillis;
+    this.probeDueAt = loop.millis() + timings.largeProbeMillis;
+    this.probe = loop.after(timings.largeProbeMillis, this::onProbe);
   }
 
   @Override
@@ -37,7 +36,7 @@ final class LargePermit implements Permit {
     if (!released) {
       released = true;
       probe.cancel();
-      loop.after(Math.min(blockedMillis + lateness(), LAPSE_MILLIS), finished);
+      loop.after(Math.min(blockedMillis + lateness(), timings.largePermitMillis), finished);
     }
   }
 
@@ -47,8 +46,8 @@ final class LargePermit implements Permit {
       return;
     }
     blockedMillis += lateness();
-    probeDueAt = loop.millis() + PROBE_MILLIS;
-    probe = loop.after(PROBE_MILLIS, this::onProbe);
+    probeDueAt = loop.millis() + timings.largeProbeMillis;
+    probe = loop.after(timings.largeProbeMillis, this::onProbe);
   }
 
   private long lateness() {

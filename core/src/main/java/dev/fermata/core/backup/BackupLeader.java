@@ -45,8 +45,6 @@ public final class BackupLeader {
    */
   private static final long MAX_TAIL_BYTES = 64 << 20;
 
-  private static final long SEAL_POLL_MILLIS = 10;
-
   private final int shard;
   private final Images images;
   private final Host host;
@@ -127,7 +125,7 @@ public final class BackupLeader {
       backup.seal(seal.getPosition());
       reply.accept(BackupResponse.getDefaultInstance());
     } else {
-      loop.after(SEAL_POLL_MILLIS, () -> sealOnce(ready, seal, reply));
+      loop.after(loop.timings().rpc().localPollMillis, () -> sealOnce(ready, seal, reply));
     }
   }
 }

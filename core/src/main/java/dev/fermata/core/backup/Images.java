@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Images {
   private static final Logger LOG = LoggerFactory.getLogger(Images.class);
-  private static final long ABANDONED_AFTER_MILLIS = 60_000;
 
   /**
    * The most images of one shard, since each keeps old files on disk. More than one are allowed, so
@@ -81,7 +80,7 @@ public final class Images {
 
   public void tick() {
     for (var held : List.copyOf(images.values())) {
-      if (loop.millis() - held.askedAt > ABANDONED_AFTER_MILLIS) {
+      if (loop.millis() - held.askedAt > loop.timings().request().abandonImageMillis) {
         abandon(held.backup, "it was not read for a minute");
       }
     }

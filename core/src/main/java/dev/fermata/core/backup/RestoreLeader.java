@@ -17,7 +17,6 @@ import java.util.function.Consumer;
  * pieces of the backup. Other requests wait, and pass to the ordinary leader when that starts.
  */
 public final class RestoreLeader implements Server {
-  private static final long TICK_MILLIS = 20;
 
   private final RestoreProgress progress;
   private final Log<Command, Object> log;
@@ -30,7 +29,7 @@ public final class RestoreLeader implements Server {
     this.log = log;
     this.ticker =
         loop.every(
-            TICK_MILLIS,
+            loop.timings().shard().restorePollMillis,
             () -> {
               if (!router.view().getRestoring()) {
                 open.run();

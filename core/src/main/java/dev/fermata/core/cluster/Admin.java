@@ -33,11 +33,6 @@ public final class Admin {
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
 
   private static final int MAX_JAR_BYTES = 32 << 20;
-  private static final long DRAIN_DEADLINE_MILLIS = 10_000;
-  private static final long BACKUP_DEADLINE_MILLIS = 10_000;
-  private static final long IMAGE_ROUND_MILLIS = 1_000;
-  private static final long HAND_OVER_DEADLINE_MILLIS = 3_000;
-  private static final long HAND_OVER_ROUND_MILLIS = 50;
   private static final String NOT_JOINED =
       "this node is in no cluster yet. Run 'fermata init', or check that its seeds are up.";
 
@@ -105,7 +100,11 @@ public final class Admin {
       return;
     }
     var late = "shard %d or the control group did not answer".formatted(step.getShard());
-    var job = jobs.begin(BACKUP_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var job =
+        jobs.begin(
+            jobs.router.timings().request().adminTimeoutMillis,
+            () -> new Outcome.Unknown<>(late),
+            then);
     if (step.getNode().isEmpty()) {
       Backups.relay(jobs.router, positions, step, job::end, job::atEnd);
     } else {
@@ -126,7 +125,7 @@ public final class Admin {
     packet.setReplyLane(jobs.lane).setImageRequest(step);
     job.listen((_, answer) -> job.end(Backups.outcomeOf(step, answer.getImageResponse())));
     job.repeat(
-        IMAGE_ROUND_MILLIS,
+        jobs.router.timings().rpc().resendMillis,
         () -> {
           if (Views.isUp(jobs.router.view(), step.getNode())) {
             jobs.router.send(step.getNode(), packet.build());
@@ -159,7 +158,11 @@ public final class Admin {
   /** Starts or cancels the draining of a node, and returns how many replicas the node still has. */
   public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
-    var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var job =
+        jobs.begin(
+            jobs.router.timings().request().adminTimeoutMillis,
+            () -> new Outcome.Unknown<>(late),
+            then);
     var drain = Drain.newBuilder().setNode(node).setDraining(draining);
     var request = ControlRequest.newBuilder().setDrain(drain);
     job.atEnd(
@@ -170,7 +173,11 @@ public final class Admin {
   /** Raises the cluster's number of shards, and returns how many shards serve so far. */
   public void reshard(int shards, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
-    var job = jobs.begin(DRAIN_DEADLINE_MILLIS, () -> new Outcome.Unknown<>(late), then);
+    var job =
+        jobs.begin(
+            jobs.router.timings().request().adminTimeoutMillis,
+            () -> new Outcome.Unknown<>(late),
+            then);
     Consumer<ControlResponse> answered =
         response ->
             job.end(
@@ -252,7 +259,7 @@ public final class Admin {
   public void handOverLeads(Runnable then) {
     jobs.nodeState.beginStopping();
     AdminJobs.Job<Boolean> job =
-        jobs.begin(HAND_OVER_DEADLINE_MILLIS, () -> false, _ -> then.run());
+        jobs.begin(jobs.router.timings().request().handOverAllMillis, () -> false, _ -> then.run());
     Consumer<List<ReplicaReport>> check =
         reports -> {
           if (reports.stream().noneMatch(this::canBePassedOn)) {
@@ -260,7 +267,7 @@ public final class Admin {
           }
         };
     job.repeat(
-        HAND_OVER_ROUND_MILLIS,
+        jobs.router.timings().rpc().retryPauseMillis,
         () -> ReplicaSurvey.ofThisNode(jobs, Probe.getDefaultInstance(), check));
   }
 

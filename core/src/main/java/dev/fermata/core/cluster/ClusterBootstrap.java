@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class ClusterBootstrap {
-  private static final long DEADLINE_MILLIS = 20_000;
-  private static final long ROUND_MILLIS = 100;
   private static final int ROUNDS_OF_SPREADING = 30;
 
   private final AdminJobs jobs;
@@ -63,12 +61,12 @@ final class ClusterBootstrap {
     this.replicas = replicas;
     this.origin = origin;
     this.clusterView = jobs.nodeState.view();
-    this.job = jobs.begin(DEADLINE_MILLIS, this::late, then);
+    this.job = jobs.begin(jobs.router.timings().request().bootstrapTimeoutMillis, this::late, then);
   }
 
   void start() {
     job.listen((_, packet) -> onAnswer(packet.getGossip()));
-    job.repeat(ROUND_MILLIS, this::round);
+    job.repeat(jobs.router.timings().request().adminRoundMillis, this::round);
   }
 
   private Outcome<String> late() {

@@ -25,10 +25,6 @@ import java.util.function.Consumer;
 
 /** One deploy: checks a JAR, stores it, and only then has the view name it. */
 final class Deployment {
-  private static final long DEADLINE_MILLIS = 60_000;
-
-  /** How long to wait for earlier programs to load. They are needed only for warnings. */
-  private static final long COMPARE_MILLIS = 5_000;
 
   private final AdminJobs jobs;
   private final ProgramLoader programLoader;
@@ -46,7 +42,8 @@ final class Deployment {
     this.programLoader = programLoader;
     this.jar = jar;
     this.services = services;
-    this.job = jobs.begin(DEADLINE_MILLIS, Deployment::late, then);
+    this.job =
+        jobs.begin(jobs.router.timings().request().deployTimeoutMillis, Deployment::late, then);
   }
 
   private static Outcome<Admin.Deployed> late() {
@@ -105,7 +102,10 @@ final class Deployment {
     others.remove(program.hash());
     var missing = new HashSet<>(others);
     AdminJobs.Job<Boolean> comparing =
-        jobs.begin(COMPARE_MILLIS, () -> false, _ -> announce(program, linter));
+        jobs.begin(
+            jobs.router.timings().request().compareProgramsMillis,
+            () -> false,
+            _ -> announce(program, linter));
     for (var hash : others) {
       programLoader.load(
           hash,

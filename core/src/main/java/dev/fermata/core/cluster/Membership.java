@@ -4,6 +4,7 @@ import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
@@ -25,20 +26,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
-  private static final long TICK_MILLIS = 250;
-  private static final int TICKS_UNTIL_GOSSIP = 4;
-  private static final int TICKS_UNTIL_OUT_OF_TOUCH = 12;
-  private static final int TICKS_BETWEEN_CALLS = 4;
-
-  /** Twice what the control group takes to declare a node down. */
-  private static final int TICKS_UNTIL_VIEW_IS_CURRENT = 20;
 
   private static final int TICKS_BETWEEN_DUPLICATE_WARNINGS = 40;
-  private static final long REFUSED_PAUSE_MILLIS = 1_000;
 
   private final NodeState nodeState;
   private final Router router;
   private final Loop loop;
+  private final ControlTimings timings;
   private final SeedDiscovery seeds;
 
   /**
@@ -53,22 +47,24 @@ public final class Membership {
   private boolean heartbeatInFlight;
   private boolean reporting;
   private boolean refused;
-  private long silentTicks = TICKS_UNTIL_OUT_OF_TOUCH;
+  private long silentTicks;
 
   public Membership(NodeState nodeState, Router router, Loop loop) {
     this.nodeState = nodeState;
     this.router = router;
     this.loop = loop;
+    this.timings = loop.timings().control();
     this.seeds = new SeedDiscovery(nodeState, loop.random());
+    this.silentTicks = timings.outOfTouchMemberTicks;
     this.newest = nodeState.view();
-    loop.every(TICK_MILLIS, this::tick);
+    loop.every(ControlTimings.MEMBER_TICK_MILLIS, this::tick);
     loop.soon(this::tick);
   }
 
   private void tick() {
-    nodeState.setInTouch(++silentTicks < TICKS_UNTIL_OUT_OF_TOUCH);
+    nodeState.setInTouch(++silentTicks < timings.outOfTouchMemberTicks);
     unbrokenTicks = nodeState.isInTouch() ? unbrokenTicks + 1 : 0;
-    nodeState.setViewCurrent(unbrokenTicks >= TICKS_UNTIL_VIEW_IS_CURRENT);
+    nodeState.setViewCurrent(unbrokenTicks >= timings.viewCurrentMemberTicks);
     if (silentTicks % TICKS_BETWEEN_DUPLICATE_WARNINGS == 0) {
       nodeState
           .duplicateNodeAddress()
@@ -80,7 +76,7 @@ public final class Membership {
                       address));
     }
     seeds.due().forEach(this::ask);
-    if (silentTicks >= TICKS_UNTIL_GOSSIP) {
+    if (silentTicks >= timings.gossipMemberTicks) {
       askAnyPeer();
     } else {
       contactDownNodes();
@@ -104,10 +100,10 @@ public final class Membership {
    */
   private void contactDownNodes() {
     var nodes = nodeState.view().getNodesList();
-    if (++ticksInTouch % TICKS_BETWEEN_CALLS != 0 || nodes.isEmpty()) {
+    if (++ticksInTouch % timings.contactMemberTicks != 0 || nodes.isEmpty()) {
       return;
     }
-    long calls = ticksInTouch / TICKS_BETWEEN_CALLS;
+    long calls = ticksInTouch / timings.contactMemberTicks;
     var caller = nodes.get((int) (calls % nodes.size()));
     if (caller.getId().equals(nodeState.self().getNode())) {
       var missing = nodes.stream().filter(node -> !node.getUp()).toList();
@@ -171,7 +167,7 @@ public final class Membership {
   private void onHeartbeatAnswer(ControlResponse response, long sentAtMillis) {
     if (response.hasRefusal()) {
       LOG.warn("The cluster does not admit this node yet: {}", response.getRefusal());
-      loop.after(REFUSED_PAUSE_MILLIS, () -> heartbeatInFlight = false);
+      loop.after(timings.refusedPauseMillis, () -> heartbeatInFlight = false);
       return;
     }
     heartbeatInFlight = false;

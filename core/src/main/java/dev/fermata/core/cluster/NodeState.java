@@ -43,6 +43,7 @@ public final class NodeState {
   private static final String RECORD = "node";
 
   private final Settings settings;
+  private final Timings timings;
   private final Owner self;
   private final NodeRecords records;
   private final Listener listener;
@@ -65,6 +66,7 @@ public final class NodeState {
   public NodeState(
       Settings settings, Timings timings, long start, NodeRecords records, Listener listener) {
     this.settings = settings;
+    this.timings = timings;
     this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
     this.records = records;
     this.programs = new ProgramCache(settings.loader());
@@ -191,7 +193,7 @@ public final class NodeState {
 
   /** The control leader has answered a heartbeat that was sent at this time. */
   void renewViewLease(long sentAtMillis) {
-    viewLeaseEndMillis = sentAtMillis + Views.LEASE_MILLIS;
+    viewLeaseEndMillis = sentAtMillis + timings.control().viewLeaseMillis;
   }
 
   void setInTouch(boolean inTouch) {

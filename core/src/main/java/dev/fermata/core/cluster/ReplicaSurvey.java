@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects status reports from replicas. It needs no leader, and has a short deadline. */
 final class ReplicaSurvey {
-  private static final long DEADLINE_MILLIS = 600;
-  private static final long ROUND_MILLIS = 250;
 
   private record Replica(int group, String node) {}
 
@@ -41,7 +39,7 @@ final class ReplicaSurvey {
     this.jobs = jobs;
     this.view = jobs.router.view();
     this.withCensus = withCensus;
-    this.job = jobs.begin(DEADLINE_MILLIS, () -> this, then);
+    this.job = jobs.begin(jobs.router.timings().request().surveyTimeoutMillis, () -> this, then);
   }
 
   static void ofCluster(AdminJobs jobs, Consumer<ClusterOverview> then) {
@@ -70,7 +68,9 @@ final class ReplicaSurvey {
 
   private void start(Probe probe) {
     job.listen((node, packet) -> onReport(node, packet.getReport()));
-    job.repeat(ROUND_MILLIS, () -> awaited.forEach(replica -> send(replica, probe)));
+    job.repeat(
+        jobs.router.timings().request().surveyResendMillis,
+        () -> awaited.forEach(replica -> send(replica, probe)));
     jobs.loop.soon(this::endIfComplete);
   }
 

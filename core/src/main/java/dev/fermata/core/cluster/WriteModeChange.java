@@ -18,8 +18,6 @@ import java.util.stream.IntStream;
  * ended.
  */
 final class WriteModeChange {
-  private static final long DEADLINE_MILLIS = 10_000;
-  private static final long ROUND_MILLIS = 100;
 
   private final AdminJobs jobs;
   private final boolean readOnly;
@@ -29,7 +27,7 @@ final class WriteModeChange {
   WriteModeChange(AdminJobs jobs, boolean readOnly, Consumer<Outcome<Boolean>> then) {
     this.jobs = jobs;
     this.readOnly = readOnly;
-    this.job = jobs.begin(DEADLINE_MILLIS, this::late, then);
+    this.job = jobs.begin(jobs.router.timings().request().adminTimeoutMillis, this::late, then);
   }
 
   void start() {
@@ -71,7 +69,11 @@ final class WriteModeChange {
             request,
             response -> {
               if (response.getCensus().getQuietSince() < since) {
-                job.atEnd(jobs.loop.after(ROUND_MILLIS, () -> awaitQuiet(shard, since))::cancel);
+                job.atEnd(
+                    jobs.loop.after(
+                            jobs.router.timings().request().adminRoundMillis,
+                            () -> awaitQuiet(shard, since))
+                        ::cancel);
               } else if (busyShards.remove(shard) && busyShards.isEmpty()) {
                 job.end(new Outcome.Done<>(true));
               }

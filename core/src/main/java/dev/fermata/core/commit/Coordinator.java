@@ -173,7 +173,7 @@ public final class Coordinator {
         open.prepare.tick(now);
       }
     }
-    if (now - forgotAtMillis >= router.timings().forgetGapMillis()) {
+    if (now - forgotAtMillis >= router.timings().commit().forgetGapMillis) {
       forgetSettled();
     }
     tickedAtMillis = now;

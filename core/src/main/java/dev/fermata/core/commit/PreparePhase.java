@@ -105,7 +105,7 @@ final class PreparePhase {
     if (holdingSince == 0) {
       holdingSince = now;
     }
-    if (now - holdingSince >= router.timings().prepareTimeoutMillis()) {
+    if (now - holdingSince >= router.timings().commit().prepareTimeoutMillis) {
       asked.keySet().stream()
           .filter(this::isLeaderless)
           .findFirst()

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.ControlRequest;
@@ -38,12 +39,12 @@ final class ControlLeader implements Server {
   ControlLeader(Log<ControlCommand, View> log, View view, Loop loop, long rebuildAfterMillis) {
     this.log = log;
     this.view = view;
-    this.heartbeats = new HeartbeatTable(view, rebuildAfterMillis);
-    this.outliers = new OutlierDetector(view);
+    this.heartbeats = new HeartbeatTable(view, rebuildAfterMillis, loop.timings().control());
+    this.outliers = new OutlierDetector(view, loop.timings());
     this.loop = loop;
     this.tickedAtMillis = loop.millis();
     this.judgedAtMillis = loop.millis();
-    this.ticker = loop.every(HeartbeatTable.TICK_MILLIS, this::tick);
+    this.ticker = loop.every(ControlTimings.TICK_MILLIS, this::tick);
   }
 
   void close() {
@@ -126,11 +127,11 @@ final class ControlLeader implements Server {
    */
   private void judgeIfDue() {
     long now = loop.millis();
-    if (now - tickedAtMillis > 2 * HeartbeatTable.TICK_MILLIS) {
+    if (now - tickedAtMillis > 2 * ControlTimings.TICK_MILLIS) {
       heartbeats.answerAll();
     }
     tickedAtMillis = now;
-    if (now - judgedAtMillis >= OutlierDetector.ROUND_MILLIS) {
+    if (now - judgedAtMillis >= loop.timings().control().heartbeatMillis) {
       judgedAtMillis = now;
       planIsDue |= outliers.judge(heartbeats.measurements(), view);
       weightsAreDue |= loads.observe(heartbeats.requestRates(view.getGroupsCount()));

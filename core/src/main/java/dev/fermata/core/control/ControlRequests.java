@@ -15,7 +15,7 @@ public final class ControlRequests {
   /** Sends a request until it is answered. A newer view in the answer reaches the router first. */
   public static PendingRequest control(
       Router router, ControlRequest.Builder request, Consumer<ControlResponse> answered) {
-    long holdMillis = request.hasHeartbeat() ? HeartbeatTable.HOLD_MILLIS : 0;
+    long holdMillis = request.hasHeartbeat() ? router.timings().control().heartbeatMillis : 0;
     return router.ask(
         Groups.CONTROL,
         Request.newBuilder().setControl(request).build(),

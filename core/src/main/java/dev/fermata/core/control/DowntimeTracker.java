@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.schema.View;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ final class DowntimeTracker {
       if (Views.isUp(view, node)) {
         downMillis.remove(node);
       } else {
-        downMillis.merge(node, GroupReconciler.TICK_MILLIS, Long::sum);
+        downMillis.merge(node, ControlTimings.TICK_MILLIS, Long::sum);
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.StateMachine;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
@@ -19,16 +20,11 @@ import org.jspecify.annotations.Nullable;
  * it reports a move as done only after confirming that it still leads.
  */
 public final class GroupReconciler {
-  public static final long TICK_MILLIS = 100;
-
-  private static final int TICKS_BETWEEN_OFFERS = 5;
-
-  /** For this long after bootstrap, leads go to the preferred nodes without a slow start. */
-  private static final int EAGER_TICKS = 50;
 
   /** The reconciler's state for one term as leader. */
   private final class Term {
-    final SlowStart slowStart = new SlowStart(group, router.self().getNode());
+    final SlowStart slowStart =
+        new SlowStart(group, router.self().getNode(), router.timings().control());
     @Nullable PendingRequest pending;
     boolean eager;
     boolean viewIsFresh;
@@ -41,7 +37,7 @@ public final class GroupReconciler {
   private final int group;
   private final Router router;
   private final DowntimeTracker downtime;
-  private int eagerTicks;
+  private long eagerTicks;
   private @Nullable Term term;
 
   public GroupReconciler(
@@ -49,7 +45,7 @@ public final class GroupReconciler {
     this.downtime = new DowntimeTracker(dropAbsentAfterMillis);
     this.group = group;
     this.router = router;
-    this.eagerTicks = newlyBootstrapped ? EAGER_TICKS : 0;
+    this.eagerTicks = newlyBootstrapped ? router.timings().control().eagerTicks : 0;
   }
 
   /** Wraps a state machine, so that this reconciler learns when the replica leads. */
@@ -156,12 +152,12 @@ public final class GroupReconciler {
   }
 
   private void offerToPreferred(Log<?, ?> log, Term now, String preferred) {
-    long millis = now.ticks * TICK_MILLIS;
+    long millis = now.ticks * ControlTimings.TICK_MILLIS;
     now.slowStart.see(router.view(), millis);
     if (!isHealthy(preferred)) {
       now.slowStart.restart(millis);
     } else if (now.ticks >= now.nextOfferAt && (now.eager || now.slowStart.isLeadDue(millis))) {
-      now.nextOfferAt = now.ticks + TICKS_BETWEEN_OFFERS;
+      now.nextOfferAt = now.ticks + router.timings().control().leadOfferTicks;
       log.handOver(preferred);
     }
   }

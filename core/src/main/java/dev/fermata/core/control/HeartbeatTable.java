@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.schema.Heartbeat;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
@@ -17,16 +18,8 @@ import org.jspecify.annotations.Nullable;
  * so a leader that is new or was paused does not declare every node down.
  */
 final class HeartbeatTable implements RebalancePlanner.SavedViews {
-  static final long TICK_MILLIS = 100;
 
-  /** A heartbeat is a long poll: it is answered when the view changes, or else after this long. */
-  static final long HOLD_MILLIS = 500;
-
-  private static final int TICKS_OF_HOLD = (int) (HOLD_MILLIS / TICK_MILLIS);
-  static final int TICKS_UNTIL_DOWN = 25;
-  private static final int TICKS_BETWEEN_ARRIVALS = 30;
-
-  private static final class Entry {
+  private final class Entry {
     /** The node's description of itself, or null until it has sent a heartbeat in this term. */
     @Nullable NodeInfo node;
 
@@ -38,10 +31,10 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     long silentTicks;
 
     /** For how many more ticks the node's measurements count. */
-    int freshTicks;
+    long freshTicks;
 
     boolean isUp() {
-      return silentTicks < TICKS_UNTIL_DOWN;
+      return silentTicks < timings.downTicks;
     }
 
     void answerNow() {
@@ -57,14 +50,17 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final List<Spreading> spreading = new ArrayList<>();
   private final long ticksUntilLost;
+  private final ControlTimings timings;
   private boolean hasNews;
-  private int ticksToAwaitArrivals;
+  private long ticksToAwaitArrivals;
 
-  HeartbeatTable(View view, long rebuildAfterMillis) {
-    this.ticksUntilLost = Math.max(TICKS_UNTIL_DOWN, rebuildAfterMillis / TICK_MILLIS);
+  HeartbeatTable(View view, long rebuildAfterMillis, ControlTimings timings) {
+    this.timings = timings;
+    this.ticksUntilLost =
+        Math.max(timings.downTicks, rebuildAfterMillis / ControlTimings.TICK_MILLIS);
     for (var node : view.getNodesList()) {
       var entry = new Entry();
-      entry.silentTicks = node.getUp() ? 0 : node.getLost() ? ticksUntilLost : TICKS_UNTIL_DOWN;
+      entry.silentTicks = node.getUp() ? 0 : node.getLost() ? ticksUntilLost : timings.downTicks;
       entries.put(node.getId(), entry);
     }
   }
@@ -81,7 +77,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     var starts = new HashMap<String, Long>();
     entries.forEach(
         (id, entry) -> {
-          if (entry.node != null && entry.silentTicks <= 2L * TICKS_OF_HOLD) {
+          if (entry.node != null && entry.silentTicks <= 2 * timings.heartbeatTicks) {
             starts.put(id, entry.start);
           }
         });
@@ -92,7 +88,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
   void onHeartbeat(Heartbeat heartbeat, Runnable answer) {
     var known = entries.get(heartbeat.getNode().getId());
     if (known == null || known.silentTicks >= ticksUntilLost) {
-      ticksToAwaitArrivals = TICKS_BETWEEN_ARRIVALS;
+      ticksToAwaitArrivals = timings.arrivalTicks;
     }
     var entry = entries.computeIfAbsent(heartbeat.getNode().getId(), _ -> new Entry());
     hasNews |=
@@ -113,7 +109,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     var entry = entries.get(heartbeat.getNode().getId());
     if (entry != null) {
       entry.measurements = heartbeat.getMeasurementsList();
-      entry.freshTicks = heartbeat.getNode().getWarming() ? 0 : TICKS_UNTIL_DOWN;
+      entry.freshTicks = heartbeat.getNode().getWarming() ? 0 : timings.downTicks;
     }
   }
 
@@ -169,8 +165,8 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     for (var entry : entries.values()) {
       long silence = ++entry.silentTicks;
       entry.freshTicks = Math.max(0, entry.freshTicks - 1);
-      changed |= silence == TICKS_UNTIL_DOWN || silence == ticksUntilLost;
-      if (silence >= TICKS_OF_HOLD) {
+      changed |= silence == timings.downTicks || silence == ticksUntilLost;
+      if (silence >= timings.heartbeatTicks) {
         entry.answerNow();
       }
       if (entry.isUp()) {

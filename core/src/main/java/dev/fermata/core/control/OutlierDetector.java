@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.port.Timings;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Slowness;
@@ -28,9 +29,6 @@ import org.slf4j.LoggerFactory;
 final class OutlierDetector {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
 
-  /** The length of a round, which equals the nodes' reporting period. */
-  static final long ROUND_MILLIS = HeartbeatTable.HOLD_MILLIS;
-
   /** An outlier exceeds this many times the usual value, plus the indicator's tolerance. */
   private static final int FACTOR = 3;
 
@@ -41,11 +39,7 @@ final class OutlierDetector {
   private static final int POINTS_FOR_A_BAD_ROUND = 2;
 
   private static final int POINTS_TO_SET_ASIDE = 4 * POINTS_FOR_A_BAD_ROUND;
-  private static final long FIRST_COOL_DOWN_MILLIS = 5_000;
   private static final int MAX_DOUBLINGS = 6;
-
-  /** One relapse is forgotten for each period of this length in which the node is healthy. */
-  private static final long FORGET_MILLIS = 120_000;
 
   private static final class NodeStatus {
     @Nullable Slowness verdict;
@@ -57,8 +51,10 @@ final class OutlierDetector {
   }
 
   private final Map<String, NodeStatus> statuses = new HashMap<>();
+  private final Timings timings;
 
-  OutlierDetector(View view) {
+  OutlierDetector(View view, Timings timings) {
+    this.timings = timings;
     for (var node : view.getNodesList()) {
       statusOf(node.getId()).verdict = node.hasSlow() ? node.getSlow() : null;
       statusOf(node.getId()).relapses = node.getRelapses();
@@ -112,14 +108,14 @@ final class OutlierDetector {
       int points = status.points + pointsFor(worst);
       status.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
       boolean healthy = status.points <= POINTS_FOR_A_BAD_ROUND;
-      status.healthyMillis = healthy ? status.healthyMillis + ROUND_MILLIS : 0;
+      status.healthyMillis = healthy ? status.healthyMillis + timings.control().heartbeatMillis : 0;
       if (status.verdict != null) {
         changed |= releaseIfHealthy(node, status);
       } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
         LOG.warn("{} is set aside as slow: {}", node, Views.describe(worst));
         status.verdict = worst;
         changed = true;
-      } else if (status.healthyMillis >= FORGET_MILLIS) {
+      } else if (status.healthyMillis >= timings.detector().forgetRelapseMillis) {
         status.healthyMillis = 0;
         changed |= status.relapses > 0;
         status.relapses = Math.max(0, status.relapses - 1);
@@ -128,8 +124,8 @@ final class OutlierDetector {
     return changed;
   }
 
-  private static boolean releaseIfHealthy(String node, NodeStatus status) {
-    if (status.healthyMillis < FIRST_COOL_DOWN_MILLIS << status.relapses) {
+  private boolean releaseIfHealthy(String node, NodeStatus status) {
+    if (status.healthyMillis < timings.detector().coolDownMillis << status.relapses) {
       return false;
     }
     LOG.info("{} is back in service, after being well for {} ms", node, status.healthyMillis);

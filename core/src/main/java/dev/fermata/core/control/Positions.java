@@ -140,7 +140,7 @@ public final class Positions implements Sequencer {
 
     void start() {
       increment(replicas(), askers.size());
-      resend = loop.after(loop.timings().positionResendMillis(), this::onTimeout);
+      resend = loop.after(loop.timings().control().positionResendMillis, this::onTimeout);
     }
 
     void onOffer(String node, Offer offer) {
@@ -165,7 +165,8 @@ public final class Positions implements Sequencer {
     /** Writes the choice back, or asks again while a change of members is spreading. */
     private void beginSecondRound(CounterQuorum offers) {
       secondRound = null;
-      secondRoundMillis = Math.min(2 * secondRoundMillis, loop.timings().positionResendMillis());
+      secondRoundMillis =
+          Math.min(2 * secondRoundMillis, loop.timings().control().positionResendMillis);
       var choice = offers.choice();
       if (choice != null && byMembership.size() == 1) {
         increment(offers.behind(choice), 0);

@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import org.jspecify.annotations.Nullable;
@@ -11,20 +12,18 @@ import org.jspecify.annotations.Nullable;
  * only then gets its leads, one after another.
  */
 public final class SlowStart {
-  /**
-   * The share grows for this long. The leads then return over a second period of the same length.
-   */
-  private static final long RAMP_MILLIS = 8_000;
 
   private static final int MAX_PERCENT = 50;
 
   private final int group;
   private final String self;
+  private final ControlTimings timings;
   private View view = View.getDefaultInstance();
   private @Nullable NodeInfo node;
   private long sinceMillis;
 
-  public SlowStart(int group, String self) {
+  public SlowStart(int group, String self, ControlTimings timings) {
+    this.timings = timings;
     this.group = group;
     this.self = self;
   }
@@ -54,7 +53,10 @@ public final class SlowStart {
     if (node == null || !node.getWorker()) {
       return null;
     }
-    long percent = MAX_PERCENT * Math.min(nowMillis - sinceMillis, RAMP_MILLIS) / RAMP_MILLIS;
+    long percent =
+        MAX_PERCENT
+            * Math.min(nowMillis - sinceMillis, timings.slowStartMillis)
+            / timings.slowStartMillis;
     return hash % 100 < percent ? node.getId() : null;
   }
 
@@ -65,6 +67,7 @@ public final class SlowStart {
     }
     int all = Views.leadsFrom(view, node.getId(), 0);
     int before = Views.leadsFrom(view, node.getId(), group + 1);
-    return nowMillis - sinceMillis >= RAMP_MILLIS + RAMP_MILLIS * before / all;
+    return nowMillis - sinceMillis
+        >= timings.slowStartMillis + timings.slowStartMillis * before / all;
   }
 }

@@ -10,12 +10,6 @@ import java.util.stream.IntStream;
 
 /** Queries on a view. */
 public final class Views {
-  /**
-   * For this long after sending a heartbeat that was answered, a node cannot have missed a deploy.
-   * A deploy waits for every node until the node is declared down, which takes a quarter longer.
-   */
-  public static final long LEASE_MILLIS =
-      HeartbeatTable.TICKS_UNTIL_DOWN * HeartbeatTable.TICK_MILLIS * 4 / 5;
 
   static final long INITIAL_VERSION = 1;
 

@@ -44,8 +44,6 @@ public final class ChangeFeed {
   /** Backpressure on the sequencer's queue, in which a read stays even after it has timed out. */
   private static final int MAX_AWAITING_POSITIONS = 20_000;
 
-  private static final long TIMEOUT_MILLIS = 10_000;
-
   final Router router;
   final Loop loop;
   final LaneScheduler scheduler;
@@ -112,11 +110,11 @@ public final class ChangeFeed {
       then.accept(overloaded());
       return;
     }
-    long deadline = loop.millis() + TIMEOUT_MILLIS;
+    long deadline = loop.millis() + loop.timings().request().timeoutMillis;
     scheduler.submit(
         Priority.READ,
         request.channel.hashCode(),
-        TIMEOUT_MILLIS,
+        loop.timings().request().timeoutMillis,
         request.channel.length(),
         permit -> {
           var merge = new ChangeMerge(this, request, deadline, permit.releasing(then));

@@ -34,16 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class ChangeMerge {
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final int MIN_SHARD_BYTES = 16 << 10;
-  private static final long PAUSE_MILLIS = 50;
-
-  /** After this long, a page that has any change is returned even if it is not full. */
-  private static final long MAX_GATHERING_MILLIS = 3_000;
-
-  /**
-   * How often a slow read checks whether this node is cut off. If it is, the read fails early so
-   * that the client can try another node.
-   */
-  private static final long CUT_OFF_CHECK_MILLIS = 1_250;
 
   /**
    * The order of deltas within a commit. It does not depend on the shards, so it is the same before
@@ -92,7 +82,7 @@ final class ChangeMerge {
     this.deadlineMillis = deadlineMillis;
     this.then = then;
     this.covered = request.after();
-    this.cutOffCheck = loop.after(CUT_OFF_CHECK_MILLIS, this::checkCutOff);
+    this.cutOffCheck = loop.after(loop.timings().request().cutOffCheckMillis, this::checkCutOff);
   }
 
   void start(Position position) {
@@ -177,7 +167,7 @@ final class ChangeMerge {
     } else if (page.getHeldUp() || !page.hasUntil()) {
       // The shard may have split, so the whole round is repeated with the newest map.
       cancelRound();
-      pause = loop.after(PAUSE_MILLIS, () -> beginRound(position));
+      pause = loop.after(loop.timings().rpc().retryPauseMillis, () -> beginRound(position));
     } else {
       receivedBytes += page.getSerializedSize();
       feed.gatheredBytes += page.getSerializedSize();
@@ -201,7 +191,7 @@ final class ChangeMerge {
     }
     covered = roundUntil.equals(position) ? position : SerialOrder.previous(roundUntil);
     gatheringSince = gatheringSince == 0 ? loop.millis() : gatheringSince;
-    boolean slow = loop.millis() - gatheringSince > MAX_GATHERING_MILLIS;
+    boolean slow = loop.millis() - gatheringSince > loop.timings().request().maxPageMillis;
     boolean enough = isFull() || (slow && !commits.isEmpty());
     if (covered.equals(position) || (enough && mayEndHere())) {
       succeed();
@@ -247,7 +237,8 @@ final class ChangeMerge {
             : unanswered.keySet().stream()
                 .anyMatch(shard -> feed.router.isCutOffFrom(Groups.ofShard(shard)));
     if (left > 0 && !cutOff) {
-      cutOffCheck = loop.after(Math.min(left, CUT_OFF_CHECK_MILLIS), this::checkCutOff);
+      cutOffCheck =
+          loop.after(Math.min(left, loop.timings().request().cutOffCheckMillis), this::checkCutOff);
     } else if (!cutOff && commits.isEmpty() && isBefore(request.after(), covered)) {
       succeed(); // No match yet, but return the progress, so that a long search can finish.
     } else {

@@ -26,12 +26,6 @@ final class ChangeWatches {
   /** Each name costs a request at every shard. */
   private static final int MAX_NAMES = 1_024;
 
-  /**
-   * The timeout of a poll at a shard. It bounds how long a deposed leader, which sees no commits,
-   * can delay a reader.
-   */
-  private static final long SHARD_POLL_MILLIS = 5_000;
-
   private record Poll(Position after, PendingRequest pending) {}
 
   private final class Reader {
@@ -84,7 +78,7 @@ final class ChangeWatches {
           AwaitChange.newBuilder()
               .setChannel(name)
               .setAfter(after)
-              .setWaitMillis(SHARD_POLL_MILLIS);
+              .setWaitMillis(loop.timings().shard().changePollMillis);
       var request =
           Request.newBuilder()
               .setSpace(SpaceRequest.newBuilder().setAwaitChange(await))
@@ -93,7 +87,7 @@ final class ChangeWatches {
           router.ask(
               Groups.ofShard(shard),
               request.build(),
-              SHARD_POLL_MILLIS,
+              loop.timings().shard().changePollMillis,
               response -> onAnswer(shard, after, response.getSpace().getChanged()));
       polls.put(shard, new Poll(after, pending));
     }

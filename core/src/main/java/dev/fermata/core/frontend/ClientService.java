@@ -10,6 +10,7 @@ import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -40,24 +41,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates clients' requests, routes them to the right shards, and times them out. */
 public final class ClientService {
-  private static final long TIMEOUT_MILLIS = 10_000;
-  private static final long TRANSACTION_TIMEOUT_MILLIS = 20_000;
-
-  /**
-   * How long after its end a long poll is ended here. The home usually ends it, but starts the wait
-   * again when its leader changes.
-   */
-  private static final long WAIT_SLACK_MILLIS = 250;
 
   private static final int MAX_ID_BYTES = 256;
 
-  private static final long PARSING_TIMEOUT_MILLIS = 10_000;
   private static final int SECRET_BYTES = 16;
   private static final String NOT_JOINED =
       "This node has not joined a cluster yet. Ask another node, or initialize the cluster.";
 
   private final Router router;
   private final Loop loop;
+  private final RequestTimings timings;
   private final LaneScheduler scheduler;
   private final PendingBytes pending;
   private final BiConsumer<ByteString, Consumer<Program>> programLoader;
@@ -81,6 +74,7 @@ public final class ClientService {
       BooleanSupplier hasAllDeploys) {
     this.router = router;
     this.loop = loop;
+    this.timings = loop.timings().request();
     this.scheduler = scheduler;
     this.pending = new PendingBytes(scheduler);
     this.programLoader = programLoader;
@@ -101,7 +95,7 @@ public final class ClientService {
     scheduler.submit(
         Priority.READ,
         Flows.LARGE,
-        PARSING_TIMEOUT_MILLIS,
+        timings.timeoutMillis,
         bytes,
         request,
         _ ->
@@ -132,7 +126,7 @@ public final class ClientService {
     var id = start.getWorkflow();
     begin(
         id,
-        TIMEOUT_MILLIS,
+        timings.timeoutMillis,
         then,
         clientRequest -> {
           int bytes = start.getInput().size();
@@ -158,7 +152,7 @@ public final class ClientService {
   public void check(String type, @Nullable ByteString input, Consumer<Outcome<Boolean>> then) {
     begin(
         type,
-        TIMEOUT_MILLIS,
+        timings.timeoutMillis,
         then,
         clientRequest ->
             load(
@@ -180,7 +174,7 @@ public final class ClientService {
   public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
     begin(
         id,
-        TRANSACTION_TIMEOUT_MILLIS,
+        timings.longTimeoutMillis,
         then,
         clientRequest -> {
           if (pending.hold(Priority.START, router.shardOf(id), body.size(), clientRequest)) {
@@ -197,7 +191,7 @@ public final class ClientService {
   public void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {
     begin(
         id,
-        waitMillis + TIMEOUT_MILLIS,
+        waitMillis + timings.timeoutMillis,
         then,
         clientRequest -> {
           Consumer<HomeResponse> tell =
@@ -208,7 +202,8 @@ public final class ClientService {
           }
           var over =
               loop.after(
-                  waitMillis + WAIT_SLACK_MILLIS, () -> clientRequest.ask(await(id, 0), tell));
+                  waitMillis + timings.waitSlackMillis,
+                  () -> clientRequest.ask(await(id, 0), tell));
           clientRequest.ask(await(id, waitMillis), tell.andThen(_ -> over.cancel()));
         });
   }
@@ -235,7 +230,7 @@ public final class ClientService {
   private void change(String id, HomeRequest.Builder request, Consumer<Outcome<Status>> then) {
     begin(
         id,
-        TIMEOUT_MILLIS,
+        timings.timeoutMillis,
         then,
         clientRequest ->
             clientRequest.ask(
@@ -247,7 +242,7 @@ public final class ClientService {
     var id = resolve.getWorkflow();
     begin(
         id,
-        TIMEOUT_MILLIS,
+        timings.timeoutMillis,
         then,
         clientRequest ->
             clientRequest.ask(
@@ -270,7 +265,7 @@ public final class ClientService {
             .addAnswers(Caller.answer(parsed.get().call(), status, body));
     begin(
         id,
-        TIMEOUT_MILLIS,
+        timings.timeoutMillis,
         then,
         clientRequest -> {
           if (pending.hold(Priority.ANSWER, router.shardOf(id), body.size(), clientRequest)) {
@@ -384,7 +379,7 @@ public final class ClientService {
     }
     var id = status.getWorkflow();
     clientRequest.ask(
-        await(id, TRANSACTION_TIMEOUT_MILLIS),
+        await(id, timings.longTimeoutMillis),
         response ->
             onStatus(clientRequest, id, response, newer -> awaitEnding(clientRequest, newer)));
   }

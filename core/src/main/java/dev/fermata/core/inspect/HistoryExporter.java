@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 
 /** Fetches one workflow's history page by page, while the workflow may still be running. */
 public final class HistoryExporter<T> {
-  private static final long TIMEOUT_MILLIS = 20_000;
   private static final long MAX_BYTES = 128 << 20;
 
   private final Router router;
@@ -32,7 +31,9 @@ public final class HistoryExporter<T> {
     var late =
         "No answer came in time. Shard %d, the home of '%s', may lack a majority."
             .formatted(router.shardOf(first.getWorkflow()), first.getWorkflow());
-    this.deadline = loop.after(TIMEOUT_MILLIS, () -> end(new Outcome.Unknown<>(late)));
+    this.deadline =
+        loop.after(
+            router.timings().request().longTimeoutMillis, () -> end(new Outcome.Unknown<>(late)));
   }
 
   public void fetch(Consumer<Extracted> fetched) {

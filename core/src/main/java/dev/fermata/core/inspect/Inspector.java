@@ -18,8 +18,6 @@ import java.util.function.Function;
 
 /** Serves operators' inspection requests, with a limit on how many run at once. */
 public final class Inspector {
-  private static final long LIST_TIMEOUT_MILLIS = 3_000;
-  private static final long PULSE_TIMEOUT_MILLIS = 600;
   private static final int MAX_QUESTIONS = 8;
 
   /** The limit is low because each extraction may hold 128 MiB. */
@@ -47,19 +45,29 @@ public final class Inspector {
       return;
     }
     var question = InspectRequest.newBuilder().setBrowse(browse);
-    askAllShards(question, LIST_TIMEOUT_MILLIS, result -> Page.of(result, browse), then);
+    askAllShards(
+        question,
+        loop.timings().request().listTimeoutMillis,
+        result -> Page.of(result, browse),
+        then);
   }
 
   /** Lists the after-commit calls and cancellation notices that are not delivered. */
   public void calls(ListCalls list, Consumer<Outcome<CallList>> then) {
     var question = InspectRequest.newBuilder().setCalls(list);
     askAllShards(
-        question, LIST_TIMEOUT_MILLIS, result -> CallList.of(result, list.getLimit()), then);
+        question,
+        loop.timings().request().listTimeoutMillis,
+        result -> CallList.of(result, list.getLimit()),
+        then);
   }
 
   public void activity(Consumer<Outcome<Activity>> then) {
     askAllShards(
-        InspectRequest.newBuilder().setPulse(true), PULSE_TIMEOUT_MILLIS, Activity::of, then);
+        InspectRequest.newBuilder().setPulse(true),
+        loop.timings().request().surveyTimeoutMillis,
+        Activity::of,
+        then);
   }
 
   public void inspect(String id, Consumer<Outcome<WorkflowExport>> then) {

@@ -7,7 +7,6 @@ import dev.fermata.core.cluster.LocalReplicas;
 import dev.fermata.core.cluster.Membership;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.control.CounterReplica;
-import dev.fermata.core.control.GroupReconciler;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.feed.ChangeFeed;
@@ -19,6 +18,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.rpc.RelayNetwork;
 import dev.fermata.core.rpc.Router;
@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * share one router. Build and use it on that loop.
  */
 public final class Lane implements Network.Receiver {
-
-  private static final long ANNOUNCE_EVERY_MILLIS = 100;
-  private static final long ANNOUNCE_FOR_MILLIS = 30_000;
 
   private final Loop loop;
   private final Supervisor supervisor;
@@ -147,7 +144,7 @@ public final class Lane implements Network.Receiver {
     router.pinger().attach(logs);
     logs.connect(wireOver(relayNetwork));
     followView();
-    loop.every(GroupReconciler.TICK_MILLIS, this::tick);
+    loop.every(ControlTimings.TICK_MILLIS, this::tick);
   }
 
   private static Logs.Wire wireOver(Network network) {
@@ -173,7 +170,9 @@ public final class Lane implements Network.Receiver {
       Runnable tell =
           () -> router.view().getNodesList().forEach(node -> router.send(node.getId(), packet));
       tell.run();
-      loop.after(ANNOUNCE_FOR_MILLIS, loop.every(ANNOUNCE_EVERY_MILLIS, tell)::cancel);
+      loop.after(
+          loop.timings().request().announceMillis,
+          loop.every(loop.timings().request().adminRoundMillis, tell)::cancel);
     }
   }
 

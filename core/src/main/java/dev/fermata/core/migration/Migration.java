@@ -33,7 +33,6 @@ final class Migration {
    */
   private static final int MAX_LOST_RACES = 3;
 
-  private static final long RETRY_MILLIS = 50;
   private static final Paused MIGRATING =
       Paused.newBuilder()
           .setReason("migrating")
@@ -101,7 +100,7 @@ final class Migration {
       // After a lost race, the winner may have been a retry of this same migration.
       release(found, () -> end(lostRaces > 0 ? Kind.MIGRATED : Kind.CURRENT, ""));
     } else if (found.getCommitting() && !options.dryRun()) {
-      migrator.loop.after(RETRY_MILLIS, this::attempt);
+      migrator.loop.after(migrator.loop.timings().rpc().retryPauseMillis, this::attempt);
     } else {
       // The replay comes after all the lane's work for running workflows.
       migrator.programLoader.load(

@@ -28,8 +28,6 @@ public final class Migrator {
   /** Each running migration holds a history in memory and has one request open. */
   private static final int MAX_CONCURRENT_IN_BATCH = 8;
 
-  private static final long BATCH_TIMEOUT_MILLIS = 60_000;
-
   /**
    * @param dryRun only says what would happen
    * @param allowRepeats also moves a workflow whose calls the new code would make under other keys
@@ -92,7 +90,7 @@ public final class Migrator {
       for (var id : waiting) {
         results.put(id, new MigrationResult(id, MigrationResult.Kind.UNKNOWN, "Time ran out."));
       }
-      timeout = loop.after(BATCH_TIMEOUT_MILLIS, this::end);
+      timeout = loop.after(loop.timings().request().migrationBatchMillis, this::end);
     }
 
     void begin() {

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
  * Fetches a JAR from the shards that store it, trying the next if one is silent or lacks a chunk.
  */
 final class Download {
-  private static final long FIRST_TIMEOUT_MILLIS = 300;
   private static final int MAX_DOUBLINGS = 4;
 
   private final Router router;
@@ -42,7 +41,8 @@ final class Download {
     stopAsking = pending::cancel;
     timeout =
         loop.after(
-            FIRST_TIMEOUT_MILLIS << Math.min(failures / groups.size(), MAX_DOUBLINGS),
+            loop.timings().request().downloadMillis
+                << Math.min(failures / groups.size(), MAX_DOUBLINGS),
             () -> {
               pending.cancel();
               failures++;

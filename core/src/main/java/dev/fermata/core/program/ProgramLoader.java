@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 /** Loads programs by hash for one lane, from the cache or else from the shards. */
 public final class ProgramLoader {
   private static final Logger LOG = LoggerFactory.getLogger(ProgramLoader.class);
-  private static final long RETRY_MILLIS = 5_000;
 
   private final Router router;
   private final Loop loop;
@@ -67,7 +66,7 @@ public final class ProgramLoader {
     if (Views.isBootstrapped(router.view())) {
       new Download(router, loop, hash, jar -> open(hash, jar)).fetch();
     } else {
-      loop.after(RETRY_MILLIS, () -> fetch(hash));
+      loop.after(loop.timings().request().loadRetryMillis, () -> fetch(hash));
     }
   }
 
@@ -91,7 +90,7 @@ public final class ProgramLoader {
 
   private void retry(ByteString hash, String why) {
     LOG.error("Cannot load program {}, so its workflows wait: {}", Jars.name(hash), why);
-    loop.after(RETRY_MILLIS, () -> fetch(hash));
+    loop.after(loop.timings().request().loadRetryMillis, () -> fetch(hash));
   }
 
   private void deliver(Program program) {

@@ -9,7 +9,6 @@ import java.util.Map;
 
 /** Stores a JAR on its shards: on all of them, or on a majority if the others time out. */
 public final class Upload {
-  private static final long TIMEOUT_MILLIS = 5_000;
 
   private final Router router;
   private final ByteString hash;
@@ -25,7 +24,7 @@ public final class Upload {
     this.hash = hash;
     this.jar = jar;
     this.stored = stored;
-    this.timeout = loop.after(TIMEOUT_MILLIS, this::onTimeout);
+    this.timeout = loop.after(router.timings().request().uploadMillis, this::onTimeout);
     Jars.groups(hash, router.view()).forEach(group -> send(group, 0));
     this.groups = unfinished.size();
   }

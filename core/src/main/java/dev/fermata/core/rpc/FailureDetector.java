@@ -2,6 +2,7 @@ package dev.fermata.core.rpc;
 
 import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.DetectorTimings;
 import dev.fermata.core.schema.Owner;
 import java.util.Map;
 import java.util.Set;
@@ -19,25 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * depends on the detector. It is thread-safe.
  */
 public final class FailureDetector {
-  static final long TICK_MILLIS = 25;
 
   /** The timeout is this many times the longest recent wait for an answer. */
   private static final double MARGIN = 1.5;
 
-  private static final double HALF_LIFE_OF_A_WAIT_MILLIS = 10_000;
-
-  /**
-   * The assumed longest wait for a new process, which stalls often while it loads and compiles
-   * code.
-   */
-  private static final double FIRST_WAIT_MILLIS = 170;
-
-  /** Silence counts only while some lane pings the node at least this often. */
-  private static final long MAX_PING_GAP_MILLIS = 250;
-
   private static final long NEVER = Long.MIN_VALUE / 2;
 
-  private static final class Peer {
+  private final class Peer {
     /** Set for every packet, without the lock, and taken into account at the next tick. */
     volatile boolean heard;
 
@@ -50,15 +39,15 @@ public final class FailureDetector {
     long heardAt;
     long pingedAt = NEVER;
     long suspectedAt = NEVER;
-    double longestWaitMillis = FIRST_WAIT_MILLIS;
+    double longestWaitMillis = (double) timings.detector().firstWaitMillis;
     long start;
     long startAsOfMillis = Long.MIN_VALUE;
 
-    double timeoutMillis(Timings timings) {
+    double timeoutMillis() {
       return Math.clamp(
           MARGIN * longestWaitMillis,
-          (double) timings.suspectMillis(),
-          (double) timings.leaderTimeoutMillis());
+          (double) timings.detector().suspectMillis,
+          (double) timings.raft().leaderTimeoutMillis);
     }
   }
 
@@ -86,7 +75,8 @@ public final class FailureDetector {
   synchronized boolean isGone(Owner owner, long knownAtMillis) {
     var peer = peer(owner.getNode());
     boolean restarted = peer.startAsOfMillis > knownAtMillis && peer.start != owner.getStart();
-    long limit = peer.confirmed ? timings.confirmedGoneMillis() : timings.goneMillis();
+    long limit =
+        peer.confirmed ? timings.detector().confirmedGoneMillis : timings.detector().goneMillis;
     return restarted || (!peer.heard && peer.unansweredMillis >= limit);
   }
 
@@ -97,7 +87,7 @@ public final class FailureDetector {
   /** Why a leader on this node may just have been replaced. */
   synchronized ElectionCause causeOfReplacing(String node) {
     var peer = peer(node);
-    if (now - peer.suspectedAt > timings.leaderTimeoutMillis()) {
+    if (now - peer.suspectedAt > timings.raft().leaderTimeoutMillis) {
       return ElectionCause.TIMEOUT;
     }
     return peer.disconnected ? ElectionCause.DISCONNECTION : ElectionCause.SILENCE;
@@ -113,8 +103,8 @@ public final class FailureDetector {
   synchronized boolean needsPing(String node) {
     var peer = peer(node);
     return !peer.suspect
-        && quietMillis(node) >= 2 * TICK_MILLIS
-        && now > peer.pingedAt + TICK_MILLIS / 2;
+        && quietMillis(node) >= 2 * DetectorTimings.TICK_MILLIS
+        && now > peer.pingedAt + DetectorTimings.TICK_MILLIS / 2;
   }
 
   void heardFrom(String node) {
@@ -136,7 +126,8 @@ public final class FailureDetector {
     var peer = peer(node);
     if (pingMillis > peer.startAsOfMillis) {
       if (start != peer.start) {
-        peer.longestWaitMillis = Math.max(peer.longestWaitMillis, FIRST_WAIT_MILLIS);
+        peer.longestWaitMillis =
+            Math.max(peer.longestWaitMillis, (double) timings.detector().firstWaitMillis);
       }
       peer.start = start;
       peer.startAsOfMillis = pingMillis;
@@ -162,10 +153,10 @@ public final class FailureDetector {
 
   /** Every lane calls this at its own tick, with the clock that they share. */
   synchronized void tick(long millis) {
-    long elapsed = Math.clamp(millis - tickedAtMillis, 0, TICK_MILLIS);
+    long elapsed = Math.clamp(millis - tickedAtMillis, 0, DetectorTimings.TICK_MILLIS);
     tickedAtMillis = Math.max(tickedAtMillis, millis);
     now += elapsed;
-    double decay = StrictMath.pow(0.5, elapsed / HALF_LIFE_OF_A_WAIT_MILLIS);
+    double decay = StrictMath.pow(0.5, (double) elapsed / timings.detector().waitHalfLifeMillis);
     boolean changed = false;
     for (var entry : peers.entrySet()) {
       var peer = entry.getValue();
@@ -188,7 +179,7 @@ public final class FailureDetector {
     }
     peer.heard = false;
     // A longer wait was an outage, and says nothing about pauses.
-    if (peer.unansweredMillis <= timings.leaderTimeoutMillis()) {
+    if (peer.unansweredMillis <= timings.raft().leaderTimeoutMillis) {
       peer.longestWaitMillis = Math.max(peer.longestWaitMillis, (double) peer.unansweredMillis);
     }
     peer.heardAt = now;
@@ -200,14 +191,14 @@ public final class FailureDetector {
   }
 
   private void countSilence(Peer peer, long elapsed) {
-    if (!peer.awaited || now - peer.pingedAt > MAX_PING_GAP_MILLIS) {
+    if (!peer.awaited || now - peer.pingedAt > timings.detector().maxPingGapMillis) {
       // Without pings the node stays suspected, but its silence does not count towards giving it
       // up.
       peer.unansweredMillis = 0;
       return;
     }
     peer.unansweredMillis += elapsed;
-    if (!peer.suspect && peer.unansweredMillis >= peer.timeoutMillis(timings)) {
+    if (!peer.suspect && peer.unansweredMillis >= peer.timeoutMillis()) {
       peer.suspect = true;
       peer.disconnected = false;
     }

@@ -22,8 +22,6 @@ final class FlowControl {
    */
   static final int MAX_WAITING = 100_000;
 
-  private static final long POLL_MILLIS = 2;
-
   private record Connection(String node, boolean bulk) {}
 
   private final Loop loop;
@@ -67,7 +65,7 @@ final class FlowControl {
   private void pollSoon() {
     if (!polling && !queues.isEmpty()) {
       polling = true;
-      loop.after(POLL_MILLIS, this::poll);
+      loop.after(loop.timings().rpc().urgentPollMillis, this::poll);
     }
   }
 

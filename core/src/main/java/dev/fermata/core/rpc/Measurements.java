@@ -1,6 +1,7 @@
 package dev.fermata.core.rpc;
 
 import dev.fermata.core.port.Network;
+import dev.fermata.core.port.timing.DetectorTimings;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.Ping;
 import dev.fermata.core.schema.Slowness.Indicator;
@@ -35,8 +36,6 @@ public final class Measurements {
    */
   private static final double PRIOR_WRITES = 30;
 
-  private static final long FRESH_MILLIS = 1_500;
-
   private static final class LaneFigures {
     double lagMillis;
     long syncMillis = -1;
@@ -69,7 +68,12 @@ public final class Measurements {
 
   private final Map<Integer, LaneFigures> lanes = new HashMap<>();
   private final Map<String, Connection> connections = new HashMap<>();
+  private final DetectorTimings timings;
   private final Map<Integer, Integer> requestRates = new HashMap<>();
+
+  Measurements(DetectorTimings timings) {
+    this.timings = timings;
+  }
 
   synchronized void onRequestRate(int group, int perSecond) {
     requestRates.put(group, perSecond);
@@ -119,7 +123,7 @@ public final class Measurements {
    */
   synchronized void describe(String node, Ping.Builder pong, long nowMillis) {
     var connection = connections.get(node);
-    if (connection != null && nowMillis - connection.sampledAt <= FRESH_MILLIS) {
+    if (connection != null && nowMillis - connection.sampledAt <= timings.roundTripFreshMillis) {
       pong.setRoundTripMillis(connection.roundTripMillis())
           .setLossPermille(connection.lossPermille())
           .setDistanceMillis((int) connection.shortestMillis);
@@ -132,7 +136,8 @@ public final class Measurements {
     var losses = LongStream.builder();
     connections.forEach(
         (node, it) -> {
-          if (nowMillis - it.sampledAt <= FRESH_MILLIS && it.samples >= ROUND_TRIPS_KEPT) {
+          if (nowMillis - it.sampledAt <= timings.roundTripFreshMillis
+              && it.samples >= ROUND_TRIPS_KEPT) {
             long distance = inOtherZone.test(node) ? it.distanceMillis() : 0;
             roundTrips.add(
                 Math.max(it.roundTripMillis(), it.theirs.getRoundTripMillis()) - distance);

@@ -3,6 +3,7 @@ package dev.fermata.core.rpc;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
+import dev.fermata.core.port.timing.DetectorTimings;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Ping;
@@ -20,31 +21,25 @@ import java.util.function.LongSupplier;
  * pinged only while this lane depends on it, so the cost does not grow with the cluster.
  */
 public final class Pinger {
-  /** The ping period for a node that shares a group, and for a quiet node that owes an answer. */
-  private static final int TICKS_BETWEEN_PINGS = 4;
-
-  private static final int TICKS_OF_INTEREST = 20;
-
-  /** A node that owes only answers to long polls is not pinged for this long after each packet. */
-  private static final int TICKS_WITHOUT_PINGS = 14;
 
   /** When and why this lane last depended on a node. */
-  private static final class Interest {
-    long watchedAt = -TICKS_OF_INTEREST - 1;
-    long awaitedAt = -TICKS_OF_INTEREST - 1;
-    long urgentAt = -TICKS_OF_INTEREST - 1;
+  private final class Interest {
+    long watchedAt = -timings.interestTicks - 1;
+    long awaitedAt = -timings.interestTicks - 1;
+    long urgentAt = -timings.interestTicks - 1;
 
     /** When the node last owed prompt answers twice in a row. */
-    long busyAt = -TICKS_OF_INTEREST - 1;
+    long busyAt = -timings.interestTicks - 1;
 
     int quietTicks;
-    int pingFreeTicks;
+    long pingFreeTicks;
   }
 
   private final Owner self;
   private final int lane;
   private final int laneCount;
   private final Loop loop;
+  private final DetectorTimings timings;
   private final Network network;
   private final FailureDetector detector;
   private final Measurements measurements;
@@ -61,11 +56,12 @@ public final class Pinger {
     this.lane = lane;
     this.laneCount = laneCount;
     this.loop = loop;
+    this.timings = loop.timings().detector();
     this.network = network;
     this.detector = shared.detector();
     this.measurements = shared.measurements();
     this.tickedAtMillis = loop.millis();
-    loop.every(FailureDetector.TICK_MILLIS, this::tick);
+    loop.every(DetectorTimings.TICK_MILLIS, this::tick);
   }
 
   /** Reports each new suspicion to the lane's replicas at once, and measures their syncs. */
@@ -111,7 +107,7 @@ public final class Pinger {
     var interest = interestIn(node);
     interest.awaitedAt = ticks;
     if (!onlyLongPolls) {
-      if (ticks - interest.urgentAt < TICKS_BETWEEN_PINGS) {
+      if (ticks - interest.urgentAt < timings.pingTicks) {
         interest.busyAt = ticks;
       }
       interest.urgentAt = ticks;
@@ -133,7 +129,7 @@ public final class Pinger {
     var interest = interests.get(node);
     if (interest != null) {
       interest.quietTicks = 0;
-      interest.pingFreeTicks = TICKS_WITHOUT_PINGS;
+      interest.pingFreeTicks = timings.pingFreeTicks;
     }
   }
 
@@ -158,12 +154,12 @@ public final class Pinger {
   private void tick() {
     ticks++;
     long now = loop.millis();
-    long late = Math.max(0, now - tickedAtMillis - FailureDetector.TICK_MILLIS);
+    long late = Math.max(0, now - tickedAtMillis - DetectorTimings.TICK_MILLIS);
     tickedAtMillis = now;
     measurements.onTick(lane, late, syncMillis.getAsLong());
     detector.tick(now);
     announceSuspects();
-    if (ticks % TICKS_BETWEEN_PINGS == 0 && ticks / TICKS_BETWEEN_PINGS % laneCount == lane) {
+    if (ticks % timings.pingTicks == 0 && ticks / timings.pingTicks % laneCount == lane) {
       sampled().forEach(this::sample);
     }
     for (var node : peers.groupPeers()) {
@@ -189,7 +185,7 @@ public final class Pinger {
     return !peers.groupPeers().isEmpty()
         ? peers.sampled()
         : interests.keySet().stream()
-            .filter(node -> ticks - interestIn(node).busyAt <= TICKS_OF_INTEREST)
+            .filter(node -> ticks - interestIn(node).busyAt <= timings.interestTicks)
             .limit(SampledPeers.ENOUGH)
             .toList();
   }
@@ -204,15 +200,15 @@ public final class Pinger {
    * pings make it find a relay around a broken one.
    */
   private void pingIfDue(String node, Interest interest) {
-    boolean watched = ticks - interest.watchedAt <= TICKS_OF_INTEREST;
-    boolean awaited = ticks - interest.awaitedAt <= TICKS_BETWEEN_PINGS;
+    boolean watched = ticks - interest.watchedAt <= timings.interestTicks;
+    boolean awaited = ticks - interest.awaitedAt <= timings.pingTicks;
     if (!watched && (!awaited || interest.pingFreeTicks-- > 0)) {
       return;
     }
     interest.quietTicks++;
     // Only a pong reveals a restart, so a watched node is pinged even while it sends other packets.
     long count = watched && !peers.groupPeers().contains(node) ? ticks : interest.quietTicks;
-    if (count % TICKS_BETWEEN_PINGS == 0) {
+    if (count % timings.pingTicks == 0) {
       ping(node, false);
     }
   }

@@ -4,6 +4,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.port.NodeEvent;
+import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Relay;
@@ -29,27 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class RelayNetwork implements Network, Network.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(RelayNetwork.class);
 
-  /**
-   * The silence after which a link is suspected. It exceeds the gap between a leader's heartbeats.
-   */
-  private static final int TICKS_UNTIL_SUSPECT = 4;
-
-  private static final int TICKS_OF_A_ROUND = 4;
-
-  /** A node that no route has reached for this long is probably dead, and is probed less often. */
-  private static final int TICKS_UNTIL_BACKOFF = 40;
-
-  private static final int TICKS_OF_A_SLOW_ROUND = 20;
-
-  /**
-   * A healed link is trusted for this long, so that its other end has time to notice the healing
-   * too.
-   */
-  private static final int TICKS_OF_TRUST = 10;
-
-  private static final int TICKS_IN_USE = 10;
-  private static final int TICKS_UNTIL_FORGOTTEN = 400;
-
   /** The layer above the relay network. */
   public interface User extends Receiver {
     /** The node answers by a new route, so packets on the old one may have been lost. */
@@ -59,6 +39,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private final String self;
   private final int lane;
   private final Loop loop;
+  private final RpcTimings timings;
   private final Network network;
   private final Supplier<View> view;
   private final Monitor monitor;
@@ -77,11 +58,12 @@ public final class RelayNetwork implements Network, Network.Receiver {
     this.self = self;
     this.lane = lane;
     this.loop = loop;
+    this.timings = loop.timings().rpc();
     this.network = network;
     this.view = view;
     this.monitor = monitor;
     this.user = user;
-    loop.every(Router.TICK_MILLIS, this::tick);
+    loop.every(RpcTimings.TICK_MILLIS, this::tick);
   }
 
   @Override
@@ -116,7 +98,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
     if (route == null || packet.hasGossip()) {
       return null;
     }
-    if (route.isSuspect() && ticks - route.usedAt > TICKS_IN_USE) {
+    if (route.isSuspect() && ticks - route.usedAt > timings.linkInUseTicks) {
       route.suspectSince = ticks + 1; // Probing had stopped, and starts again.
     }
     route.usedAt = ticks;
@@ -187,7 +169,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private void onTraffic(String node, @Nullable String relay) {
     var route = routeTo(node);
     route.unansweredSince = PeerRoute.NEVER;
-    if (relay != null && route.relay == null && ticks - route.provenAt > TICKS_OF_TRUST) {
+    if (relay != null && route.relay == null && ticks - route.provenAt > timings.linkTrustTicks) {
       route.suspect(ticks);
       reroute(node, route, relay);
     }
@@ -226,7 +208,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   private void tick() {
     ticks++;
-    routes.values().removeIf(route -> ticks - route.usedAt > TICKS_UNTIL_FORGOTTEN);
+    routes.values().removeIf(route -> ticks - route.usedAt > timings.forgetRouteTicks);
     for (var node : routesWhere(this::needsProbing)) {
       probeRoute(node, routeTo(node));
     }
@@ -235,8 +217,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private boolean needsProbing(PeerRoute route) {
     boolean silent =
         route.unansweredSince != PeerRoute.NEVER
-            && ticks - route.unansweredSince >= TICKS_UNTIL_SUSPECT;
-    return (silent || route.isSuspect()) && ticks - route.usedAt <= TICKS_IN_USE;
+            && ticks - route.unansweredSince >= timings.linkSuspectTicks;
+    return (silent || route.isSuspect()) && ticks - route.usedAt <= timings.linkInUseTicks;
   }
 
   /**
@@ -251,8 +233,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
     }
     long age = ticks - route.suspectSince;
     boolean backedOff =
-        ticks - Math.max(route.suspectSince, route.relayProvenAt) > TICKS_UNTIL_BACKOFF;
-    long phase = age % (backedOff ? TICKS_OF_A_SLOW_ROUND : TICKS_OF_A_ROUND);
+        ticks - Math.max(route.suspectSince, route.relayProvenAt) > timings.probeBackoffTicks;
+    long phase = age % (backedOff ? timings.slowProbeRoundTicks : timings.probeRoundTicks);
     if (phase == 0) {
       transmit(node, null, probe(), false);
       if (route.relay != null) {
@@ -264,7 +246,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
   }
 
   private boolean needsRelay(PeerRoute route) {
-    return route.relay == null || ticks - route.relayProvenAt > TICKS_OF_A_ROUND + 1;
+    return route.relay == null || ticks - route.relayProvenAt > timings.probeRoundTicks + 1;
   }
 
   /**

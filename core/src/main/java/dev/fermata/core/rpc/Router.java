@@ -6,6 +6,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Elected;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
@@ -38,19 +39,15 @@ public final class Router {
   /** What the routers of one node's lanes share. */
   public record Shared(FailureDetector detector, Measurements measurements, Monitor monitor) {
     public Shared(Timings timings, Monitor monitor) {
-      this(new FailureDetector(timings), new Measurements(), monitor);
+      this(new FailureDetector(timings), new Measurements(timings.detector()), monitor);
     }
   }
-
-  static final long TICK_MILLIS = 50;
 
   private static final int MAX_DOUBLINGS = 3;
 
   /** The slowest link allowed for, before a large request is sent again. */
   private static final int BYTES_PER_MILLI = 4 << 10;
 
-  private static final int TICKS_BETWEEN_TIMEOUT_SWEEPS = 10;
-  private static final int TICKS_UNTIL_CUT_OFF = 20;
   private static final int PROMPT_REDIRECTS = 2;
 
   private final Owner self;
@@ -98,7 +95,7 @@ public final class Router {
     this.flow = new FlowControl(loop, network);
     // A random first id keeps responses to an earlier process of this node from matching a request.
     this.nextId = loop.random().nextLong();
-    loop.every(TICK_MILLIS, this::tick);
+    loop.every(RpcTimings.TICK_MILLIS, this::tick);
   }
 
   public Owner self() {
@@ -362,7 +359,7 @@ public final class Router {
   }
 
   private void startTimeout(PendingRequest ask) {
-    long timeout = timings().requestResendMillis() << Math.min(ask.timeouts, MAX_DOUBLINGS);
+    long timeout = timings().rpc().resendMillis << Math.min(ask.timeouts, MAX_DOUBLINGS);
     long transfer = ask.request.getSerializedSize() / BYTES_PER_MILLI;
     ask.resendAt = loop.millis() + ask.holdMillis + transfer + timeout;
   }
@@ -515,7 +512,7 @@ public final class Router {
             strandAt(node, _ -> true);
           }
         });
-    if (++ticks % TICKS_BETWEEN_TIMEOUT_SWEEPS == 0) {
+    if (++ticks % timings().rpc().resendSweepTicks == 0) {
       resendOverdue();
       tellThoseCutOff();
       reportRequestRates();
@@ -543,7 +540,7 @@ public final class Router {
   }
 
   private boolean isCutOff(PendingRequest ask) {
-    return ticks - ask.strandedAtTick >= TICKS_UNTIL_CUT_OFF;
+    return ticks - ask.strandedAtTick >= timings().rpc().cutOffTicks;
   }
 
   /**

@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 final class NewShardLeader implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(NewShardLeader.class);
-  private static final long POLL_MILLIS = 50;
   private static final int POLLS = 20;
 
   private final Shard shard;
@@ -56,7 +55,8 @@ final class NewShardLeader implements Server {
     if (step.hasActivate() || step.getSequence() > 0 || shard.log.areAllVotersProven()) {
       propose(step, reply);
     } else if (pollsLeft > 0) {
-      shard.loop.after(POLL_MILLIS, () -> serve(step, pollsLeft - 1, reply));
+      shard.loop.after(
+          shard.loop.timings().rpc().retryPauseMillis, () -> serve(step, pollsLeft - 1, reply));
     } else {
       reply.accept(CopyProgress.getDefaultInstance());
     }

@@ -4,6 +4,7 @@ import dev.fermata.core.backup.BackupLeader;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.program.JarStoreLeader;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
@@ -15,13 +16,7 @@ import java.util.function.Consumer;
 
 /** Leads one shard: dispatches each request to the space, the home, the JAR store or the backup. */
 final class ShardLeader implements Server {
-  private static final long TICK_MILLIS = 100;
   private static final int TICKS_BETWEEN_REPORTS = 10;
-
-  /**
-   * The most shard time that a restart of all replicas can lose, beyond the time they were down.
-   */
-  private static final long MARK_TIME_MILLIS = 2_000;
 
   private final Shard shard;
   private final Term term;
@@ -61,7 +56,7 @@ final class ShardLeader implements Server {
     cleaner = new SplitCleaner(shard, term);
     admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
     gate = new WriteGate(shard, term, admission);
-    ticker = shard.loop.every(TICK_MILLIS, this::tick);
+    ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);
   }
 
   /**
@@ -162,7 +157,7 @@ final class ShardLeader implements Server {
       shard.settings.monitor().leading(shard.number, census());
     }
     if (home.hasDeadlines()) {
-      term.markTimeAfter(MARK_TIME_MILLIS);
+      term.markTimeAfter(shard.loop.timings().shard().markTimeMillis);
     }
   }
 }

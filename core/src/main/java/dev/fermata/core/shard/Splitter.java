@@ -37,14 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Splitter implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
-  private static final long TICK_MILLIS = 200;
-  private static final long DRAIN_POLL_MILLIS = 2;
-
-  /** How long a shard may delay requests before it postpones its split. */
-  private static final long MAX_PAUSE_MILLIS = 600;
-
-  /** How long the shard serves before it retries a postponed split. */
-  private static final long RETRY_MILLIS = 5 * MAX_PAUSE_MILLIS;
 
   /** A leader's or a copy's number is the Raft term, followed by a counter of this many bits. */
   private static final int NUMBER_BITS = 16;
@@ -95,7 +87,7 @@ final class Splitter implements Server {
     this.term = term;
     this.number = term << NUMBER_BITS;
     this.lastNumber = number + (1 << NUMBER_BITS) - 1;
-    this.ticker = shard.loop.every(TICK_MILLIS, this::tick);
+    this.ticker = shard.loop.every(shard.loop.timings().shard().splitTickMillis, this::tick);
   }
 
   /**
@@ -175,7 +167,7 @@ final class Splitter implements Server {
           shard.number,
           child());
       phase = Phase.SERVING;
-      retryAt = shard.loop.millis() + RETRY_MILLIS;
+      retryAt = shard.loop.millis() + shard.loop.timings().shard().splitRetryMillis;
     } else if (phase == Phase.COPYING && copy != null) {
       copy.resume();
     }
@@ -201,7 +193,8 @@ final class Splitter implements Server {
     if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft()) {
       phase = Phase.DRAINING_ATTEMPTS;
       pausedAt = shard.loop.millis();
-      pauseLimit = shard.loop.after(MAX_PAUSE_MILLIS, this::postpone);
+      pauseLimit =
+          shard.loop.after(shard.loop.timings().shard().maxSplitPauseMillis, this::postpone);
       drain();
     }
   }
@@ -223,7 +216,7 @@ final class Splitter implements Server {
       closeLeader();
       propose(SplitCommand.getDefaultInstance(), this::onStopped);
     } else {
-      shard.loop.after(DRAIN_POLL_MILLIS, this::drain);
+      shard.loop.after(shard.loop.timings().rpc().urgentPollMillis, this::drain);
     }
   }
 
@@ -241,7 +234,7 @@ final class Splitter implements Server {
       return;
     }
     phase = Phase.SENDING_LAST_WRITES;
-    long left = pausedAt + MAX_PAUSE_MILLIS - shard.loop.millis();
+    long left = pausedAt + shard.loop.timings().shard().maxSplitPauseMillis - shard.loop.millis();
     pauseLimit = shard.loop.after(Math.max(1, left), this::postpone);
     shard.save();
     copy.resume();
@@ -250,7 +243,7 @@ final class Splitter implements Server {
   private void postpone() {
     LOG.info("shard {}: its split is postponed, since it took too long at {}", shard.number, phase);
     phase = Phase.COPYING;
-    retryAt = shard.loop.millis() + RETRY_MILLIS;
+    retryAt = shard.loop.millis() + shard.loop.timings().shard().splitRetryMillis;
     if (leader == null) {
       open();
     } else {

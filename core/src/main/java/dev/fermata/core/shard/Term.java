@@ -24,8 +24,6 @@ import java.util.function.LongSupplier;
  */
 final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
-  private static final long BATCH_WINDOW_MILLIS = 8;
-
   private record Proposal(Command.Builder command, Consumer<Object> applied) {}
 
   private final Log<Command, Object> log;
@@ -84,7 +82,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     batched.add(new Proposal(command, applied));
     if (!windowIsOpen) {
       windowIsOpen = true;
-      loop.after(BATCH_WINDOW_MILLIS, this::closeWindow);
+      loop.after(loop.timings().shard().batchWindowMillis, this::closeWindow);
     }
   }
 

@@ -27,18 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageRead {
 
-  /**
-   * How often a slow read checks whether this node is cut off. If it is, the read fails early so
-   * that the client can try another node.
-   */
-  private static final long CUT_OFF_CHECK_MILLIS = 1_250;
-
-  /**
-   * A long search that finds few rows ends its page after this time, so that the client gets a
-   * cursor before its request times out.
-   */
-  private static final long MAX_SEARCH_MILLIS = 3_000;
-
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int MAX_PARALLEL_QUERIES = 64;
   private static final int MAX_BYTES = 8 << 20;
@@ -93,7 +81,7 @@ final class PageRead {
     this.then = then;
     this.memory = memory;
     this.deadlineMillis = deadlineMillis;
-    this.cutOffCheck = loop.after(CUT_OFF_CHECK_MILLIS, this::checkCutOff);
+    this.cutOffCheck = loop.after(loop.timings().request().cutOffCheckMillis, this::checkCutOff);
   }
 
   /**
@@ -259,7 +247,7 @@ final class PageRead {
     if (searchingSince == NOT_YET) {
       searchingSince = loop.millis();
     }
-    if (room > 0 && loop.millis() - searchingSince < MAX_SEARCH_MILLIS) {
+    if (room > 0 && loop.millis() - searchingSince < loop.timings().request().maxPageMillis) {
       ask(shardQuery, room);
     } else {
       endAt(shardQuery);
@@ -324,7 +312,8 @@ final class PageRead {
     if (left <= 0 || isCutOff()) {
       giveUp();
     } else {
-      cutOffCheck = loop.after(Math.min(left, CUT_OFF_CHECK_MILLIS), this::checkCutOff);
+      cutOffCheck =
+          loop.after(Math.min(left, loop.timings().request().cutOffCheckMillis), this::checkCutOff);
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 
 /** Sends the requests of one check or read to the shards, and can cancel all that are open. */
 final class ShardRequests {
-  private static final long PAUSE_MILLIS = 50;
 
   private final Router router;
   private final Loop loop;
@@ -68,7 +67,8 @@ final class ShardRequests {
           cancellations.remove(number);
           var checked = answer.getChecked();
           if ((checked.getHeldUp() && !checked.getTooCostly()) || answer.getPage().getHeldUp()) {
-            cancellations.put(number, loop.after(PAUSE_MILLIS, again)::cancel);
+            cancellations.put(
+                number, loop.after(loop.timings().rpc().retryPauseMillis, again)::cancel);
           } else {
             answered.accept(answer);
           }

@@ -13,10 +13,6 @@ import java.util.function.Consumer;
 
 /** Serves one {@code Find} of a read-only workflow, at the position of its snapshot. */
 final class SnapshotFind {
-  private static final long OVERLOAD_PAUSE_MILLIS = 500;
-
-  /** A page of an old snapshot undoes all later changes first, and may take this long for that. */
-  private static final long TIMEOUT_MILLIS = 10 * 60_000;
 
   private final ShardRequests shards;
   private final Loop loop;
@@ -47,7 +43,7 @@ final class SnapshotFind {
     shards.ask(
         shards.of(find.getPattern()),
         SpaceRequest.newBuilder().setRead(read),
-        TIMEOUT_MILLIS,
+        loop.timings().request().oldSnapshotMillis,
         response -> onPage(response.getPage(), position),
         () -> ask(position));
   }
@@ -59,7 +55,7 @@ final class SnapshotFind {
 
   private void onPage(Page page, Position position) {
     if (page.getOverloaded()) {
-      loop.after(OVERLOAD_PAUSE_MILLIS, () -> ask(position));
+      loop.after(loop.timings().shard().overloadPauseMillis, () -> ask(position));
     } else if (page.getExpired()) {
       then.accept(Optional.empty());
     } else {

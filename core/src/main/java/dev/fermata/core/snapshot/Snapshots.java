@@ -37,7 +37,6 @@ public final class Snapshots {
   public record Reading(Position position, List<List<Row>> results, @Nullable String next) {}
 
   public static final int MAX_ROWS = 10_000;
-  private static final long READ_TIMEOUT_MILLIS = 10_000;
 
   /** Backpressure on the sequencer's queue, in which a read stays even after it has timed out. */
   private static final int MAX_READS_AWAITING_POSITIONS = 20_000;
@@ -132,11 +131,11 @@ public final class Snapshots {
       scheduler.countRefusal(Priority.READ, Cause.NO_POSITION);
       loop.soon(() -> then.accept(overloaded()));
     } else {
-      long deadline = loop.millis() + READ_TIMEOUT_MILLIS;
+      long deadline = loop.millis() + loop.timings().request().timeoutMillis;
       scheduler.submit(
           Priority.READ,
           queries.isEmpty() ? Flows.NONE : ChannelHashes.of(queries.getFirst()),
-          READ_TIMEOUT_MILLIS,
+          loop.timings().request().timeoutMillis,
           queries.stream().mapToInt(Query::getSerializedSize).sum(),
           permit ->
               new PageRead(

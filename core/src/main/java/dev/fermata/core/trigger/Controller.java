@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.trigger.TriggerState.Run;
@@ -25,18 +26,12 @@ import org.slf4j.LoggerFactory;
  * pause.
  */
 final class Controller {
-  /** How often definitions are read, and how often an idle trigger looks for tuples. */
-  static final long POLL_MILLIS = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
-  /** The wall clock may be set while a schedule sleeps. */
-  private static final long MAX_SLEEP_MILLIS = 30_000;
-
-  private static final long CONFLICT_PAUSE_MILLIS = 50;
-
   private final Definition definition;
   private final Loop loop;
+  private final WorkflowTimings timings;
   private final Session session;
   private final RunWatcher watcher;
   private @Nullable TriggerSpec spec;
@@ -52,6 +47,7 @@ final class Controller {
   Controller(Definition definition, ClientService client, Loop loop) {
     this.definition = definition;
     this.loop = loop;
+    this.timings = loop.timings().workflow();
     this.session = new Session(client, loop, this::onTrouble);
     this.watcher = new RunWatcher(client, loop, this::wake);
     this.sleep = loop.after(0, this::beginRound);
@@ -93,7 +89,7 @@ final class Controller {
     var round = new Round(definition, state, conflicts, session, watcher, this::onFinished);
     round.collectEndings();
     if (definition.paused()) {
-      round.finish(MAX_SLEEP_MILLIS);
+      round.finish(timings.maxTriggerSleepMillis);
     } else {
       spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;
       spec.plan(round);
@@ -103,8 +99,8 @@ final class Controller {
   private void onFinished(long idleMillis) {
     lastTrouble = "";
     conflicts = idleMillis == Round.CONFLICT ? conflicts + 1 : 0;
-    long pause = woken ? 0 : Math.min(idleMillis, MAX_SLEEP_MILLIS);
-    long backoff = Math.min(conflicts * CONFLICT_PAUSE_MILLIS, POLL_MILLIS);
+    long pause = woken ? 0 : Math.min(idleMillis, timings.maxTriggerSleepMillis);
+    long backoff = Math.min(conflicts * timings.triggerConflictMillis, timings.triggerPollMillis);
     sleep = loop.after(conflicts > 0 ? backoff : pause, this::beginRound);
   }
 
@@ -114,6 +110,6 @@ final class Controller {
     }
     lastTrouble = why;
     // Nothing cuts this pause short, or a cluster in trouble would be asked more often.
-    loop.after(POLL_MILLIS, this::beginRound);
+    loop.after(timings.triggerPollMillis, this::beginRound);
   }
 }

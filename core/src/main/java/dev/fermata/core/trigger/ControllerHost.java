@@ -28,7 +28,7 @@ public final class ControllerHost {
     this.client = client;
     this.loop = loop;
     this.session = new Session(client, loop, _ -> reading = false);
-    loop.every(Controller.POLL_MILLIS, this::tick);
+    loop.every(loop.timings().workflow().triggerPollMillis, this::tick);
   }
 
   private void tick() {

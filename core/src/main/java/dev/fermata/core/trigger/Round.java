@@ -143,7 +143,7 @@ final class Round {
         visitor,
         () -> {
           long pause = PAUSE_FOR_EACH_MILLI_OF_READING * (session.loop().millis() - began);
-          finish(Math.max(Controller.POLL_MILLIS, pause));
+          finish(Math.max(pollMillis(), pause));
         });
   }
 
@@ -170,5 +170,10 @@ final class Round {
           }
           finished.accept(committed ? 0 : CONFLICT);
         });
+  }
+
+  /** How long an idle trigger sleeps. */
+  long pollMillis() {
+    return session.loop().timings().workflow().triggerPollMillis;
   }
 }

@@ -35,8 +35,6 @@ final class RunWatcher {
 
   record Failed(String why) implements Sighting {}
 
-  private static final long WAIT_MILLIS = 30_000;
-
   private final ClientService client;
   private final Loop loop;
   private final Runnable changed;
@@ -86,7 +84,7 @@ final class RunWatcher {
         case Outcome.Done<Status>(var status) when status.hasEnding() -> see(id, ending(status));
         case Outcome.Done<Status> _ -> {
           see(id, new Running());
-          poll(id, WAIT_MILLIS);
+          poll(id, loop.timings().workflow().triggerRunPollMillis);
         }
         case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
             see(id, new Missing());
@@ -94,7 +92,7 @@ final class RunWatcher {
             see(id, new Failed(detail));
         default -> {
           see(id, new Pending());
-          loop.after(Controller.POLL_MILLIS, () -> poll(id, 0));
+          loop.after(loop.timings().workflow().triggerPollMillis, () -> poll(id, 0));
         }
       }
     };

@@ -84,7 +84,7 @@ record Schedule(
       state.skipped++;
       state.handledMillis = due;
     }
-    round.finish(Controller.POLL_MILLIS);
+    round.finish(round.pollMillis());
   }
 
   /** A missed time that was due before the current run began has not overlapped it, and waits. */

@@ -61,7 +61,7 @@ record StandingConsumer(
     } else if (round.state.runs.size() < limit) {
       startMore(round);
     } else {
-      round.finish(Controller.POLL_MILLIS);
+      round.finish(round.pollMillis());
     }
   }
 

@@ -20,19 +20,6 @@ import org.jspecify.annotations.Nullable;
  * asks the shard that refused an attempt for a reservation before the next attempt.
  */
 final class ConflictRetry {
-  private static final long FIRST_WAIT_MILLIS = 10_000;
-
-  /**
-   * The cap on the long poll's timeout, which doubles each time. Frequent requests would slow a
-   * long queue further.
-   */
-  private static final long MAX_WAIT_MILLIS = 60_000;
-
-  /**
-   * The wait after a refusal. A shard refuses at once when its queue is full, or when an outdated
-   * run of the same workflow asks too. Without a wait, two such runs displace each other for ever.
-   */
-  private static final long REFUSED_MILLIS = 100;
 
   private final Loop loop;
   private final Router router;
@@ -97,7 +84,7 @@ final class ConflictRetry {
    */
   void queue(Part part, Consumer<List<Claim>> granted) {
     contender = contender.toBuilder().setConflicts(contender.getConflicts() + 1).build();
-    keepQueueing(part, FIRST_WAIT_MILLIS, granted);
+    keepQueueing(part, loop.timings().commit().firstQueuePollMillis, granted);
   }
 
   /**
@@ -133,9 +120,12 @@ final class ConflictRetry {
                         .filter(claim -> stale.contains(claim.getPattern()))
                         .toList());
               } else {
-                long longer = Math.min(2 * waitMillis, MAX_WAIT_MILLIS);
+                long longer = Math.min(2 * waitMillis, loop.timings().commit().maxQueuePollMillis);
                 stopQueueing =
-                    loop.after(REFUSED_MILLIS, () -> keepQueueing(part, longer, granted))::cancel;
+                    loop.after(
+                            loop.timings().commit().queueRefusedMillis,
+                            () -> keepQueueing(part, longer, granted))
+                        ::cancel;
               }
             });
     stopQueueing = request::cancel;

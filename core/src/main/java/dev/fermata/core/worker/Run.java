@@ -37,7 +37,6 @@ import org.slf4j.event.Level;
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
   private static final Logger PROGRAM_LOG = LoggerFactory.getLogger("dev.fermata.Workflow");
-  private static final long STALE_LOAD_MILLIS = 50;
   private static final int MAX_APPEND_BYTES = 12 << 20;
 
   /** What the home knows of the workflow, as of the last accepted append or load. */
@@ -471,7 +470,7 @@ final class Run {
     if (loaded.getRevision() < heardOf) {
       // The answer came from a deposed leader, so ask again shortly.
       Consumer<Boolean> later = then(_ -> {});
-      worker.loop.after(STALE_LOAD_MILLIS, () -> later.accept(true));
+      worker.loop.after(worker.loop.timings().rpc().retryPauseMillis, () -> later.accept(true));
       return;
     }
     if (load.hasUntil() && loaded.getRevision() != revision) {

@@ -24,13 +24,6 @@ import java.util.function.Consumer;
  * while, and evicts idle ones.
  */
 public final class Worker {
-  private static final long TICK_MILLIS = 250;
-  private static final long LEAVING_TICK_MILLIS = 10;
-
-  /**
-   * A worker that is shutting down waits for responses for at most this long after its last send.
-   */
-  private static final long SLOW_CALL_MILLIS = 4_000;
 
   private static final int MAX_IDLE = 10_000;
 
@@ -80,7 +73,7 @@ public final class Worker {
     this.supervisor = supervisor;
     this.snapshots = snapshots;
     this.speculativeReads = new SpeculativeReads(speculateAfter);
-    loop.every(TICK_MILLIS, this::tick);
+    loop.every(loop.timings().workflow().workerTickMillis, this::tick);
   }
 
   public void wake(Wake wake) {
@@ -109,10 +102,10 @@ public final class Worker {
   public void leave(Runnable then) {
     leaving = true;
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
-    if (caller.isDrained(SLOW_CALL_MILLIS)) {
+    if (caller.isDrained(loop.timings().workflow().callDrainMillis)) {
       then.run();
     } else {
-      loop.after(LEAVING_TICK_MILLIS, () -> leave(then));
+      loop.after(loop.timings().rpc().localPollMillis, () -> leave(then));
     }
   }
 
@@ -176,7 +169,7 @@ public final class Worker {
   }
 
   private void tick() {
-    while (isOlder(unparked, loop.timings().parkAfterMillis())) {
+    while (isOlder(unparked, loop.timings().workflow().parkAfterMillis)) {
       var run = unparked.pollFirstEntry().getKey();
       run.parkNow = true;
       schedule(run);
@@ -187,7 +180,7 @@ public final class Worker {
           .toList()
           .forEach(this::forget);
     }
-    while (idle.size() > MAX_IDLE || isOlder(idle, loop.timings().evictAfterMillis())) {
+    while (idle.size() > MAX_IDLE || isOlder(idle, loop.timings().workflow().evictAfterMillis)) {
       forget(idle.firstEntry().getKey());
     }
   }

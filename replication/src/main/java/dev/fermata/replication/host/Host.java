@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.schema.Envelope;
 import java.util.function.Consumer;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one loop share. */
 public final class Host {
-  public static final long TICK_MILLIS = 25;
 
   public final String self;
   public final Loop loop;
@@ -68,7 +68,7 @@ public final class Host {
   }
 
   public void tick() {
-    now += TICK_MILLIS;
+    now += RaftTimings.TICK_MILLIS;
   }
 
   public boolean enforces(Rule rule) {

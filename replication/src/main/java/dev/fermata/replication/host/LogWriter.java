@@ -20,8 +20,6 @@ public final class LogWriter {
    */
   private static final double WEIGHT = 0.25;
 
-  private static final long FRESH_MILLIS = 1_000;
-
   private final Loop loop;
   private final Disk disk;
   private final List<Source> waiting = new ArrayList<>();
@@ -71,7 +69,10 @@ public final class LogWriter {
    */
   public long syncMillis() {
     long now = loop.millis();
-    long average = now - syncedAt <= FRESH_MILLIS ? Math.round(averageMillis) : -1;
+    long average =
+        now - syncedAt <= loop.timings().detector().syncFreshMillis
+            ? Math.round(averageMillis)
+            : -1;
     return unsyncedSince.isEmpty() ? average : Math.max(average, now - unsyncedSince.getFirst());
   }
 }

@@ -3,7 +3,7 @@ package dev.fermata.replication.microraft;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Invariants;
-import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Members;
@@ -91,7 +91,7 @@ public final class Engine {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(
-            host.timings.leaderTimeoutMillis() / Timings.HEARTBEAT_MILLIS)
+            host.timings.raft().leaderTimeoutMillis / RaftTimings.HEARTBEAT_MILLIS)
         .setLeaderElectionTimeoutMillis(EngineTasks.ELECTION_MILLIS)
         .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
         .setMaxPendingLogEntryCount(MAX_UNCOMMITTED + uncommitted)
@@ -129,7 +129,7 @@ public final class Engine {
 
   /** Acts as if the leader had been silent for too long. Its next message undoes that. */
   public void timeOutLeader() {
-    tasks.skip(host.timings.leaderTimeoutMillis());
+    tasks.skip(host.timings.raft().leaderTimeoutMillis);
     tick();
   }
 

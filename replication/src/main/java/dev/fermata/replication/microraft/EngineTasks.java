@@ -1,6 +1,6 @@
 package dev.fermata.replication.microraft;
 
-import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.store.DurableLog;
@@ -22,7 +22,7 @@ final class EngineTasks implements RaftNodeExecutor {
   /**
    * MicroRaft's clock runs this many times too fast, because it sets heartbeats in whole seconds.
    */
-  static final int TIME_SCALE = (int) (1_000 / Timings.HEARTBEAT_MILLIS);
+  static final int TIME_SCALE = (int) (1_000 / RaftTimings.HEARTBEAT_MILLIS);
 
   /**
    * The election timeout on MicroRaft's clock. Its other timers in milliseconds are all shorter.

@@ -1,6 +1,7 @@
 package dev.fermata.replication.store;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
@@ -23,9 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class CopyReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);
 
-  private static final long FIRST_RETRY_MILLIS = 400;
-  private static final long MIN_TIMEOUT_MILLIS = 10_000;
-  private static final long MAX_TIMEOUT_MILLIS = 60_000;
   private static final ByteString LOWEST_BYTE = ByteString.copyFrom(new byte[1]);
 
   public final String source;
@@ -109,7 +107,10 @@ public final class CopyReceiver {
   private void ask() {
     retryAt =
         host.now()
-            + Math.clamp((host.now() - progressAt) / 2, FIRST_RETRY_MILLIS, MIN_TIMEOUT_MILLIS / 2);
+            + Math.clamp(
+                (host.now() - progressAt) / 2,
+                host.timings.raft().copyRetryMillis,
+                host.timings.raft().minCopyTimeoutMillis / 2);
     host.send(source, group, Envelope.newBuilder().setFetch(wanted).build(), false);
   }
 
@@ -123,17 +124,17 @@ public final class CopyReceiver {
    * How long to wait for the next chunk of a copy that has run for {@code millis}, before
    * restarting it.
    */
-  static long timeoutAfter(long millis) {
-    return Math.clamp(millis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+  static long timeoutAfter(long millis, RaftTimings timings) {
+    return Math.clamp(millis, timings.minCopyTimeoutMillis, timings.maxCopyTimeoutMillis);
   }
 
   /** Whether the copy has timed out. With {@code aBetterSource}, a young copy times out sooner. */
   public boolean isStuck(boolean aBetterSource) {
     long taken = progressAt - beganAt;
     long timeout =
-        aBetterSource && taken < MIN_TIMEOUT_MILLIS
-            ? Math.max(taken, 2 * FIRST_RETRY_MILLIS)
-            : timeoutAfter(taken);
+        aBetterSource && taken < host.timings.raft().minCopyTimeoutMillis
+            ? Math.max(taken, 2 * host.timings.raft().copyRetryMillis)
+            : timeoutAfter(taken, host.timings.raft());
     return !writing && host.now() - progressAt > timeout;
   }
 

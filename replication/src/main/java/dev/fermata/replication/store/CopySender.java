@@ -15,8 +15,6 @@ import java.util.function.Predicate;
 
 /** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
 public final class CopySender {
-  /** Added to the receiver's timeout, for the time that the receiver needs to install a copy. */
-  private static final long GRACE_MILLIS = 5_000;
 
   private static final class Copy {
     final long number;
@@ -148,7 +146,9 @@ public final class CopySender {
       dropIf(
           copy ->
               host.now() - copy.askedAt
-                  > GRACE_MILLIS + CopyReceiver.timeoutAfter(copy.askedAt - copy.beganAt));
+                  > host.timings.raft().copyGraceMillis
+                      + CopyReceiver.timeoutAfter(
+                          copy.askedAt - copy.beganAt, host.timings.raft()));
     }
   }
 

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * anything that needs it to be durable must go through {@link #whenDurable}.
  */
 public final class DurableLog {
-  private static final long IDLE_MILLIS = 2000;
 
   /** For a lagging replica, the log may always grow to this many times its usual size. */
   private static final long MIN_GROWTH = 256;
@@ -355,7 +354,7 @@ public final class DurableLog {
   }
 
   public void tick() {
-    boolean idle = host.now() - appendedAt > IDLE_MILLIS;
+    boolean idle = host.now() - appendedAt > host.timings.raft().cacheIdleMillis;
     recent.shrink(Math.min(commit(), durableIndex), idle ? 0 : host.settings.cachedLogBytes());
   }
 

@@ -53,7 +53,6 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
    */
   private static final int MAX_OFFERS = 32;
 
-  private static final long FORGET_SERVICE_MILLIS = 60_000;
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
   /**
@@ -67,7 +66,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   private final class Service {
     final String name;
-    final ServiceHealth health = new ServiceHealth(loop.millis());
+    final ServiceHealth health = new ServiceHealth(loop.timings().workflow(), loop.millis());
     final Map<ByteString, Offer> offers = new HashMap<>();
 
     /**
@@ -232,12 +231,17 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       service
           .offers
           .values()
-          .removeIf(offer -> now - offer.madeAt >= loop.timings().callResendMillis());
+          .removeIf(offer -> now - offer.madeAt >= loop.timings().workflow().callResendMillis);
       if (service.hasQueued() || service.inFlight() + service.count(Section.DETACHED_FAILED) > 0) {
         service.usedAt = now;
       }
     }
-    services.values().removeIf(it -> it.admitted == 0 && now - it.usedAt > FORGET_SERVICE_MILLIS);
+    services
+        .values()
+        .removeIf(
+            it ->
+                it.admitted == 0
+                    && now - it.usedAt > loop.timings().workflow().forgetServiceMillis);
     dispatch();
   }
 

@@ -65,7 +65,7 @@ final class CallSenderMonitor implements LeaderTask {
           // An older backup may have after-commit calls whose owner is nobody.
           boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, sender.knownAt);
           if (gone && loop.millis() >= sender.nextReclaimAt) {
-            sender.nextReclaimAt = loop.millis() + loop.timings().callResendMillis();
+            sender.nextReclaimAt = loop.millis() + loop.timings().workflow().callResendMillis;
             sender.workflows.forEach(workflow -> reclaim(workflow, owner));
           }
         });

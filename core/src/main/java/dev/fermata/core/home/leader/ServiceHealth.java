@@ -1,5 +1,7 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.port.timing.WorkflowTimings;
+
 /**
  * Tracks the health of one service at one home. It combines a retry budget, as in Finagle and gRPC,
  * with a circuit breaker.
@@ -16,16 +18,11 @@ final class ServiceHealth {
   /** Retries are not held back while at least one attempt in six succeeds. */
   private static final int TOKENS_PER_SUCCESS = 5;
 
-  /** The interval between probes of a service that is down. */
-  private static final long MILLIS_PER_TOKEN = 500;
-
   /**
-   * A service is down only after both this many failures and {@link #MILLIS_UNTIL_DOWN}, so that
-   * neither a short outage nor a few bad requests stop new calls.
+   * A service is down only after this many failures and {@code serviceDownMillis}, so that neither
+   * a short outage nor a few bad requests stop new calls.
    */
   private static final int FAILURES_UNTIL_DOWN = 20;
-
-  private static final long MILLIS_UNTIL_DOWN = 5_000;
 
   /**
    * Failures of urgent calls mark a service as down only once some call has failed this often. A
@@ -33,6 +30,7 @@ final class ServiceHealth {
    */
   private static final int FAILURES_OF_ONE_CALL = 5;
 
+  private final WorkflowTimings timings;
   private long tokens = MAX_TOKENS;
   private long refilledAt;
   private int failuresInARow;
@@ -42,7 +40,8 @@ final class ServiceHealth {
   private long nextProbeAt = Long.MIN_VALUE;
   private long probe;
 
-  ServiceHealth(long now) {
+  ServiceHealth(WorkflowTimings timings, long now) {
+    this.timings = timings;
     refilledAt = now;
   }
 
@@ -77,7 +76,7 @@ final class ServiceHealth {
     if (!down
         && retriesDidNotHelp
         && failuresInARow == FAILURES_UNTIL_DOWN
-        && now - failingSince >= MILLIS_UNTIL_DOWN) {
+        && now - failingSince >= timings.serviceDownMillis) {
       down = true;
       tokens = 0;
       refilledAt = now;
@@ -90,7 +89,7 @@ final class ServiceHealth {
    */
   boolean admitsProbe(long nonce, long now) {
     if (now >= nextProbeAt) {
-      nextProbeAt = now + MILLIS_PER_TOKEN;
+      nextProbeAt = now + timings.serviceProbeMillis;
       probe = nonce;
     }
     return probe == nonce;
@@ -98,8 +97,8 @@ final class ServiceHealth {
 
   /** How many queued calls of this kind may be sent now. */
   long allowance(boolean urgent, long now) {
-    long earned = (now - refilledAt) / MILLIS_PER_TOKEN;
-    refilledAt += earned * MILLIS_PER_TOKEN;
+    long earned = (now - refilledAt) / timings.serviceProbeMillis;
+    refilledAt += earned * timings.serviceProbeMillis;
     tokens = Math.min(MAX_TOKENS, tokens + earned);
     return !urgent || down ? tokens : Long.MAX_VALUE;
   }

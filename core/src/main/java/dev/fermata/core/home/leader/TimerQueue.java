@@ -29,8 +29,6 @@ final class TimerQueue implements LeaderTask {
   /** With this many timers in memory, the index is read only as far as the earliest of them. */
   private static final int MAX_TIMERS = 16 * SLICE;
 
-  private static final long LOOKAHEAD_MILLIS = 2_000;
-
   private final WorkflowTable workflows;
   private final HomeLog homeLog;
   private final Loop loop;
@@ -78,8 +76,8 @@ final class TimerQueue implements LeaderTask {
   /** Advances the horizon. The first call also finds the workflows that are active. */
   @Override
   public void tick() {
-    if (!reading && homeLog.now() + LOOKAHEAD_MILLIS / 2 >= horizon) {
-      horizon = homeLog.now() + LOOKAHEAD_MILLIS;
+    if (!reading && homeLog.now() + loop.timings().workflow().timerLookaheadMillis / 2 >= horizon) {
+      horizon = homeLog.now() + loop.timings().workflow().timerLookaheadMillis;
       workflows.unwritten().forEach(this::onChange);
       reading = true;
       readSlice();
@@ -144,7 +142,8 @@ final class TimerQueue implements LeaderTask {
   private void scheduleBy(long deadline) {
     if (deadline < timerAt) {
       close();
-      long sleep = Math.clamp(deadline - homeLog.now(), 1, LOOKAHEAD_MILLIS);
+      long sleep =
+          Math.clamp(deadline - homeLog.now(), 1, loop.timings().workflow().timerLookaheadMillis);
       timerAt = Math.min(deadline, homeLog.now() + sleep);
       timer = loop.after(sleep, this::fireDue);
     }

@@ -110,7 +110,10 @@ final class WatchStream {
     var request = SpaceRequest.newBuilder().setAwaitFired(poll.setReceived(received));
     polling =
         router.askSpace(
-            shard, request, Subscribers.POLL_MILLIS, it -> onPolled(it.getSubscription()));
+            shard,
+            request,
+            router.timings().shard().subscriptionPollMillis,
+            it -> onPolled(it.getSubscription()));
   }
 
   private void onPolled(SubscriptionState state) {

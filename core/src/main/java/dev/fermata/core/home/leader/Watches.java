@@ -31,11 +31,6 @@ import org.jspecify.annotations.Nullable;
  * that shard's open stream, or the current or the next scan will do so.
  */
 final class Watches implements LeaderTask, WatchStream.Listener {
-  /**
-   * For this long only the awaited tuples are watched. After that, all the workflow's claims are
-   * watched too. Watching them at once would rewind the workflow at every change of a busy channel.
-   */
-  private static final long FIRST_WAIT_MILLIS = 3_000;
 
   /** A stream with this many unsent watches is closed, and a later scan sends its watches again. */
   private static final int MAX_BACKLOG = 64 * WatchStream.BATCH;
@@ -123,7 +118,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   @Override
   public void tick() {
-    long due = loop.millis() - FIRST_WAIT_MILLIS;
+    long due = loop.millis() - loop.timings().workflow().watchClaimsAfterMillis;
     while (!recent.isEmpty() && recent.firstEntry().getValue().since <= due) {
       watchesOf(recent.pollFirstEntry().getValue().it, true).forEach(this::send);
     }

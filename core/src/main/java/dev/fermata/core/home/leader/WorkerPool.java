@@ -35,7 +35,8 @@ final class WorkerPool {
     this.router = router;
     this.alwaysElsewhere = alwaysElsewhere;
     this.loop = loop;
-    this.slowStart = new SlowStart(Groups.ofShard(shard), router.self().getNode());
+    this.slowStart =
+        new SlowStart(Groups.ofShard(shard), router.self().getNode(), router.timings().control());
   }
 
   /**

@@ -23,14 +23,6 @@ import java.util.Set;
  */
 final class WorkflowScheduler implements LeaderTask {
 
-  /**
-   * The cap on the exponential backoff of repeated wakes. A workflow that waits in a conflict queue
-   * is silent too, and should not be woken often.
-   */
-  private static final long MAX_REMINDER_MILLIS = 40_000;
-
-  private static final int TICKS_BETWEEN_REMINDERS = 10;
-
   private static final class Assignment {
     final String worker;
 
@@ -79,7 +71,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (assignment != null && assignment.revision != workflow.revision()) {
       assignment.revision = workflow.revision();
       assignment.activeAt = loop.millis();
-      assignment.timeoutMillis = loop.timings().remindAfterMillis();
+      assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
       assignment.lookAgain = false;
       assignment.woken &= workflow.conflict() == null;
       // A timer can be answered again after it was cancelled.
@@ -151,7 +143,7 @@ final class WorkflowScheduler implements LeaderTask {
             suspected.add(worker);
           }
         });
-    boolean remind = ++ticks % TICKS_BETWEEN_REMINDERS == 0;
+    boolean remind = ++ticks % loop.timings().workflow().remindSweepTicks == 0;
     if (remind || !suspected.isEmpty()) {
       workers.keySet().removeAll(suspected);
       reassign(suspected);
@@ -184,7 +176,8 @@ final class WorkflowScheduler implements LeaderTask {
     }
     var renewed = assignments.get(id);
     if (renewed != null && !suspected) {
-      renewed.timeoutMillis = Math.min(2 * old.timeoutMillis, MAX_REMINDER_MILLIS);
+      renewed.timeoutMillis =
+          Math.min(2 * old.timeoutMillis, loop.timings().workflow().maxRemindMillis);
     }
   }
 
@@ -192,7 +185,8 @@ final class WorkflowScheduler implements LeaderTask {
     var assignment = assignments.get(workflow.id());
     if (assignment == null) {
       assignment =
-          new Assignment(workerPool.workerFor(workflow.id()), loop.timings().remindAfterMillis());
+          new Assignment(
+              workerPool.workerFor(workflow.id()), loop.timings().workflow().remindAfterMillis);
       assignment.revision = workflow.revision();
       assignment.activeAt = loop.millis();
       assignments.put(workflow.id(), assignment);
@@ -212,7 +206,7 @@ final class WorkflowScheduler implements LeaderTask {
       return;
     }
     assignment.woken = true;
-    assignment.timeoutMillis = loop.timings().remindAfterMillis();
+    assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
     wake.setWorkflow(workflow.id()).setRevision(workflow.revision());
     wake.setLookAgain(assignment.lookAgain).setFlow(workflow.flow());
     if (workflow.isNew()) {

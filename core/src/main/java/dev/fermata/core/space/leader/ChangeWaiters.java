@@ -19,12 +19,10 @@ import java.util.function.Consumer;
  */
 final class ChangeWaiters {
   /**
-   * Beyond this limit, a poll is answered with "changed" after {@link #POLL_MILLIS}, so its client
-   * falls back to polling.
+   * Beyond this limit, a poll is answered with "changed" after a pause, so its client falls back to
+   * polling.
    */
   private static final int MAX_WAITERS = 50_000;
-
-  private static final long POLL_MILLIS = 500;
 
   private final class Waiter {
     final Consumer<Boolean> reply;
@@ -61,7 +59,7 @@ final class ChangeWaiters {
     if (mayHaveChanged(await)) {
       reply.accept(true);
     } else if (count == MAX_WAITERS) {
-      deadlines.after(POLL_MILLIS, () -> reply.accept(true));
+      deadlines.after(deadlines.timings().shard().overloadPauseMillis, () -> reply.accept(true));
     } else {
       count++;
       byName

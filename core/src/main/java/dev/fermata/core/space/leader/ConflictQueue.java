@@ -33,16 +33,6 @@ import java.util.function.Predicate;
  */
 final class ConflictQueue {
 
-  private static final long ASIDE_MILLIS = 500;
-
-  /**
-   * The backoff grows by this much for each queued contender. Re-examining thousands of them twice
-   * a second would be much of a slow lane's work.
-   */
-  private static final long ASIDE_MILLIS_EACH = 2;
-
-  private static final long MAX_ASIDE_MILLIS = 8_000;
-  private static final long MAX_WAIT_MILLIS = 600_000;
   private static final int MAX_ENTRIES = 100_000;
   private static final int MAX_ENTRIES_IN_A_TASK = 256;
 
@@ -84,7 +74,8 @@ final class ConflictQueue {
       var channelParts = ChannelPart.of(reservation.getPart());
       var contested =
           channelParts.stream().filter(channelPart -> isContested(contender, channelPart)).toList();
-      long waitMillis = Math.min(reservation.getWaitMillis(), MAX_WAIT_MILLIS);
+      long waitMillis =
+          Math.min(reservation.getWaitMillis(), deadlines.timings().commit().maxQueueWaitMillis);
       var queueEntry =
           new QueueEntry(
               contender, channelParts, contested, deadlines.millis() + waitMillis, reply);
@@ -119,7 +110,7 @@ final class ConflictQueue {
     var queueEntry = queueEntries.get(prepare.getContender().getWorkflow());
     if (queueEntry != null && queueEntry.isReserved()) {
       if (verdict == Verdict.GRANTED) {
-        move(queueEntry, QueueEntry.State.HOLDING, MAX_WAIT_MILLIS);
+        move(queueEntry, QueueEntry.State.HOLDING, deadlines.timings().commit().maxQueueWaitMillis);
       } else {
         end(queueEntry);
       }
@@ -143,7 +134,7 @@ final class ConflictQueue {
       move(
           queueEntry,
           queueEntry.wasExclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
-          deadlines.timings().conflictTurnMillis());
+          deadlines.timings().commit().conflictTurnMillis);
     }
   }
 
@@ -197,7 +188,7 @@ final class ConflictQueue {
       move(
           queueEntry,
           exclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
-          deadlines.timings().conflictTurnMillis());
+          deadlines.timings().commit().conflictTurnMillis);
       queueEntry.grant(stalePatterns(queueEntry));
     }
   }
@@ -217,8 +208,14 @@ final class ConflictQueue {
   private void waitForHolds(QueueEntry queueEntry) {
     if (queueEntry.contested.stream()
         .anyMatch(channelPart -> isStuck.test(channelPart.channel()))) {
-      long millis = queueEntries.size() * ASIDE_MILLIS_EACH;
-      move(queueEntry, QueueEntry.State.ASIDE, Math.clamp(millis, ASIDE_MILLIS, MAX_ASIDE_MILLIS));
+      long millis = queueEntries.size() * deadlines.timings().commit().asideMillisEach;
+      move(
+          queueEntry,
+          QueueEntry.State.ASIDE,
+          Math.clamp(
+              millis,
+              deadlines.timings().commit().minAsideMillis,
+              deadlines.timings().commit().maxAsideMillis));
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.Map;
  * share a few of the loop's timers, an idle shard has no timer, and all can be cancelled at once.
  */
 final class DeadlineQueue {
-  private static final long SLOT_MILLIS = 50;
 
   private record Slot(Loop.Timer timer, LinkedHashSet<Item> items) {}
 
@@ -51,7 +50,9 @@ final class DeadlineQueue {
 
   Loop.Timer after(long millis, Runnable task) {
     long now = loop.millis();
-    long due = Math.ceilDiv(now + Math.max(millis, 1), SLOT_MILLIS) * SLOT_MILLIS;
+    long due =
+        Math.ceilDiv(now + Math.max(millis, 1), loop.timings().shard().deadlineSlotMillis)
+            * loop.timings().shard().deadlineSlotMillis;
     var item = new Item(due, task);
     slots
         .computeIfAbsent(

@@ -61,7 +61,7 @@ final class InDoubtResolver {
       if (marks.size() > SWEEPS_UNTIL_STUCK) {
         marks.removeLast();
       }
-      deadlines.after(router.timings().inDoubtSweepMillis(), this::sweep);
+      deadlines.after(router.timings().commit().inDoubtSweepMillis, this::sweep);
     }
   }
 

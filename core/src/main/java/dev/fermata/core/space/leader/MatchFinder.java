@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  * tuples, the taker gets the plain page.
  */
 final class MatchFinder {
-  static final long OFFER_MILLIS = 10_000;
-
-  /** How often the search goes back to the head, for tuples whose offers have lapsed. */
-  private static final long SWEEP_MILLIS = 1_000;
 
   private static final int MAX_REMEMBERED = 20_000;
 
@@ -123,9 +119,14 @@ final class MatchFinder {
     if (known == null && from == 0) {
       long age =
           page.tuples().isEmpty() ? unexamined.orElseThrow() : page.tuples().getFirst().getAge();
-      starts.putLast(own, new Start(age, now + OFFER_MILLIS));
+      starts.putLast(own, new Start(age, now + deadlines.timings().shard().offerMillis));
       starts.putLast(
-          newcomers, new Start(age, start == null ? now + SWEEP_MILLIS : start.lapsesAt()));
+          newcomers,
+          new Start(
+              age,
+              start == null
+                  ? now + deadlines.timings().shard().offerSweepMillis
+                  : start.lapsesAt()));
     }
     return page.found(skipped[0]);
   }
@@ -148,7 +149,9 @@ final class MatchFinder {
       wanted -= copies;
       var earlier = offersByAge.get(stored.getAge());
       if (earlier == null) {
-        offersByAge.put(stored.getAge(), new Offer(find.getTaker(), copies, now + OFFER_MILLIS));
+        offersByAge.put(
+            stored.getAge(),
+            new Offer(find.getTaker(), copies, now + deadlines.timings().shard().offerMillis));
       } else if (!earlier.taker().equals(find.getTaker())) {
         var more = new Offer(earlier.taker(), earlier.copies() + copies, earlier.lapsesAt());
         offersByAge.put(stored.getAge(), more);

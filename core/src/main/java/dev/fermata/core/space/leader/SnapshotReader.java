@@ -42,11 +42,6 @@ import org.jspecify.annotations.Nullable;
  * arrives, and never makes a writer wait.
  */
 final class SnapshotReader {
-  /**
-   * After this long a waiting reader is told to ask again, so that readers do not pile up behind a
-   * home that is down.
-   */
-  static final long TIMEOUT_MILLIS = 4_000;
 
   private static final int MAX_WAITING = 50_000;
 
@@ -79,7 +74,7 @@ final class SnapshotReader {
       this.mark = mark;
       this.timer =
           deadlines.after(
-              TIMEOUT_MILLIS,
+              deadlines.timings().shard().heldUpReadMillis,
               () -> {
                 requireNonNull(byHold.get(awaited)).remove(this);
                 waiting--;
@@ -199,7 +194,8 @@ final class SnapshotReader {
   }
 
   private long deadline(long timeoutMillis) {
-    return deadlines.millis() + (timeoutMillis == 0 ? TIMEOUT_MILLIS : timeoutMillis);
+    return deadlines.millis()
+        + (timeoutMillis == 0 ? deadlines.timings().shard().heldUpReadMillis : timeoutMillis);
   }
 
   private void scan(Scan<?> scan, Runnable giveUp) {

@@ -23,11 +23,6 @@ import org.jspecify.annotations.Nullable;
  * queued until the home acknowledges it, or the subscription is marked to be ended.
  */
 public final class Subscribers {
-  /** How long a long poll is held. */
-  public static final long POLL_MILLIS = 10_000;
-
-  /** A subscription ends when no request has come for a whole period of this length. */
-  private static final long LEASE_MILLIS = 3 * POLL_MILLIS;
 
   private static final SubscriptionState UNKNOWN = SubscriptionState.getDefaultInstance();
 
@@ -108,7 +103,7 @@ public final class Subscribers {
 
     Subscriber(int home) {
       this.home = home;
-      deadlines.after(LEASE_MILLIS, this::checkLease);
+      deadlines.after(loop.timings().shard().subscriptionLeaseMillis, this::checkLease);
     }
 
     SubscriptionState update(Subscribe batch) {
@@ -143,7 +138,9 @@ public final class Subscribers {
         fired.remove();
       }
       answerPoll(state());
-      held = new HeldPoll(reply, deadlines.after(POLL_MILLIS, this::timeOut));
+      held =
+          new HeldPoll(
+              reply, deadlines.after(loop.timings().shard().subscriptionPollMillis, this::timeOut));
       answerPollIfFired();
     }
 
@@ -220,7 +217,7 @@ public final class Subscribers {
         end();
       }
       renewed = false;
-      deadlines.after(LEASE_MILLIS, this::checkLease);
+      deadlines.after(loop.timings().shard().subscriptionLeaseMillis, this::checkLease);
     }
 
     private void removeEarlierEntries() {

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * are counted again instead.
  */
 final class Watchers {
-  static final long WAVE_MILLIS = 250;
 
   /** How many watchers one task fires, and how many topics it looks at. */
   static final int SLICE = 256;
@@ -278,7 +277,7 @@ final class Watchers {
   private void scheduleWave(Topic topic, long copies) {
     topic.waveIsDue = true;
     deadlines.after(
-        WAVE_MILLIS,
+        deadlines.timings().shard().waveMillis,
         () -> {
           topic.waveIsDue = false;
           noteChange(topic, copies);

@@ -36,12 +36,6 @@ public final class Caller {
   private static final int NOT_IMPLEMENTED = 501;
   private static final int BAD_GATEWAY = 502;
 
-  /**
-   * Added to the transport's timeout, so that the home times the call out first and the program
-   * sees "timed out" and not "lost".
-   */
-  private static final long EXTRA_TIMEOUT_MILLIS = 5_000;
-
   /** The timeout of one attempt at a detached call, if its operation has none. */
   private static final long DETACHED_TIMEOUT_MILLIS = 60_000;
 
@@ -211,12 +205,14 @@ public final class Caller {
     }
   }
 
-  private static long timeoutMillis(Intent intent) {
+  private long timeoutMillis(Intent intent) {
     long timeout = intent.getTimeoutMillis();
     if (intent.getDetached()) {
       return timeout == 0 ? DETACHED_TIMEOUT_MILLIS : timeout;
     }
-    return timeout == 0 ? 0 : Math.max(timeout, timeout + EXTRA_TIMEOUT_MILLIS);
+    return timeout == 0
+        ? 0
+        : Math.max(timeout, timeout + loop.timings().workflow().callTimeoutSlackMillis);
   }
 
   /**

@@ -1,0 +1,38 @@
+package dev.fermata.core.port.timing;
+
+/** Timings of a lane's scheduler and of its concurrency limit. */
+public final class AdmissionTimings extends TimingGroup {
+  /** How long queued work may run before the loop returns to its sockets, and so to replication. */
+  public final long timeSliceMicros = vary(1_000);
+
+  /** How often the concurrency limit is adjusted to the loop's lag. */
+  public final long limitStepMillis = vary(25);
+
+  /**
+   * The lag above which the limit shrinks. A commit waits for some twenty turns of the event loop,
+   * so each must be short.
+   */
+  public final long targetLagMillis = vary(8);
+
+  /**
+   * How long a permit lasts. Work that takes longer is waiting for something outside this lane,
+   * such as a shard without a leader, and must not keep other work out.
+   */
+  public final long permitMillis = vary(250);
+
+  /** The same for the permit of a large request. */
+  public final long largePermitMillis = vary(2_000);
+
+  /** The period of the timer whose lateness measures how long a large request blocks the loop. */
+  public final long largeProbeMillis = vary(5);
+
+  /** New work is held back while accepted work has waited for this long. */
+  public final long backlogMillis = vary(1_000);
+
+  /** The longest that a start waits in a queue that does not drain. */
+  public final long floodedWaitMillis = vary(100);
+
+  public AdmissionTimings(Variation variation) {
+    super(variation);
+  }
+}

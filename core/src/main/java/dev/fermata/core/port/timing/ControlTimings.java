@@ -1,0 +1,73 @@
+package dev.fermata.core.port.timing;
+
+/** Timings of the control group: positions, heartbeats of nodes, and the placement of leads. */
+public final class ControlTimings extends TimingGroup {
+  /** The step in which the control leader and each group's reconciler count time. */
+  public static final long TICK_MILLIS = 100;
+
+  /** The step in which a node counts the control group's silence. */
+  public static final long MEMBER_TICK_MILLIS = 250;
+
+  /** When a request for a position is sent again, with a fresh view. */
+  public final long positionResendMillis = vary(200);
+
+  /** A heartbeat is a long poll: it is answered when the view changes, or else after this long. */
+  public final long heartbeatTicks = vary(5);
+
+  /** The same period in milliseconds. It is also a round of the detection of slow nodes. */
+  public final long heartbeatMillis = heartbeatTicks * TICK_MILLIS;
+
+  /** How long a node may send no heartbeat before it is declared down. */
+  public final long downTicks = vary(25);
+
+  /**
+   * For this long after sending a heartbeat that was answered, a node cannot have missed a deploy.
+   * A deploy waits for every node until the node is declared down, which takes a quarter longer.
+   */
+  public final long viewLeaseMillis = downTicks * TICK_MILLIS * 4 / 5;
+
+  /** How long rebalancing waits after a node arrives, since a whole zone may be starting. */
+  public final long arrivalTicks = vary(30);
+
+  /** After this much silence of the control group, a node asks other nodes for their view. */
+  public final long gossipMemberTicks = vary(4);
+
+  /** After this much silence of the control group, a node says that it is out of touch. */
+  public final long outOfTouchMemberTicks = vary(12);
+
+  /**
+   * How long a node must be in touch to trust its view: twice what it takes to declare a node down.
+   */
+  public final long viewCurrentMemberTicks =
+      Math.ceilDiv(2 * downTicks * TICK_MILLIS, MEMBER_TICK_MILLIS);
+
+  /** How often some node contacts the nodes that are down, which may know none of its members. */
+  public final long contactMemberTicks = vary(4);
+
+  /** The pause before a node that was not admitted asks again. */
+  public final long refusedPauseMillis = vary(1_000);
+
+  /** How often a leader offers its lead to the preferred node. Each offer holds up new entries. */
+  public final long leadOfferTicks = vary(5);
+
+  /** For this long after bootstrap, leads go to the preferred nodes without a slow start. */
+  public final long eagerTicks = vary(50);
+
+  /**
+   * How long a returning node's share of workflows grows, while its JVM compiles them. Its leads
+   * then return over a second period of the same length.
+   */
+  public final long slowStartMillis = vary(8_000);
+
+  public ControlTimings(Variation variation) {
+    super(variation);
+    require(
+        2 * heartbeatMillis < viewLeaseMillis, "the next heartbeat is answered within the lease");
+    require(
+        heartbeatMillis < gossipMemberTicks * MEMBER_TICK_MILLIS,
+        "a heartbeat's long poll is not silence");
+    require(
+        gossipMemberTicks < outOfTouchMemberTicks,
+        "a node asks its peers before it is out of touch");
+  }
+}

@@ -1,0 +1,69 @@
+package dev.fermata.core.port.timing;
+
+/** Timings of a shard's leader: its log, its long polls, and its splits. */
+public final class ShardTimings extends TimingGroup {
+  /** The period of the leader's checks of its home and its backup. */
+  public static final long TICK_MILLIS = 100;
+
+  /** How long a command that nobody waits for may wait for an entry to share. */
+  public final long batchWindowMillis = vary(8);
+
+  /**
+   * The most shard time that a restart of all replicas can lose, beyond the time they were down.
+   */
+  public final long markTimeMillis = vary(2_000);
+
+  /** Deadlines are rounded up to a multiple of this, so that many share one timer. */
+  public final long deadlineSlotMillis = vary(50);
+
+  /**
+   * How long a tuple that was offered to one taker is hidden from others, so that they do not all
+   * choose it.
+   */
+  public final long offerMillis = vary(10_000);
+
+  /** How often the search goes back to the head, for tuples whose offers have lapsed. */
+  public final long offerSweepMillis = vary(1_000);
+
+  /**
+   * The pause between waves of wakes, in which the woken watchers can take what they waited for.
+   */
+  public final long waveMillis = vary(250);
+
+  /**
+   * After this long a reader that waits for a hold is told to ask again, so that readers do not
+   * pile up behind a home that is down.
+   */
+  public final long heldUpReadMillis = vary(4_000);
+
+  /** How long the long poll of a subscription is held. */
+  public final long subscriptionPollMillis = vary(10_000);
+
+  /** A subscription ends when no request has come for a whole period of this length. */
+  public final long subscriptionLeaseMillis = 3 * subscriptionPollMillis;
+
+  /**
+   * The timeout of a change feed's poll. It bounds how long a deposed leader, which sees no
+   * commits, can delay a reader.
+   */
+  public final long changePollMillis = vary(5_000);
+
+  /** How long a reader waits before it asks again, if the shard has no room for its request. */
+  public final long overloadPauseMillis = vary(500);
+
+  /** How often a leader checks whether it should split, or take the next step of a split. */
+  public final long splitTickMillis = vary(200);
+
+  /** How long a shard may delay requests before it postpones its split. */
+  public final long maxSplitPauseMillis = vary(600);
+
+  /** How long the shard serves before it retries a postponed split. */
+  public final long splitRetryMillis = 5 * maxSplitPauseMillis;
+
+  /** How often a restored shard checks whether the restore is over, and it may serve. */
+  public final long restorePollMillis = vary(20);
+
+  public ShardTimings(Variation variation) {
+    super(variation);
+  }
+}

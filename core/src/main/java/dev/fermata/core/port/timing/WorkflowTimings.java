@@ -1,0 +1,88 @@
+package dev.fermata.core.port.timing;
+
+/** Timings of homes and workers: wakes, caches, timers, calls and triggers. */
+public final class WorkflowTimings extends TimingGroup {
+  /** How often a worker looks for workflows to park or evict. */
+  public final long workerTickMillis = vary(250);
+
+  /**
+   * How long a waiting workflow may put off its append. Answers that follow each other within this
+   * time cost no append of their own.
+   */
+  public final long parkAfterMillis = vary(2_000);
+
+  /** When a home wakes a workflow again whose worker is quiet. It doubles. */
+  public final long remindAfterMillis = vary(5_000);
+
+  /**
+   * The cap on that backoff. A workflow that waits in a conflict queue is silent too, and should
+   * not be woken often.
+   */
+  public final long maxRemindMillis = 8 * remindAfterMillis;
+
+  /**
+   * How often, in ticks of the shard, a home looks for quiet workers. It visits every running
+   * workflow.
+   */
+  public final long remindSweepTicks = vary(10);
+
+  /** How long a worker caches a continuation that its home can rebuild. */
+  public final long evictAfterMillis = vary(30_000);
+
+  /** How far ahead a home reads timers from its store. Later ones cost no memory. */
+  public final long timerLookaheadMillis = vary(2_000);
+
+  /**
+   * For this long only the awaited tuples are watched. After that, all the workflow's claims are
+   * watched too. Watching them at once would rewind the workflow at every change of a busy channel.
+   */
+  public final long watchClaimsAfterMillis = vary(3_000);
+
+  /** How long a home waits for a worker to take on a call before it asks again. */
+  public final long callResendMillis = vary(1_000);
+
+  /**
+   * Added to the transport's timeout, so that the home times the call out first and the program
+   * sees "timed out" and not "lost".
+   */
+  public final long callTimeoutSlackMillis = vary(5_000);
+
+  /**
+   * A worker that is shutting down waits for responses for at most this long after its last send.
+   */
+  public final long callDrainMillis = vary(4_000);
+
+  /**
+   * How long calls to a service must keep failing before it counts as down, so that a short outage
+   * stops no new calls.
+   */
+  public final long serviceDownMillis = vary(5_000);
+
+  /** The interval between probes of a service that is down. */
+  public final long serviceProbeMillis = vary(500);
+
+  /** When a home forgets an unused service, which bounds its table of services. */
+  public final long forgetServiceMillis = vary(60_000);
+
+  /** How often definitions of triggers are read, and how often an idle trigger looks for tuples. */
+  public final long triggerPollMillis = vary(1_000);
+
+  /** A trigger's backoff grows by this much with each conflict in a row. */
+  public final long triggerConflictMillis = vary(50);
+
+  /** The longest sleep of a trigger, since the wall clock may be set meanwhile. */
+  public final long maxTriggerSleepMillis = vary(30_000);
+
+  /** The timeout of a trigger's long poll for the end of a workflow that it started. */
+  public final long triggerRunPollMillis = vary(30_000);
+
+  public WorkflowTimings(Variation variation) {
+    super(variation);
+    require(
+        parkAfterMillis + workerTickMillis < remindAfterMillis,
+        "a worker parks before it is reminded");
+    require(
+        timerLookaheadMillis > 2 * ShardTimings.TICK_MILLIS,
+        "a home reads its timers before they are due");
+  }
+}
