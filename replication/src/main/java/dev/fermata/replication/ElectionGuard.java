@@ -328,6 +328,16 @@ final class ElectionGuard {
         .toList();
   }
 
+  /**
+   * The silent voters, if the others cannot form a proven majority because too many have lost data.
+   * Trusting a sound disk does not help then. Only a unanimous vote does.
+   */
+  List<String> indispensableVoters() {
+    var silent = engine.voters().stream().filter(unanswered::contains).toList();
+    long sound = engine.voters().size() - silent.size() - count(Standing.LOST);
+    return sound < engine.majority() ? silent : List.of();
+  }
+
   /** The votes of the election just won, if every voter gave one; otherwise none. */
   Map<String, Envelope> unanimousVoters() {
     return isUnanimous() && !engine.isLoneVoter() ? granted : Map.of();

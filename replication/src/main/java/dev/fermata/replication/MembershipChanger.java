@@ -45,6 +45,11 @@ final class MembershipChanger {
   private boolean targetTold;
   private long handOverUntil;
 
+  /** The round after which members were last pinged before a drop; and below, when that expires. */
+  private long checkRound;
+
+  private long checkExpiresAt;
+
   MembershipChanger(Guard guard, Leadership leadership) {
     this.guard = guard;
     this.leadership = leadership;
@@ -108,7 +113,9 @@ final class MembershipChanger {
       take(step.get());
     } else if (engine.voters().containsAll(target) && !target.contains(host.self)) {
       target.forEach(this::handOver);
-    } else if (engine.voters().containsAll(target) && target.containsAll(engine.voters())) {
+    } else if (engine.voters().containsAll(target)
+        && target.containsAll(engine.voters())
+        && host.now() >= checkExpiresAt) {
       target = List.of();
     }
     return step.isPresent();
@@ -137,6 +144,7 @@ final class MembershipChanger {
     if (step.mode == ADD_LEARNER) {
       leadership.follower(step.member);
     }
+    checkExpiresAt = 0;
     engine.changeMembers(step.member, step.mode);
     host.count(ReplicaEvent.MEMBERS_CHANGED);
     LOG.info(
@@ -205,6 +213,7 @@ final class MembershipChanger {
         .filter(voter -> !target.contains(voter) && !voter.equals(host.self))
         .filter(voter -> replaced || (inTheWay && isLongGone(voter) && allWhoStayAreUp()))
         .filter(this::keepsMajorityWithout)
+        .filter(voter -> replaced || othersHaveJustAnswered(voter))
         .findFirst()
         .map(voter -> new Step(voter, REMOVE_MEMBER));
   }
@@ -217,7 +226,8 @@ final class MembershipChanger {
         || !engine.voters().contains(voter)
         || voter.equals(host.self)
         || !isGone(voter)
-        || !keepsMajorityWithout(voter)) {
+        || !keepsMajorityWithout(voter)
+        || !othersHaveJustAnswered(voter)) {
       return Optional.empty();
     }
     LOG.warn(
@@ -227,6 +237,25 @@ final class MembershipChanger {
         voter);
     host.count(ReplicaEvent.ABSENT_VOTER_DROPPED);
     return Optional.of(new Step(voter, REMOVE_MEMBER));
+  }
+
+  /**
+   * Pings the members that stay, and says whether all have answered. A member counts as up for a
+   * whole timeout after its death, and a group that drops a voter meanwhile is two voters short.
+   */
+  private boolean othersHaveJustAnswered(String leaver) {
+    var others =
+        target.stream()
+            .filter(
+                node -> engine.isMember(node) && !node.equals(host.self) && !node.equals(leaver))
+            .map(leadership::follower)
+            .toList();
+    if (host.now() >= checkExpiresAt) {
+      checkRound = guard.envelopes.round();
+      checkExpiresAt = host.now() + host.timings.leaderTimeoutMillis();
+      others.forEach(leadership::ping);
+    }
+    return others.stream().allMatch(other -> other.answeredRound > checkRound);
   }
 
   private boolean allWhoStayAreUp() {

@@ -60,6 +60,11 @@ final class WaitReason {
       return "the group has dropped a voter that stayed away, and needs both of %s. If one is gone for good, start a blank node under its id"
           .formatted(String.join(" and ", guard.engine.voters()));
     }
+    List<String> needed = guard.elections.indispensableVoters();
+    if (guard.engine.voters().size() == 4 && !needed.isEmpty()) {
+      return "the group was replacing a voter, and half of its four are down or have lost data. It needs %s. If one is gone for good, start a blank node under its id"
+          .formatted(String.join(" and ", needed));
+    }
     List<String> missing = guard.elections.missingVoters();
     return "waiting for a leader, which takes a majority of proven replicas or all of them"
         + (missing.isEmpty() ? "" : "; no vote yet from " + String.join(", ", missing));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +26,58 @@ class ReplacementTest {
     s.server(name).start(false);
     assertThat(s.writeOn("ABD")).isTrue();
     s.expectWhole("ABD");
+    assertThat(s.failures).isEmpty();
+  }
+
+  /** E is only away. D dies just before E would be dropped, and C loses its disk later. */
+  @Test
+  void noVoterIsDroppedJustAfterAnotherHasDied() {
+    var s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::crash);
+    s.f.open(false);
+    s.runFor(10_000);
+    s.d.stop(MemoryDisk::wipe);
+    s.keepMovingTo("ABCDF");
+    s.runFor(3_000);
+
+    s.c.restart(MemoryDisk::wipe);
+    s.e.start(false);
+    assertThat(s.writeOn("ABCE")).as("a write with three sound voters of five").isTrue();
+    assertThat(s.failures).isEmpty();
+  }
+
+  @Test
+  void anAbsentVoterIsNotDroppedJustAfterAnotherHasDied() {
+    var s = new Script(3, Settings.TINY);
+    s.c.stop(MemoryDisk::crash);
+    s.runFor(10_000);
+    s.b.stop(MemoryDisk::wipe);
+    s.a.hashMachine.log.moveTo(s.initialMembers);
+    s.a.hashMachine.log.dropAbsent("C");
+    s.runFor(3_000);
+
+    s.c.start(false);
+    assertThat(s.writeOn("AC")).isTrue();
+    assertThat(s.failures).isEmpty();
+  }
+
+  @Test
+  void fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed() {
+    var s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::wipe);
+    s.f.open(false);
+    s.keepWriting(10);
+    s.keepMovingTo("ABCDF");
+    assertThat(s.runUntil(() -> s.b.report().voters().size() == 4, 30_000)).isTrue();
+
+    s.d.stop(MemoryDisk::wipe);
+    s.c.restart(MemoryDisk::wipe);
+    assertThat(s.writeOn("ABCF")).as("a write with two sound voters of four").isFalse();
+    assertThat(s.a.report().waitingFor()).contains("It needs D.", "start a blank node");
+
+    s.d.start(false);
+    assertThat(s.writeOn("ABCDF")).isTrue();
+    s.expectWhole("ABCDF");
     assertThat(s.failures).isEmpty();
   }
 }
