@@ -39,6 +39,25 @@ class PipelineTest {
     assertThat(run.entriesSent).isLessThan(2 * WRITES / 2);
   }
 
+  /**
+   * MicroRaft asks for the leader's flush only when it sends entries itself. It sends none to a
+   * follower that owes it an answer, and ever fewer to one that is down.
+   */
+  @Test
+  void theLastEntryCommitsThoughItWasSentByPipeliningAlone() {
+    var run = new Run(30, 0);
+    run.server("C").stop(MemoryDisk::crash);
+    run.write(200);
+    for (int gapMillis = 1; gapMillis < 60; gapMillis++) {
+      long acked = run.figure("writes");
+      run.server("A").hashMachine.write(8, 8);
+      run.runFor(gapMillis);
+      run.server("A").hashMachine.write(8, 8);
+      run.runFor(200);
+      assertThat(run.figure("writes") - acked).as("with a gap of %d ms", gapMillis).isEqualTo(2);
+    }
+  }
+
   private static final class Run extends World {
     private final long delayMillis;
     private final double loss;
