@@ -42,9 +42,15 @@ public final class SoloLogs implements Logs {
   public void connect(Wire wire) {}
 
   @Override
+  public void create(int group, long bootstrapVersion, Runnable durable) {
+    loop.soon(durable);
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> initialMembers,
+      long bootstrapVersion,
       boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {

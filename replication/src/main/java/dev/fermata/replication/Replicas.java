@@ -63,9 +63,23 @@ public final class Replicas implements Logs {
   }
 
   @Override
+  public void create(int group, long bootstrapVersion, Runnable durable) {
+    invariant(!groups.containsKey(group), "group %s is open already", group);
+    retired.remove(group);
+    LogHead head = Recovery.blankHead(host, bootstrapVersion);
+    host.disk.syncLog(
+        List.of(new Change.Put(Keys.head(group), Checksummed.seal(head))),
+        () -> {
+          host.disk.mark(group, head.getMark());
+          durable.run();
+        });
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> initialMembers,
+      long bootstrapVersion,
       boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
@@ -74,6 +88,9 @@ public final class Replicas implements Logs {
     boolean erased = remains != null;
     byte[] key = Keys.head(group);
     LogHead log = erased ? remains : Checksummed.open(host.disk.log().get(key), LogHead.parser());
+    if (log != null && Recovery.isOfAnotherBootstrap(log, bootstrapVersion)) {
+      log = null;
+    }
     StateHead saved = erased ? null : StateStore.headIn(host.disk.state(), group);
     StateHead state = saved == null ? StateStore.genesis(host, initialMembers) : saved;
     boolean initialMember = bootstrap && !erased && initialMembers.contains(host.self);

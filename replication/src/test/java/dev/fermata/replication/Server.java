@@ -59,11 +59,16 @@ final class Server {
     }
   }
 
+  void create(long bootstrapVersion) {
+    replicas.create(GROUP, bootstrapVersion, () -> {});
+  }
+
   void open(boolean bootstrap) {
     holdsGroup = true;
     replicas.open(
         GROUP,
         world.initialMembers,
+        world.bootstrapVersion,
         bootstrap,
         BytesValue.parser(),
         (Log<BytesValue, Long> log, Store store) ->

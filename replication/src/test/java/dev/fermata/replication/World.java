@@ -30,6 +30,7 @@ abstract class World {
   long highestAcked;
   long highestSeen;
   long digest;
+  long bootstrapVersion;
 
   /** Whether the machines built from now on let followers take diffs. */
   boolean savesAlike;

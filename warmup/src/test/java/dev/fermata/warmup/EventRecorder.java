@@ -18,15 +18,22 @@ import java.util.function.BiFunction;
 /** Wraps real replicas, and records each failure event that they meet, with its time. */
 record EventRecorder(Loop loop, Logs real, BiConsumer<String, Long> notes) implements Logs {
   @Override
+  public void create(int group, long bootstrapVersion, Runnable durable) {
+    real.create(group, bootstrapVersion, durable);
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> initialMembers,
+      long bootstrapVersion,
       boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     return real.open(
         group,
         initialMembers,
+        bootstrapVersion,
         bootstrap,
         commands,
         machines.andThen(it -> watch(it, group, !bootstrap)));

@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.control.Control;
+import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.GroupReconciler;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Views;
@@ -19,6 +20,9 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.ControlCommand;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.Created;
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.ReplicaReport;
 import dev.fermata.core.schema.View;
@@ -48,6 +52,10 @@ public final class LocalReplicas {
   private final Positions positions;
   private final Map<Integer, LocalReplica> localReplicas = new TreeMap<>();
   private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
+
+  /** The bootstrap version of each replica that this process has created and not yet opened. */
+  private final Map<Integer, Long> createdVersions = new TreeMap<>();
+
   private boolean hasSeenAView;
 
   public LocalReplicas(
@@ -82,15 +90,31 @@ public final class LocalReplicas {
     for (int group : mine) {
       if (belongsHere(group) && !localReplicas.containsKey(group)) {
         var info = view.getGroups(group);
-        boolean bootstrapsNewShard =
-            info.containsBootstrapStarts(self)
-                && info.getBootstrapStartsOrThrow(self) == nodeState.self().getStart();
-        open(
-            group,
-            info.getInitialMembersList(),
-            bootstrapsNewShard || (bootstrap && Views.hasInitialMembers(info)));
+        if (Views.isBeingCreated(info)) {
+          createIfChosen(group, info);
+        } else {
+          open(group, info, bootstrap && Views.hasInitialMembers(info));
+        }
       }
     }
+  }
+
+  /**
+   * Creates the blank replica of a new shard, and tells the control group. Only the process that
+   * the view names may do so: it is older than the group, so its disk has forgotten nothing of it.
+   */
+  private void createIfChosen(int group, GroupInfo info) {
+    var self = nodeState.self();
+    long version = info.getBootstrapVersion();
+    if (!Views.namesProcess(info, self.getNode(), self.getStart())
+        || createdVersions.getOrDefault(group, 0L) == version) {
+      return;
+    }
+    createdVersions.put(group, version);
+    var created =
+        Created.newBuilder().setGroup(group).setBootstrapVersion(version).setNode(self.getNode());
+    var report = ControlRequest.newBuilder().setCreated(created);
+    logs.create(group, version, () -> ControlRequests.control(router, report, _ -> {}));
   }
 
   private boolean belongsHere(int group) {
@@ -100,7 +124,7 @@ public final class LocalReplicas {
   /** Deletes a replica again, in case the previous process ended before it finished doing so. */
   private void deleteLeftovers(int group, View view) {
     if (belongsHere(group)) {
-      open(group, view.getGroups(group).getInitialMembersList(), false);
+      open(group, view.getGroups(group), false);
       retire(group);
     }
   }
@@ -116,17 +140,13 @@ public final class LocalReplicas {
         .isPresent();
   }
 
-  private void open(int group, List<String> initialMembers, boolean bootstrap) {
+  private void open(int group, GroupInfo info, boolean bootstrap) {
     if (group == Groups.CONTROL) {
-      open(group, initialMembers, bootstrap, ControlCommand.parser(), this::control);
+      open(group, info, bootstrap, ControlCommand.parser(), this::control);
     } else {
       int shard = Groups.shardOfGroup(group);
       this.<Command, Object>open(
-          group,
-          initialMembers,
-          bootstrap,
-          Command.parser(),
-          (log, store) -> shard(shard, log, store));
+          group, info, bootstrap, Command.parser(), (log, store) -> shard(shard, log, store));
     }
   }
 
@@ -149,15 +169,21 @@ public final class LocalReplicas {
 
   private <C extends MessageLite, R> void open(
       int group,
-      List<String> initialMembers,
+      GroupInfo info,
       boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
+    boolean isNew = createdVersions.remove(group) != null || bootstrap;
     var reconciler =
-        new GroupReconciler(group, router, bootstrap, nodeState.settings().dropAbsentAfterMillis());
+        new GroupReconciler(group, router, isNew, nodeState.settings().dropAbsentAfterMillis());
     var log =
         logs.open(
-            group, initialMembers, bootstrap, commands, machines.andThen(reconciler::watching));
+            group,
+            info.getInitialMembersList(),
+            info.getBootstrapVersion(),
+            bootstrap,
+            commands,
+            machines.andThen(reconciler::watching));
     localReplicas.put(group, new LocalReplica(log, reconciler));
     router.replicaOpened(group, log);
   }

@@ -60,7 +60,7 @@ final class ControlLeader implements Server {
       case ENROL -> enrol(reply);
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
-      case MOVED -> edits.add(new OpenRequest(request, reply));
+      case MOVED, CREATED -> edits.add(new OpenRequest(request, reply));
       case DEPLOY, DRAIN, RESTORED, WRITE_MODE, RESHARD, SERVING_SHARDS -> {
         edits.add(new OpenRequest(request, reply));
         revise();
@@ -116,6 +116,7 @@ final class ControlLeader implements Server {
 
   private void tick() {
     planIsDue |= heartbeats.tick();
+    planIsDue |= view.getGroupsList().stream().anyMatch(Views::isBeingCreated);
     judgeIfDue();
     revise();
   }
@@ -152,6 +153,7 @@ final class ControlLeader implements Server {
       loads.enterInto(draft);
     }
     draft.upgrade(heartbeats);
+    Resharding.replaceEndedProcesses(draft, heartbeats.starts());
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
     var planner = new RebalancePlanner(draft, heartbeats);
@@ -187,6 +189,10 @@ final class ControlLeader implements Server {
     var request = asked.request();
     if (request.hasMoved()) {
       draft.finishMove(request.getMoved());
+      return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
+    }
+    if (request.hasCreated()) {
+      draft.noteCreated(request.getCreated());
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
     }
     if (request.hasServingShards()) {

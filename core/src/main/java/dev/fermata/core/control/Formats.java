@@ -48,6 +48,9 @@ public final class Formats {
   /** Homes index their waits by channel, and ask shards which channels have changed. */
   public static final int WAITS_BY_CHANNEL = 6;
 
+  /** A new shard's replicas are all created on disk before any of them runs. */
+  public static final int TWO_PHASE_BOOTSTRAP = 6;
+
   public static final int NEWEST = 6;
 
   private Formats() {}

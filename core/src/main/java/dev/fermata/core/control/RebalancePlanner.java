@@ -38,8 +38,7 @@ final class RebalancePlanner {
   void plan() {
     rebuildAll();
     for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
-      // A pending shard is not moved: an initial member that saw the move first would not bootstrap
-      // it.
+      // A pending shard is not moved, since its replicas may not run yet, or be loading their copy.
       if (!draft.group(group).getMoving()
           && !draft.isPending(group)
           && hasMajority(draft.group(group))) {
@@ -86,7 +85,7 @@ final class RebalancePlanner {
   /** Replaces a lost voter, even during a move, since the lost node may be the move's target. */
   private void rebuild(int group) {
     var info = draft.group(group);
-    if (!hasMajority(info)) {
+    if (!hasMajority(info) || Views.isBeingCreated(info)) {
       return;
     }
     for (var voter : info.getWantedList()) {

@@ -1,17 +1,26 @@
 package dev.fermata.core.control;
 
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.GroupInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The control group's part in raising the number of shards: it adds all the new groups at once, on
  * the lightest nodes. Each shard's own leader then splits it, when the view shows that it is next.
+ *
+ * <p>A new group begins in two phases. Its initial members first create blank replicas on disk, and
+ * these run only once all have been reported. So every voter is proven from the start, and until
+ * then a member that dies is simply replaced. See journal/resharding.md.
  */
 final class Resharding {
+  private static final Logger LOG = LoggerFactory.getLogger(Resharding.class);
+
   private Resharding() {}
 
   /**
@@ -30,7 +39,7 @@ final class Resharding {
       return obstacle;
     }
     while (draft.groups().size() - 1 < shards) {
-      var initialMembers = initialMembers(draft, starts);
+      var initialMembers = initialMembers(draft, draft.groups().size(), List.of(), starts);
       if (initialMembers.size() < draft.replicasPerShard()) {
         return "A new shard needs %d nodes that are up and take replicas, and there are %d."
             .formatted(draft.replicasPerShard(), initialMembers.size());
@@ -40,11 +49,43 @@ final class Resharding {
     return null;
   }
 
-  private static Map<String, Long> initialMembers(ViewBuilder draft, Map<String, Long> starts) {
+  /**
+   * Chooses a new shard's initial members again, if the process of one has ended before all had
+   * created their replicas. With too few nodes up, the shard waits for one of them.
+   */
+  static void replaceEndedProcesses(ViewBuilder draft, Map<String, Long> starts) {
+    for (int group = 0; group < draft.groups().size(); group++) {
+      var info = draft.group(group);
+      var members = info.getInitialMembersList();
+      if (Views.isBeingCreated(info)
+          && members.stream().anyMatch(node -> hasEnded(draft, info, node, starts))) {
+        var staying = members.stream().filter(starts::containsKey).toList();
+        var chosen = initialMembers(draft, group, staying, starts);
+        if (chosen.size() == draft.replicasPerShard()) {
+          LOG.info(
+              "Group {} begins on {} instead, since a process on {} has ended",
+              group,
+              chosen.keySet(),
+              members);
+          draft.restartCreation(group, chosen);
+        }
+      }
+    }
+  }
+
+  private static boolean hasEnded(
+      ViewBuilder draft, GroupInfo info, String node, Map<String, Long> starts) {
+    var start = starts.get(node);
+    return start == null ? !draft.node(node).getUp() : !Views.namesProcess(info, node, start);
+  }
+
+  /** Adds the best nodes to those that stay, as far as there are any, each with its start id. */
+  private static Map<String, Long> initialMembers(
+      ViewBuilder draft, int group, List<String> staying, Map<String, Long> starts) {
     var layout = new ReplicaLayout(draft);
-    List<String> nodes = new ArrayList<>();
-    for (int i = 0; i < draft.replicasPerShard(); i++) {
-      layout.bestBeside(draft.groups().size(), nodes, starts::containsKey).ifPresent(nodes::add);
+    var nodes = new ArrayList<>(staying);
+    for (int i = nodes.size(); i < draft.replicasPerShard(); i++) {
+      layout.bestBeside(group, nodes, starts::containsKey).ifPresent(nodes::add);
     }
     var initialMembers = new LinkedHashMap<String, Long>();
     nodes.forEach(node -> initialMembers.put(node, starts.getOrDefault(node, 0L)));

@@ -1,9 +1,11 @@
 package dev.fermata.core.control;
 
+import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.Created;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Drain;
 import dev.fermata.core.schema.GroupInfo;
@@ -12,6 +14,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Restored;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.WriteMode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -212,16 +215,40 @@ final class ViewBuilder {
     return null;
   }
 
-  /** Adds a shard without keys, which these processes will bootstrap. */
+  /** Adds a shard without keys, whose replicas these processes will create. */
   void addShard(Map<String, Long> initialMembers) {
     next.setInitialShards(ShardMap.of(before).initial());
     next.setPendingShards(next.getPendingShards() + 1);
-    next.addGroupsBuilder()
+    next.addGroups(newGroup(initialMembers));
+  }
+
+  /** Gives a shard that is being created other initial members. Earlier reports no longer count. */
+  void restartCreation(int group, Map<String, Long> initialMembers) {
+    invariant(Views.isBeingCreated(group(group)), "group %s may have run", group);
+    next.setGroups(group, newGroup(initialMembers));
+  }
+
+  private GroupInfo newGroup(Map<String, Long> initialMembers) {
+    return GroupInfo.newBuilder()
         .addAllInitialMembers(initialMembers.keySet())
         .addAllReplicas(initialMembers.keySet())
         .addAllWanted(initialMembers.keySet())
+        .addAllUncreated(initialMembers.keySet())
         .putAllBootstrapStarts(initialMembers)
-        .setSince(version);
+        .setBootstrapVersion(version)
+        .setSince(version)
+        .build();
+  }
+
+  void noteCreated(Created created) {
+    var group = reportedGroup(created.getGroup());
+    if (Views.isBeingCreated(group)
+        && group.getBootstrapVersion() == created.getBootstrapVersion()) {
+      var left = new ArrayList<>(group.getUncreatedList());
+      left.remove(created.getNode());
+      var noted = group.toBuilder().clearUncreated().addAllUncreated(left);
+      next.setGroups(created.getGroup(), left.isEmpty() ? noted.clearBootstrapStarts() : noted);
+    }
   }
 
   /** Whether the group is a shard that has no keys yet. */
@@ -235,8 +262,9 @@ final class ViewBuilder {
 
   /** Why shards cannot be added now, or null. */
   @Nullable String whyNoResharding() {
-    if (!Formats.isOn(Formats.RESHARDING, before)) {
-      return "Resharding needs format %d. Upgrade every node first.".formatted(Formats.RESHARDING);
+    if (!Formats.isOn(Formats.TWO_PHASE_BOOTSTRAP, before)) {
+      return "Resharding needs format %d. Upgrade every node first."
+          .formatted(Formats.TWO_PHASE_BOOTSTRAP);
     }
     if (next.getWriteMode().getReadOnly()) {
       return "The cluster is read-only.";
@@ -258,12 +286,11 @@ final class ViewBuilder {
             .clearReplicas()
             .addAllReplicas(replicas)
             .setMoving(true)
-            .clearBootstrapStarts()
             .setSince(version));
   }
 
   void finishMove(Moved moved) {
-    var group = group(moved.getGroup());
+    var group = reportedGroup(moved.getGroup());
     if (group.getMoving() && group.getSince() == moved.getSince()) {
       next.setGroups(
           moved.getGroup(),
@@ -273,6 +300,11 @@ final class ViewBuilder {
               .setMoving(false)
               .setSince(version));
     }
+  }
+
+  /** A group that a node reports on. A deposed leader may not know it, and gets an empty one. */
+  private GroupInfo reportedGroup(int group) {
+    return group < groups().size() ? group(group) : GroupInfo.getDefaultInstance();
   }
 
   void prefer(int group, String leader) {

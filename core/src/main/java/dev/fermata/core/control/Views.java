@@ -24,6 +24,18 @@ public final class Views {
     return group.getSince() == INITIAL_VERSION;
   }
 
+  /**
+   * Whether some initial member of a new shard has yet to create its replica. None runs until then.
+   */
+  public static boolean isBeingCreated(GroupInfo group) {
+    return group.getUncreatedCount() > 0;
+  }
+
+  /** Whether this start of a node is the one that may create its replica of a new shard. */
+  public static boolean namesProcess(GroupInfo group, String node, long start) {
+    return group.containsBootstrapStarts(node) && group.getBootstrapStartsOrThrow(node) == start;
+  }
+
   public static Optional<NodeInfo> node(View view, String id) {
     return view.getNodesList().stream().filter(node -> node.getId().equals(id)).findFirst();
   }

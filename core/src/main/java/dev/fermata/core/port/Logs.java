@@ -18,9 +18,19 @@ public interface Logs {
   void connect(Wire wire);
 
   /**
+   * Writes a blank, proven replica of a group that has never run, in place of any earlier one, and
+   * calls back once it is durable. The replica does not run until {@link #open}.
+   *
+   * @param bootstrapVersion identifies the choice of initial members that includes this process
+   */
+  void create(int group, long bootstrapVersion, Runnable durable);
+
+  /**
    * Starts this node's replica of a group from whatever its disk holds: current, old or nothing.
    *
    * @param initialMembers the group's initial voters, the same list for the whole of its life
+   * @param bootstrapVersion identifies that list, or is 0 if the group did not use {@link #create}.
+   *     A replica that was created under another version counts as an empty disk
    * @param bootstrap true only in the explicit step that bootstraps the group. Otherwise a replica
    *     with an empty disk waits to be filled by a leader, and a group of such replicas elects none
    * @param machines builds the state machine, now and whenever its store has been changed from
@@ -29,6 +39,7 @@ public interface Logs {
   <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> initialMembers,
+      long bootstrapVersion,
       boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines);

@@ -40,7 +40,7 @@ final class SingleReplica implements StateMachine<BytesValue, Boolean>, AutoClos
         loop.call(
             () -> {
               replicas.connect((to, _, message, _) -> send(to, message));
-              return replicas.open(0, initialMembers, bootstraps, BytesValue.parser(), this::on);
+              return replicas.open(0, initialMembers, 0, bootstraps, BytesValue.parser(), this::on);
             });
     storage.scrub(1L << 30, Duration.ofMillis(100));
     group.put(name, this);

@@ -65,6 +65,27 @@ public final class Recovery {
     }
   }
 
+  /** The head of a replica that is created before its group begins. */
+  public static LogHead blankHead(Host host, long bootstrapVersion) {
+    Point genesis = StateStore.genesis(host, List.of()).getApplied();
+    return LogHead.newBuilder()
+        .setFloor(genesis.getIndex())
+        .setLast(genesis.getIndex())
+        .setLastTerm(genesis.getTerm())
+        .setStanding(Standing.PROVEN)
+        .setMark(Mark.newBuilder().setStart(host.uniqueNumber()))
+        .setBootstrapVersion(bootstrapVersion)
+        .build();
+  }
+
+  /**
+   * Whether a replica was created for initial members that were then chosen again. It must not
+   * count, since another machine may have created the group's real replica under this node id.
+   */
+  public static boolean isOfAnotherBootstrap(LogHead head, long bootstrapVersion) {
+    return head.getBootstrapVersion() != 0 && head.getBootstrapVersion() != bootstrapVersion;
+  }
+
   private void checkMark(LogHead found) {
     Mark mark = host.disk.mark(group);
     if (mark == null) {

@@ -197,15 +197,22 @@ final class ScriptedCluster {
     logs.add(real);
     return new Logs() {
       @Override
+      public void create(int group, long bootstrapVersion, Runnable durable) {
+        real.create(group, bootstrapVersion, durable);
+      }
+
+      @Override
       public <C extends MessageLite, R> Log<C, R> open(
           int group,
           List<String> founders,
+          long bootstrapVersion,
           boolean bootstrap,
           Parser<C> parser,
           BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
         return real.open(
             group,
             founders,
+            bootstrapVersion,
             bootstrap,
             parser,
             (log, store) -> counted(machines.apply(log, counted(store))));

@@ -95,6 +95,6 @@ final class DiskTarget implements Target {
 
   private static Log<Int64Value, Long> open(Replicas replicas, boolean founding, Counter counter) {
     replicas.connect((_, _, _, _) -> {});
-    return replicas.open(1, List.of("n1"), founding, Int64Value.parser(), (_, _) -> counter);
+    return replicas.open(1, List.of("n1"), 0, founding, Int64Value.parser(), (_, _) -> counter);
   }
 }

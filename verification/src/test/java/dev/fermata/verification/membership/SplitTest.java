@@ -7,8 +7,10 @@ import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Status;
 import dev.fermata.memory.MemoryNode;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -62,17 +64,68 @@ class SplitTest {
   @ValueSource(ints = {1, 3})
   void aNewShardWhoseReplicasAllMissedItsFoundingNeedsNoOperator(int replicas) {
     begin(Fleet.founded(1, 12, 1, replicas), 100);
-    var idle =
-        fleet.machines.keySet().stream()
-            .filter(node -> node.startsWith("n") && Views.groupsOn(fleet.view(), node).isEmpty())
-            .toList();
+    var idle = idleNodes();
     fleet.cutOff.addAll(idle);
     reshard(2);
-    assertThat(fleet.view().getGroups(Groups.ofShard(1)).getInitialMembersList()).isSubsetOf(idle);
+    assertThat(newGroup().getInitialMembersList()).isSubsetOf(idle);
     idle.forEach(fleet::kill);
     idle.forEach(fleet::start);
     fleet.cutOff.clear();
     finish(2);
+  }
+
+  /** One initial member is lost for good, and the others restart, before any has heard the news. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aNewShardBeginsElsewhereIfAnInitialMemberIsLost(int replicas) {
+    begin(Fleet.founded(1, 16, 1, replicas), 100);
+    var idle = idleNodes();
+    fleet.cutOff.addAll(idle);
+    reshard(2);
+    var chosen = newGroup().getInitialMembersList();
+    assertThat(chosen).isSubsetOf(idle);
+    chosen.forEach(fleet::kill);
+    chosen.stream().skip(1).forEach(fleet::start);
+    fleet.cutOff.clear();
+    finish(2);
+    assertThat(newGroup().getReplicasList()).doesNotContain(chosen.getFirst());
+  }
+
+  /** Two restart as soon as the group may run, before they know that. The third is lost. */
+  @Test
+  void aReplicaThatWasCreatedIsProvenAfterARestart() {
+    begin(Fleet.founded(1, 12, 1, 3), 100);
+    var chosen = cutOffOnceCreated(3);
+    fleet.awaitThat("all are reported", () -> !Views.isBeingCreated(newGroup()));
+    chosen.forEach(fleet::kill);
+    chosen.stream().skip(1).forEach(fleet::start);
+    fleet.cutOff.clear();
+    finish(2);
+  }
+
+  /** Begins a resharding, and cuts off each initial member once it has reported its replica. */
+  private List<String> cutOffOnceCreated(int count) {
+    var reported = new LinkedHashSet<String>();
+    fleet.observer =
+        packet -> {
+          var node = packet.getRequest().getControl().getCreated().getNode();
+          if (!node.isEmpty() && reported.add(node)) {
+            fleet.scheduler.after(1, () -> fleet.cutOff.add(node));
+          }
+        };
+    fleet.admin("client").reshard(2, _ -> {});
+    fleet.awaitThat("they have created their replicas", () -> reported.size() == count);
+    return List.copyOf(reported);
+  }
+
+  private List<String> idleNodes() {
+    return fleet.machines.keySet().stream()
+        .filter(node -> node.startsWith("n") && Views.groupsOn(fleet.view(), node).isEmpty())
+        .toList();
+  }
+
+  private GroupInfo newGroup() {
+    return fleet.view().getGroups(Groups.ofShard(1));
   }
 
   /** The next leader may be a build that numbers its attempts by the Raft term alone. */

@@ -48,15 +48,22 @@ record MeteredLogs(Logs real, MemoryLoop loop, World world, Bounds bounds) imple
   }
 
   @Override
+  public void create(int group, long bootstrapVersion, Runnable durable) {
+    real.create(group, bootstrapVersion, durable);
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> founders,
+      long bootstrapVersion,
       boolean founding,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     return real.open(
         group,
         founders,
+        bootstrapVersion,
         founding,
         commands,
         (log, store) -> {
