@@ -21,15 +21,15 @@ final class ControlRules {
 
   static void check(ControlRequest request, int shards) {
     switch (request.getKindCase()) {
-      case MOVED -> checkGroup(request.getMoved().getGroup(), shards);
-      case CREATED -> checkGroup(request.getCreated().getGroup(), shards);
+      case MOVED -> {
+        int group = request.getMoved().getGroup();
+        require(group >= 0 && group <= shards, "it names a group that does not exist");
+      }
+      case CREATED ->
+          Rules.checkShard(Groups.shardOfGroup(request.getCreated().getGroup()), shards);
       case HEARTBEAT -> check(request.getHeartbeat().getNode());
       default -> {}
     }
-  }
-
-  private static void checkGroup(int group, int shards) {
-    require(group >= 0 && group <= shards, "it names a group that does not exist");
   }
 
   private static void check(NodeInfo node) {
