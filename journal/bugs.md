@@ -110,7 +110,7 @@ give that outcome to a long poll for a later workflow of the same id.
 | One settle could carry 1,000 commits of any size, which the shard applied in one task. | Seed 3014031, `BOUNDS` | A batch is closed after 256 changed tuples. |
 | After an upgrade every replica was reported as damaged and copied again. The scrubber accepted only its own build's compression in a blob file's header. | The audit's rolling upgrade from `0800ced` | It accepts each kind that a build has written (`LiveFileTest`). A change of storage settings is a change of format too. |
 | A node that was down or cut off during a deploy went on starting workflows on the old program. | The audit, 26 times in one run | A node starts from its own view only within 2 s of sending a heartbeat that was answered, since a deploy waits 2.5 s for a silent node. Otherwise it asks the control group first (`DeployTest`). |
-| **Still open.** A resharding never ends if a founder of a new shard is lost for good before that shard's first election, and another founder has restarted. Blank replicas start a group only when all of them agree. | Seeds 3040018, 3041887 and 3061229 | None yet. All keys are served meanwhile. A blank node under the lost id ends the wait. |
+| A resharding never ended if a founder of a new shard is lost for good before that shard's first election, and another founder has restarted. Blank replicas start a group only when all of them agree. | Seeds 3040018, 3041887 and 3061229 | [A new shard begins in two phases](resharding.md#beginning-a-new-shard) (`SplitTest`, `CreationTest`). |
 
 ## Found by the last check, at `6fb4eb9`
 
@@ -118,8 +118,8 @@ give that outcome to a long poll for a later workflow of the same id.
 | --- | --- | --- |
 | A migration that began before a deploy, on a node that then froze, moved a workflow of the new program back to the old one. | Seed 5194859 | The view is refreshed after each workflow is read, and no longer once before the batch. It has no test of its own. |
 | Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked. It has no test of its own. |
-| **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. A scripted test did not reach the bug, so it has no test of its own. |
-| **Still open.** Clients' starts wait for ever after a machine is replaced. In the first seed the control group was changing its members, with one lost and one on an old disk. The second was not examined. | Seeds 5096813 and 5049775 | None yet. |
+| **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. `PipelineTest` has the case. |
+| Clients' starts waited for ever after a machine was replaced. In both seeds a group of five had dropped a voter that was down, and then lost two of the other four disks: three faults at once. In the first it dropped the voter 0.5 s *after* another had died. | Seeds 5096813 and 5049775 | [The drop needs fresh answers, and a group that still gets there says which node it needs](old-disks.md#four-voters-and-two-lost-disks) (`ReplacementTest`). That case needs an operator. |
 | **Still open.** A consumer's read of every key is refused for ever, with many shards on one lane and the simulation's shrunken queues. | Seed 5008295 | None yet. |
 | **Still open.** A retry came 2 ms before its `Retry-After` was over. One step of a split read more than its bound. | Seeds 5057792 and 5035878 | Not examined. |
 | **Still open.** A migration answered `ended` for a workflow that it had moved. | The audit, once | None yet. |

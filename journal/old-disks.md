@@ -88,6 +88,18 @@ with disks from before that, which is a minority of five. The three are unanimou
 
 It costs next to nothing: a learner is proven only once every member has answered, a moment before.
 
+## Four voters and two lost disks
+
+An admission must hear every member, so a voter that is down is dropped before its replacement is admitted. A group of five then has four
+voters, and survives one more loss instead of two. In 2 of 200,000 seeds it lost two: one machine for good, and another's disk. No commit was lost, but
+two proven voters of four elect nobody, and a unanimous vote needs the machine that is gone. The dropped voter's return does not help, as it has missed commits.
+
+| | |
+| --- | --- |
+| Let two proven voters of four elect a leader | Not tried. They hold every commit, but the other two may have twins, and the learner may have been promoted. |
+| **Drop a voter only when all who stay have answered a ping sent for that purpose** | Chosen. A dead member counts as up for a whole timeout, and one of the two seeds dropped a voter in that time. Groups of three had the same flaw. |
+| **Say which node the group needs** | Chosen for the rest. A blank node under that id makes the vote unanimous, as for a group of two. Both seeds pass with this alone. |
+
 ## Evidence
 
 A seed is a virtual minute of loss, delay, partitions, pauses, slow clocks, slow and failing syncs, crashes and power

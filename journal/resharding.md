@@ -35,7 +35,27 @@ flight and long polls needed no code of their own.
 
 - A request that follows an old map is refused with the new number of shards, so routers need not wait for the control group.
 - Both halves keep the recent changes, so a paged read goes on across a split: its cursor lists the parts of the shard that it was in.
-- All new groups are founded in one change of the view. Only the very processes named in it may found them.
+- All new groups are added in one change of the view.
+
+## Beginning a new shard
+
+At first the view named one process for each initial member, and only that process could begin a replica. A node that restarted before it
+saw that view had an empty disk, which cannot be told from a lost one. So two harmless restarts counted as two lost disks, and
+with one machine gone for good the shard never elected a leader. That stopped the resharding in 11 of 200,000 seeds.
+
+| Option | Verdict |
+| --- | --- |
+| Let a majority of blank replicas elect a leader while the view calls the shard new | Unsafe. A shard serves before every view says so, and a forgotten vote can give one term two leaders. |
+| Abandon the group, and begin it again under a new generation | Rejected on paper. The old generation may still run, so every message, log, state and router's hint needs the generation. |
+| **Two phases: all members create blank replicas, and only then do any run** | Chosen. Nothing has happened in the first phase, so there is nothing to fence or undo. |
+
+1. The view names the processes. Each writes a blank, proven log head with its mark, and reports that. No replica runs.
+2. If one of those processes ends, the control leader chooses again, keeps the nodes that are up, and forgets all reports.
+3. The view that has the last report makes the members final. From then on it is an ordinary group, in which every voter began proven.
+
+A blank replica stores the version of the view that chose it. Without that, a machine from an earlier choice could return under the id of
+a member, and vote with an empty log that it believes to be current (`CreationTest`). A named process is older than the group, so it cannot overwrite
+anything that the group has stored. The price is one more change of the view for a whole resharding, and that resharding needs format 6.
 
 ## Checks, and what they found
 

@@ -142,5 +142,5 @@ node is sent a view that lists every node.
 - Code takes no time, so overload is only reported by a loop, never caused. Monotonic clocks don't drift.
 - No fault strikes during the founding itself, outcomes are never purged, and there are no zones.
 - A group that has dropped a silent voter is one short until the newcomer is promoted, a few round
-  trips later. Losing another for good in that window stops it until a blank node is started under
+  trips later. Losing another for good in that window (and, of five, one more disk) stops it until a blank node is started under
   that id (`ReplacementTest`). Raft's changes of one member at a time leave no way round it.
