@@ -252,7 +252,7 @@ final class MembershipChanger {
             .toList();
     if (host.now() >= checkExpiresAt) {
       checkRound = guard.envelopes.round();
-      checkExpiresAt = host.now() + host.timings.leaderTimeoutMillis();
+      checkExpiresAt = host.now() + host.timings.raft().leaderTimeoutMillis;
       others.forEach(leadership::ping);
     }
     return others.stream().allMatch(other -> other.answeredRound > checkRound);

@@ -40,28 +40,32 @@ class PipelineTest {
   }
 
   /**
-   * MicroRaft asks for the leader's flush only when it sends entries itself. It sends none to a
-   * follower that owes it an answer, and ever fewer to one that is down.
+   * MicroRaft asks for the leader's flush only when it sends entries itself. It never sends the
+   * second entry here: C is too far behind, and B answers for both entries before a resend is due.
    */
   @Test
   void theLastEntryCommitsThoughItWasSentByPipeliningAlone() {
     var run = new Run(30, 0);
     run.server("C").stop(MemoryDisk::crash);
-    run.write(200);
-    for (int gapMillis = 1; gapMillis < 60; gapMillis++) {
-      long acked = run.figure("writes");
-      run.server("A").hashMachine.write(8, 8);
-      run.runFor(gapMillis);
-      run.server("A").hashMachine.write(8, 8);
-      run.runFor(200);
-      assertThat(run.figure("writes") - acked).as("with a gap of %d ms", gapMillis).isEqualTo(2);
-    }
+    run.write(WRITES);
+    run.runFor(1_000);
+    long acked = run.figure("writes");
+
+    run.delayMillis = 1;
+    run.losesAnswers = true;
+    run.server("A").hashMachine.write(8, 8);
+    run.runFor(15);
+    run.losesAnswers = false;
+    run.server("A").hashMachine.write(8, 8);
+    run.runFor(2_000);
+    assertThat(run.figure("writes") - acked).isEqualTo(2);
   }
 
   private static final class Run extends World {
-    private final long delayMillis;
     private final double loss;
+    long delayMillis;
     long entriesSent;
+    boolean losesAnswers;
 
     Run(long delayMillis, double loss) {
       super(1, 3, 0, Settings.DEFAULT);
@@ -87,7 +91,7 @@ class PipelineTest {
     @Override
     void carry(Server from, Server to, Envelope envelope, Runnable deliver) {
       entriesSent += envelope.getAppend().getEntriesCount();
-      if (random.nextDouble() >= loss) {
+      if (random.nextDouble() >= loss && !(losesAnswers && envelope.hasAccepted())) {
         scheduler.after(delayMillis, deliver);
       }
     }
