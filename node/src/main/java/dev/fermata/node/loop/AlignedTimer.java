@@ -23,17 +23,21 @@ final class AlignedTimer implements Loop.Timer {
     this.originNanos = originNanos;
     this.periodNanos = Math.max(1, periodNanos);
     this.task = task;
-    next = scheduleAfter(periodNanos / 2);
+    next = schedule();
   }
 
-  private Future<?> scheduleAfter(long minNanos) {
+  /** The first multiple of the period that is at least half a period away. */
+  static long nextFiring(long nowNanos, long periodNanos) {
+    return Math.ceilDiv(nowNanos + periodNanos / 2, periodNanos) * periodNanos;
+  }
+
+  private Future<?> schedule() {
     long now = System.nanoTime() - originNanos;
-    long due = Math.ceilDiv(now + minNanos, periodNanos) * periodNanos;
-    return thread.schedule(this::fire, due - now, NANOSECONDS);
+    return thread.schedule(this::fire, nextFiring(now, periodNanos) - now, NANOSECONDS);
   }
 
   private void fire() {
-    next = scheduleAfter(periodNanos / 2);
+    next = schedule();
     task.run();
   }
 

@@ -32,7 +32,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   /** All lanes share one clock, so that they can compare their times. */
   private static final long ORIGIN_NANOS = System.nanoTime();
 
-  private static final long LAG_PROBE_MILLIS = 25;
+  private static final long LAG_PROBE_NANOS = MILLISECONDS.toNanos(25);
 
   private final SingleThreadEventLoop thread;
   private final BatchWindow batchWindow;
@@ -182,18 +182,20 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
 
   /**
    * Measures event-loop lag with a task that waits for a timer and then for a turn. The lag is the
-   * smaller of the last two delays: one late probe shows only a past pause, two show overload.
+   * smaller of the last two delays: one late probe shows only a past pause, two show overload. The
+   * timer is due together with the lane's repeating ones, so it needs no wake-up of its own.
    */
   private void probeLag() {
-    long due = millis() + LAG_PROBE_MILLIS;
+    long now = System.nanoTime() - ORIGIN_NANOS;
+    long due = AlignedTimer.nextFiring(now, LAG_PROBE_NANOS);
     Runnable arrive =
         () -> {
-          long lateness = Math.max(0, millis() - due);
+          long lateness = Math.max(0, millis() - NANOSECONDS.toMillis(due));
           lagMillis = Math.min(lateness, lastLateness);
           lastLateness = lateness;
           probeLag();
         };
-    after(LAG_PROBE_MILLIS, () -> soon(arrive));
+    thread.schedule(() -> soon(arrive), due - now, NANOSECONDS);
   }
 
   @Override

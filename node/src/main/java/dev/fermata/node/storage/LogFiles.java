@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class LogFiles implements Disk.Reader, AutoCloseable {
   static final int SEGMENT_BYTES = 16 << 20;
 
+  /** Under small batches, a new segment's file grows to its size in this many steps. */
+  private static final int GROWTH_STEPS = 128;
+
   /** How much the cleaner moves in one batch. The replicas' next sync waits for that batch. */
   private static final int MOVE_BYTES = 128 << 10;
 
@@ -71,7 +74,9 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
       replay.read(segment);
     }
     hasGap = replay.foundGap();
-    writer = new SegmentWriter(io, index, files.create(), replay.lastBatch());
+    writer =
+        new SegmentWriter(
+            io, index, files.create(), replay.lastBatch(), segmentBytes / GROWTH_STEPS);
     cleaner = new LogCleaner(folder, this, index, files, segmentBytes);
     cleaner.start();
   }

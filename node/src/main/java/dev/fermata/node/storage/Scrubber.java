@@ -23,6 +23,14 @@ import org.slf4j.LoggerFactory;
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
+  /**
+   * The log is scrubbed for at most one part in this many of the time. It is the dearest to verify,
+   * and a restart needs only its last half minute.
+   */
+  private static final int LOG_PERIOD_IN_SCRUBS = 10;
+
+  private static final Duration MAX_LOG_PERIOD = Duration.ofMinutes(10);
+
   private final LogFiles log;
   private final StateDatabases state;
   private final RecordFiles records;
@@ -31,6 +39,7 @@ final class Scrubber implements AutoCloseable {
   private volatile long passEndedAtNanos = System.nanoTime();
   private volatile boolean closing;
   private long bytesPerSecond;
+  private long logDueAtNanos = System.nanoTime();
   private @Nullable Thread thread;
 
   Scrubber(LogFiles log, StateDatabases state, RecordFiles records) {
@@ -68,9 +77,18 @@ final class Scrubber implements AutoCloseable {
     for (Database database : databases) {
       complete &= scrub(database);
     }
-    log.scrub(this::throttle, () -> closing);
+    scrubLogIfDue();
     if (complete) {
       passEndedAtNanos = System.nanoTime();
+    }
+  }
+
+  private void scrubLogIfDue() {
+    long began = System.nanoTime();
+    if (began - logDueAtNanos >= 0) {
+      log.scrub(this::throttle, () -> closing);
+      long took = System.nanoTime() - began;
+      logDueAtNanos = began + Math.min(LOG_PERIOD_IN_SCRUBS * took, MAX_LOG_PERIOD.toNanos());
     }
   }
 

@@ -13,10 +13,20 @@ import java.util.List;
 /**
  * Appends batches to the newest segment. Each batch begins on a new block, so a torn write cannot
  * harm an acknowledged batch. For one thread at a time.
+ *
+ * <p>A sync that lengthens the file also writes the file system's metadata, which takes two or
+ * three more disk operations. So while batches are small, a write at the end of the file is
+ * followed by zeros, and the next batches only overwrite those.
  */
 final class SegmentWriter implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 20;
   private static final byte[] PADDING = new byte[DirectIo.BLOCK_BYTES];
+
+  /** Above this mean size of a batch, the zeros would be more bytes than the metadata they save. */
+  private static final int SMALL_BATCH_BYTES = 2 * DirectIo.BLOCK_BYTES;
+
+  /** The weight of the latest batch in that mean. */
+  private static final double WEIGHT = 1.0 / 16;
 
   private record Placed(long at, List<Change> changes) {}
 
@@ -24,18 +34,28 @@ final class SegmentWriter implements AutoCloseable {
   private final LogIndex index;
   private final LogFrame.Encoder encoder = new LogFrame.Encoder();
   private final ByteBuffer buffer = DirectIo.buffer(Arena.ofAuto(), BUFFER_BYTES);
+  private final int zeroBlocks;
   private LogSegment segment;
   private FileChannel file;
+  private long fileBytes;
+  private double meanBatchBytes;
   private long bufferAt;
   private long batch;
 
-  /** The segment's file must exist. */
-  SegmentWriter(DirectIo io, LogIndex index, LogSegment first, long lastBatch) throws IOException {
+  /**
+   * The segment's file must exist.
+   *
+   * @param zeroBytes how far the file is lengthened beyond a small batch, in whole blocks
+   */
+  SegmentWriter(DirectIo io, LogIndex index, LogSegment first, long lastBatch, int zeroBytes)
+      throws IOException {
+    this.zeroBlocks = zeroBytes / DirectIo.BLOCK_BYTES;
     this.io = io;
     this.index = index;
     this.batch = lastBatch;
     segment = first;
     file = io.open(first.path, WRITE);
+    fileBytes = file.size();
     index.add(first);
   }
 
@@ -47,6 +67,7 @@ final class SegmentWriter implements AutoCloseable {
     file.close();
     segment = next;
     file = io.open(next.path, WRITE);
+    fileBytes = file.size();
     bufferAt = 0;
     index.add(next);
   }
@@ -65,10 +86,19 @@ final class SegmentWriter implements AutoCloseable {
       put(encoder.encode(segment.tag, frame));
     }
     buffer.put(PADDING, 0, (int) DirectIo.alignUp(buffer.position()) - buffer.position());
+    long end = bufferAt + buffer.position();
+    meanBatchBytes += WEIGHT * (end - segment.length - meanBatchBytes);
+    if (end > fileBytes && meanBatchBytes <= SMALL_BATCH_BYTES) {
+      for (int block = 0; block < zeroBlocks && buffer.hasRemaining(); block++) {
+        buffer.put(PADDING);
+      }
+    }
     writeBuffer();
     file.force(false);
     long written = bufferAt - segment.length;
-    segment.length = bufferAt;
+    fileBytes = Math.max(fileBytes, bufferAt);
+    bufferAt = end;
+    segment.length = end;
     frames.forEach(frame -> index.apply(segment, frame.at, frame.changes));
     return written;
   }

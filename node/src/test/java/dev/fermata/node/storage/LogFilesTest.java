@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -134,6 +135,27 @@ class LogFilesTest {
       close();
     }
     open();
+  }
+
+  @Test
+  void smallBatchesSeldomLengthenTheFileAndLargeOnesAreNotPadded() throws IOException {
+    close();
+    log = new LogFiles(folder, LogFiles.SEGMENT_BYTES, damageReports);
+    Path file = segments().getLast();
+    var lengths = new TreeSet<Long>();
+    for (int index = 1; index <= 100; index++) {
+      write(List.of(put(1, index, 500)));
+      lengths.add(Files.size(file));
+    }
+    assertThat(lengths).hasSizeLessThan(5);
+    assertThat(contents()).isEqualTo(expected());
+
+    close();
+    log = new LogFiles(folder, LogFiles.SEGMENT_BYTES, damageReports);
+    assertThat(contents()).isEqualTo(expected());
+    assertThat(damageReports.count()).isZero();
+    IntStream.rangeClosed(1, 10).forEach(index -> write(List.of(put(2, index, 200_000))));
+    assertThat(log.writtenBytes()).isLessThan(10 * (200_000 + 2 * BLOCK));
   }
 
   @Test
