@@ -25,6 +25,15 @@ final class Applier<C, R> {
   /** The next save starts early once this many bytes were applied or written since the last. */
   static final long SAVE_BYTES = 4 << 20;
 
+  /**
+   * A save wakes about ten threads on three nodes, however little it holds. So it is put off while
+   * it would cover fewer entries than this, which a new leader can apply in one slice.
+   */
+  private static final int MIN_ENTRIES_IN_A_SAVE = 16;
+
+  /** For how many periods at most. It is well within the time that followers wait for a diff. */
+  private static final int MAX_PERIODS_PUT_OFF = 5;
+
   final StateStore store;
   final boolean savesAlike;
 
@@ -119,8 +128,15 @@ final class Applier<C, R> {
   }
 
   boolean isSaveDue() {
-    boolean large = Math.max(bytesSinceSave, store.unsavedBytes()) >= SAVE_BYTES;
-    return hasUnsaved() && !store.isSaving() && (large || host.now() >= saveAt);
+    if (!hasUnsaved() || store.isSaving()) {
+      return false;
+    }
+    long bytes = Math.max(bytesSinceSave, store.unsavedBytes());
+    boolean small =
+        index() - store.savedIndex() < MIN_ENTRIES_IN_A_SAVE
+            && bytes < host.settings.batchBytes() / UnappliedEntries.SLICES_IN_A_BATCH;
+    long dueAt = saveAt + (small ? MAX_PERIODS_PUT_OFF * host.settings.saveMillis() : 0);
+    return bytes >= SAVE_BYTES || host.now() >= dueAt;
   }
 
   void save(DurableLog log, StateStore.@Nullable SaveListener saveListener, Runnable saved) {

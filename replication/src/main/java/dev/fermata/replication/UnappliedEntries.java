@@ -33,7 +33,7 @@ final class UnappliedEntries {
   /**
    * A batch of entries is applied in this many slices, so that the loop can do other work between.
    */
-  private static final int SLICES_IN_A_BATCH = 8;
+  static final int SLICES_IN_A_BATCH = 8;
 
   private final Host host;
   private final Applier<?, ?> applier;

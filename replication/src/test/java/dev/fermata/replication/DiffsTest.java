@@ -32,6 +32,19 @@ class DiffsTest {
   }
 
   @Test
+  void aLightLoadIsSavedSeldomAndStillOnlyByTheLeader() {
+    int[] diffs = {0};
+    s.links =
+        (_, to, sent) -> {
+          diffs[0] += to == s.c && sent.hasDiff() ? 1 : 0;
+          return true;
+        };
+    s.keepWriting(200);
+    assertThat(appliers()).isEqualTo(1);
+    assertThat(diffs[0]).isBetween(5, 8);
+  }
+
+  @Test
   void aFollowerThatGetsNoDiffsAppliesAndStopsOnceTheyComeAgain() {
     s.keepWriting(10);
     s.links = (_, to, sent) -> to != s.c || !sent.hasDiff();
