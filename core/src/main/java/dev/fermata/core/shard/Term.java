@@ -24,6 +24,8 @@ import java.util.function.LongSupplier;
  */
 final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
+  private static final long CLOSED = Long.MAX_VALUE;
+
   private record Proposal(Command.Builder command, Consumer<Object> applied) {}
 
   private final Log<Command, Object> log;
@@ -31,7 +33,8 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private final LongSupplier clock;
   private final List<Proposal> batched = new ArrayList<>();
-  private boolean windowIsOpen;
+  private Loop.Timer windowTimer = () -> {};
+  private long windowClosesAtMillis = CLOSED;
 
   private long lastStamp;
   private boolean over;
@@ -80,9 +83,22 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private void batch(Command.Builder command, Consumer<Object> applied) {
     batched.add(new Proposal(command, applied));
-    if (!windowIsOpen) {
-      windowIsOpen = true;
-      loop.after(loop.timings().shard().batchWindowMillis, this::closeWindow);
+    closeWindowWithin(loop.timings().shard().batchWindowMillis);
+  }
+
+  @Override
+  public void proposeWithNext(SpaceCommand command, Consumer<Verdict> applied) {
+    var stamped = Command.newBuilder().setSpace(command).setTime(now());
+    batched.add(new Proposal(stamped, result -> applied.accept((Verdict) result)));
+    closeWindowWithin(loop.timings().shard().longBatchWindowMillis);
+  }
+
+  private void closeWindowWithin(long millis) {
+    long closesAtMillis = loop.millis() + millis;
+    if (closesAtMillis < windowClosesAtMillis) {
+      windowClosesAtMillis = closesAtMillis;
+      windowTimer.cancel();
+      windowTimer = loop.after(millis, this::proposeBatchNow);
     }
   }
 
@@ -97,13 +113,13 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     }
   }
 
-  private void closeWindow() {
-    windowIsOpen = false;
-    proposeBatchNow();
-  }
-
   @Override
   public void proposeBatchNow() {
+    if (batched.isEmpty()) {
+      return;
+    }
+    windowTimer.cancel();
+    windowClosesAtMillis = CLOSED;
     batched.forEach(proposal -> send(proposal.command, proposal.applied));
     batched.clear();
   }

@@ -9,6 +9,11 @@ public final class ShardTimings extends TimingGroup {
   public final long batchWindowMillis = vary(8);
 
   /**
+   * The same for a settle that ends all of the shard's holds, so that no other can wait behind it.
+   */
+  public final long longBatchWindowMillis = vary(100);
+
+  /**
    * The most shard time that a restart of all replicas can lose, beyond the time they were down.
    */
   public final long markTimeMillis = vary(2_000);

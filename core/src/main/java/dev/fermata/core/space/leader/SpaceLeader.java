@@ -35,6 +35,11 @@ public final class SpaceLeader {
       propose(command, applied);
     }
 
+    /** Like {@link #proposeBatched}, with a window long enough for a lightly loaded shard. */
+    default void proposeWithNext(SpaceCommand command, Consumer<Verdict> applied) {
+      proposeBatched(command, applied);
+    }
+
     /** Closes the batch window, and proposes the commands that wait. */
     default void proposeBatchNow() {}
 
@@ -230,16 +235,28 @@ public final class SpaceLeader {
 
   /**
    * Proposes a settle in the batch window, since its commit is already acknowledged. The window is
-   * closed at once if any request on this shard is waiting.
+   * closed at once if any request on this shard is waiting. It is long only if the shard has no
+   * other holds, since a home sends its next decisions only after this settle's answer.
    */
   private void settle(Settle settle, Runnable applied) {
-    host.proposeBatched(SpaceCommand.newBuilder().setSettle(settle).build(), _ -> applied.run());
+    var command = SpaceCommand.newBuilder().setSettle(settle).build();
+    if (endsAllHolds(settle)) {
+      host.proposeWithNext(command, _ -> applied.run());
+    } else {
+      host.proposeBatched(command, _ -> applied.run());
+    }
     if (snapshotReader.hasWaiting()
         || !watchers.isEmpty()
         || !conflictQueue.isEmpty()
         || !changeWaiters.isEmpty()) {
       host.proposeBatchNow();
     }
+  }
+
+  private boolean endsAllHolds(Settle settle) {
+    return space.holds.size() == settle.getDecisionsCount()
+        && settle.getDecisionsList().stream()
+            .allMatch(it -> space.holds.get(it.getAttempt()) != null);
   }
 
   /**

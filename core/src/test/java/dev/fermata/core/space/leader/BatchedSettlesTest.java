@@ -34,6 +34,14 @@ class BatchedSettlesTest {
   }
 
   @Test
+  void aSettleWaitsLongOnlyIfNoOtherDecisionCanBeBehindIt() {
+    assertThat(rig.longWindows).isEqualTo(1);
+    var _ = rig.hold(Messages.delta("n/other", "{}", 1));
+    rig.commitNow(List.of(Messages.delta("n/k", "{}", 1)));
+    assertThat(rig.longWindows).isEqualTo(1);
+  }
+
+  @Test
   void aFindSeesACommitWhoseSettleWasKeptBack() {
     var find =
         SpaceRequest.newBuilder().setFind(Find.newBuilder().setPattern(ANY).setCountOnly(true));

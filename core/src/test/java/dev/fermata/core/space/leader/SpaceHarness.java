@@ -53,6 +53,9 @@ public final class SpaceHarness {
   /** If set, a batched command waits without end for something to send it. */
   boolean keepsBatches;
 
+  /** How many commands were proposed with the long batch window. */
+  int longWindows;
+
   private final List<Replica> replicas = new ArrayList<>();
   private long lastPosition;
   private long lastAttempt;
@@ -103,6 +106,12 @@ public final class SpaceHarness {
       if (!keepsBatches) {
         proposeBatchNow();
       }
+    }
+
+    @Override
+    public void proposeWithNext(SpaceCommand command, Consumer<Verdict> applied) {
+      longWindows++;
+      proposeBatched(command, applied);
     }
 
     @Override
