@@ -49,7 +49,8 @@ public final class JvmFlags {
                 "-Xms" + Math.clamp(192L * cores / nodes, 64, 768) + "m",
                 "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
-                "-XX:+UseCompactObjectHeaders",
+                // With compact headers, JDK 25's optimizer can corrupt a copied array: JDK-8380060.
+                "-XX:-UseCompactObjectHeaders",
                 // The profile is flat, so less inlining gives code that compiles and runs sooner.
                 "-XX:FreqInlineSize=100",
                 "-XX:InlineSmallCode=1000",
